@@ -1,8 +1,11 @@
 //! Brings a node up to date when it has missed more than one ordinary reply may carry.
 //!
-//! Polls, reads and commits have short timeouts, so their replies bring only a page of commands. A node that is
-//! still behind after one fetches the rest here, in calls of bounded size: further pages, or else the whole
-//! cluster state piece by piece. One task does that for the node, so it goes on when whoever waited for it gives up.
+//! Polls, reads and commits have short timeouts, so their replies carry only one page of commands. A node
+//! that is still behind after such a reply fetches the rest here, in calls of bounded size. It gets further
+//! pages if its source still has the commands, and otherwise the whole cluster state piece by piece.
+//!
+//! One task does this for the whole node, so the download goes on even if the request that needed it gives
+//! up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,15 +19,16 @@ use crate::export::StateExport;
 use crate::message::{CatchUpReply, CatchUpRequest, LogRequest};
 use crate::tail::LogUpdate;
 
-/// A first call's timeout. It doubles each time that it runs out, for slow links and very large cluster states.
+/// The timeout of the first call. Each later call gets twice the time that the last one took, which adapts to
+/// slow links and very large states.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(32);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// A source keeps an encoded cluster state, and the commands after it, for this long after the last call for them.
+/// A source keeps an export, and the commands that follow it, for this long after a node last asked for them.
 const KEPT_FOR: Duration = Duration::from_secs(40);
 
-/// Takes `source`'s update, and waits up to `limit` for the rest if it was only a page. Returns whether this
-/// node has reached the position that `source` had.
+/// Applies an update from `source`. If that was only the first page, this waits up to `limit` for the rest.
+/// Returns whether this node has reached the position that `source` had.
 pub async fn accept(context: &Context, source: NodeId, update: LogUpdate, limit: Duration) -> bool {
     let Some(head) = context.tail.accept(update) else { return true };
     context.catch_up_target.send_replace(Some((source, head)));
@@ -32,6 +36,7 @@ pub async fn accept(context: &Context, source: NodeId, update: LogUpdate, limit:
     timeout(limit, cluster_states.wait_for(|cluster_state| cluster_state.position() >= head)).await.is_ok()
 }
 
+/// The task that downloads whatever [`accept`] has found missing.
 pub async fn keep_catching_up(context: Arc<Context>) {
     let mut wanted = context.catch_up_target.subscribe();
     let mut download =
@@ -40,17 +45,21 @@ pub async fn keep_catching_up(context: Arc<Context>) {
     while wanted.changed().await.is_ok() {
         let Some((source, head)) = *wanted.borrow_and_update() else { continue };
         if let Err(error) = download.reach(source, head).await {
-            // The next poll names a source again. If that has the same cluster state, the download resumes.
+            // The next poll will name a source again. If that source has the same export, the download
+            // resumes where it stopped.
             context.env.failures.report("follow_log", &error.within(format_args!("node {source}")));
             sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
 }
 
+/// The state of a download, which outlives a failed call.
 struct Download {
     context: Arc<Context>,
+    /// Identifies the export of which `bytes` are the beginning.
     digest: Option<Digest>,
     bytes: Vec<u8>,
+    /// The timeout for the next call.
     limit: Duration,
 }
 
@@ -102,11 +111,14 @@ impl Download {
     }
 }
 
+/// The source's side. It replies with a page of commands if it still has them, and otherwise with a piece of
+/// an export.
 pub async fn answer(
     context: &Arc<Context>,
     CatchUpRequest { position, fetching }: CatchUpRequest,
 ) -> CatchUpReply {
-    // Otherwise the commands that follow this reply could be gone by the time that a slow link has carried it.
+    // The tail must keep more commands than usual for a while. Otherwise those that follow this reply could
+    // be gone by the time that a slow link has carried it.
     context.tail.keep_commands_until(Instant::now() + KEPT_FOR);
     if let Some(update) = context.tail.page_from(position) {
         return CatchUpReply::Commands(update);
@@ -130,6 +142,7 @@ pub async fn answer(
     CatchUpReply::Piece { digest: export.digest, total_bytes, offset, bytes: export.bytes.slice(offset..end) }
 }
 
+/// Frees the export with this digest once nobody has asked for it for a while.
 async fn release_when_idle(context: Arc<Context>, digest: Digest) {
     loop {
         let mut export = context.export.lock().await;

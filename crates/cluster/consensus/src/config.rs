@@ -1,3 +1,5 @@
+//! What a node's log is started with.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,41 +10,47 @@ use tideline_state::{NodeSpec, TICK_INTERVAL};
 
 #[derive(Clone)]
 pub struct Config {
-    /// This node. It adds itself to the cluster state.
+    /// This node's description, which it commits to the cluster state when it joins.
     pub me: NodeSpec,
-    /// The founding voters and their addresses, the same on every node. Once the cluster is
-    /// founded, they are only where a node that has just started asks first.
+    /// The founding voters and their addresses, which must be the same on every node. Once the cluster is
+    /// founded, they are merely the nodes that a starting node asks first.
     pub seeds: BTreeMap<NodeId, String>,
-    /// How many voters to grow to: 3 or 5. A cluster founded by one voter keeps one, because that
-    /// voter's old disk would never ask the others.
+    /// How many voters the cluster should grow to: 3 or 5. A cluster that was founded by a single voter keeps
+    /// only that one. See [`tideline_state::plan_voters`].
     pub voters: usize,
-    /// Holds the mark that says the cluster has been founded, and when its voters last changed. With
-    /// more than one voter it must outlive the data folder; a lone node may pass its data disk.
+    /// Holds the bootstrap state, which says that the cluster has been founded and when its voters last
+    /// changed. With more than one voter it must survive the loss of the data folder. A lone node may pass
+    /// its data disk.
     pub bootstrap_disk: Arc<dyn Disk>,
     pub settings: Settings,
 }
 
+/// Sizes and intervals. None of them bears on safety.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The least number of entries between two snapshots, and how many are kept behind the last.
+    /// The least number of entries between two Raft snapshots. As many entries are kept behind the last
+    /// snapshot.
     pub raft_snapshot_entries: u64,
-    /// The most that one call carries of a snapshot, a cluster state or a run of commands, unless one command is larger.
+    /// The most that one call carries of a Raft snapshot, a cluster state or a list of commands. A single
+    /// command that is larger is still sent whole.
     pub chunk_bytes: usize,
-    /// How many commands a node keeps for followers. One further behind gets the whole cluster state.
+    /// How many recent commands a node keeps for its followers. A follower that is further behind gets the
+    /// whole cluster state.
     pub tail_commands: usize,
+    /// The limit on the total size of those commands.
     pub tail_bytes: usize,
-    /// The most of those that the reply to a poll, a read or a commit carries.
+    /// How many bytes of commands the reply to a poll, a read or a commit may carry.
     pub tail_page_bytes: usize,
-    /// How many nodes follow each node.
+    /// How many children each node has in the tree of followers.
     pub fan_out: usize,
     /// In a cluster of more nodes than this, frames and small calls go through relays.
     pub direct_nodes: usize,
-    /// How long a node may be silent before its vote and its replicas move.
+    /// How long a node may be silent before its vote and its replicas are moved to other nodes.
     pub dead_after: Duration,
     pub tick_interval: Duration,
     /// How many replicas may be moving at once.
     pub concurrent_moves: usize,
-    /// What the node says that it supports. Only tests claim anything else.
+    /// The versions that this node claims to support. Only tests claim anything but the program's own.
     pub versions: VersionRange,
 }
 
@@ -65,7 +73,8 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Reaches compaction, relays and repair with a few nodes, writes and seconds.
+    /// Settings for tests, under which a few nodes, writes and seconds are enough to cause compaction,
+    /// relaying and repair.
     pub fn small() -> Self {
         Self {
             raft_snapshot_entries: 16,

@@ -1,3 +1,5 @@
+//! The state that the tasks of one node's log share, whether or not the node votes.
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +20,6 @@ use crate::message::LogRequest;
 use crate::tail::LogTail;
 use crate::types::Membership;
 
-/// What the parts of one node's log share, whether or not it votes.
 pub struct Context {
     pub me: NodeId,
     pub env: Env,
@@ -29,9 +30,11 @@ pub struct Context {
     /// The cluster state that nodes which are far behind are downloading. They all share one export.
     pub export: tokio::sync::Mutex<Option<StateExport>>,
     pub liveness: Liveness,
-    /// Held while commands are pulled, so that many who need them ask once.
+    /// Held while commands are being pulled, so that requests which need the same commands take turns instead
+    /// of all asking at once.
     pub pulling: tokio::sync::Mutex<()>,
-    /// Likewise, through a relay. Two nodes may relay for each other, so one lock would deadlock.
+    /// The same for pulls through a relay. It is a separate lock because two nodes may relay for each other,
+    /// which would deadlock with only one.
     pub pulling_through: tokio::sync::Mutex<()>,
     pub router: Arc<Router>,
     /// The seeds, and every node that this one has heard of as a voter.
@@ -65,9 +68,10 @@ impl Context {
         self.contacts.lock().clone()
     }
 
+    /// Adds the members of a Raft configuration to the contacts, and tells the network their addresses.
     pub fn learn_members(&self, membership: &Membership) {
         for (&id, node) in membership.nodes() {
-            // The cluster state's address is the newer one.
+            // If the cluster state has the node, the address there is at least as new as this one.
             if self.contacts.lock().insert(id) && self.tail.cluster_state().node(id).is_none() {
                 self.router.network().introduce(id, &node.addr);
             }
@@ -83,7 +87,7 @@ impl Context {
         self.router.network().ask(to, Service::Log, &request, timeout).await
     }
 
-    /// `via` may be `to` itself.
+    /// Calls `to` through the relay `via`, or directly if they are the same node.
     pub async fn ask_via<Reply: DeserializeOwned>(
         &self,
         via: NodeId,
@@ -98,7 +102,7 @@ impl Context {
         reply.and_then(|reply| decode(&reply)).ok_or(NoReply::Lost)
     }
 
-    /// The contacts that might reach `to` when this node can't.
+    /// The contacts that might be able to reach `to` when this node can't.
     pub fn possible_relays(&self, to: NodeId) -> Vec<NodeId> {
         self.contacts().into_iter().filter(|&node| node != to && node != self.me).collect()
     }

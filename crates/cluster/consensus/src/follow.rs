@@ -1,5 +1,8 @@
-//! Every node long-polls one other for commands and advice. The polls form a tree: voters follow
-//! the leader, and the other nodes hang below the voters, `fan_out` to a parent.
+//! Brings committed commands and the leader's announcements to every node.
+//!
+//! Each node long-polls one other node. The polls form a tree: the voters follow the leader, and all other
+//! nodes hang below the voters, with `fan_out` children to a parent. So the leader's work doesn't grow with
+//! the cluster. A node whose parent fails follows another node for a while.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,28 +17,32 @@ use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER};
 use crate::message::{Follow, Followed, LogRequest};
 use crate::routes::DETOUR;
 
-/// A poll with no news is answered after this long.
+/// A poll is answered after this long even if there is nothing new.
 const LONG_POLL_HOLD: Duration = Duration::from_millis(750);
 const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A source that brings no new advice for this long is cut off, or there is no leader.
+/// A source that brings no new announcement for this long is replaced. Either it is cut off, or there is no
+/// leader.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1250);
-/// After a poll that brought commands. Without it, every write would be a call on every node. A node
-/// that needs a command sooner pulls it.
+/// The pause after a poll that brought commands. Without it, every write would cause a call from every node.
+/// A node that needs a command sooner pulls it.
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 const PULL_TIMEOUT: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
+/// The parent's side of a poll. It waits until there is something new for the child, or until the hold is
+/// over.
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
     let mut cluster_states = context.tail.changes();
     let mut announcements = context.liveness.announcement.subscribe();
-    // Stale advice is not passed on, so it must not end the wait either.
+    // A stale announcement is not passed on, so it must not end the wait either.
     let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
     let stale =
         context.liveness.announcement().filter(|_| is_cut_off).map(|announcement| announcement.edition);
     let is_news = |announcement: &Arc<Announcement>| Some(announcement.edition) > follow.edition.max(stale);
-    // Nearly all of a large cluster is below the voters' children. While commands keep coming, it
-    // gets them with the advice, and so polls no more often than when idle.
+    // Only voters answer as soon as there is a command. While commands keep coming, the nodes further down,
+    // which are nearly all of a large cluster, get them with the next announcement. So they poll no more
+    // often than in an idle cluster.
     let is_voter =
         |announcement: Arc<Announcement>| announcement.membership.voter_ids().any(|id| id == context.me);
     let is_prompt = !context.tail.has_grown_within(ANNOUNCE_INTERVAL)
@@ -48,12 +55,14 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
         }
     };
     _ = timeout(LONG_POLL_HOLD, news).await;
-    // Advice first: whoever takes it must have the cluster state that it was issued with.
+    // The announcement is read before the update, because whoever accepts it must have at least the cluster
+    // state that it was issued with.
     let announcement = context.liveness.announcement().filter(is_news);
     Followed { update: context.tail.update_from(follow.position), announcement }
 }
 
-/// Returns whether `source` answered.
+/// Fetches the commands that `source` has and this node lacks, without waiting for news. Returns whether
+/// `source` answered.
 pub async fn pull(context: &Context, source: NodeId) -> bool {
     let request = LogRequest::Pull(context.tail.position());
     let Ok(update) = context.ask(source, request, PULL_TIMEOUT).await else { return false };
@@ -72,7 +81,7 @@ pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, want
     unless_reached(context, wanted, pull).await;
 }
 
-/// Runs `pull` until it ends or the cluster state has reached `wanted` by any means.
+/// Runs `pull` until it ends, or until the cluster state has reached `wanted` by any means.
 pub async fn unless_reached(context: &Context, wanted: Snapshot, pull: impl Future<Output = ()>) {
     let mut cluster_states = context.tail.changes();
     tokio::select! {
@@ -82,6 +91,7 @@ pub async fn unless_reached(context: &Context, wanted: Snapshot, pull: impl Futu
     }
 }
 
+/// The task that polls this node's parent. It chooses its source anew whenever the leader changes.
 pub async fn keep_following(context: Arc<Context>) {
     let mut leaders = context.liveness.leader.subscribe();
     let mut follower = Follower { context, failures: 0, last_source: None, reported_at: Instant::now() };
@@ -99,12 +109,13 @@ struct Follower {
     context: Arc<Context>,
     /// How many sources in a row have failed.
     failures: usize,
-    /// The last source that brought advice. It is the second choice, if it is not the first.
+    /// The last source that brought an announcement. If it is not the first choice, it is the second.
     last_source: Option<NodeId>,
     reported_at: Instant,
 }
 
 impl Follower {
+    /// Polls one source until it fails, or until it is time to see whether the first choice is back.
     async fn follow_one_source(&mut self) {
         let sources = self.sources();
         let Some(&source) = sources.get(self.failures % sources.len().max(1)) else {
@@ -119,12 +130,13 @@ impl Follower {
                 return sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
-        // A poll of a parent that is still out of reach would cost most of the advice's life.
+        // The first choice is tested with a quick pull. A poll that timed out would take so long that this
+        // node's announcement would be nearly stale.
         let is_back = source == sources[0] || pull(&self.context, sources[0]).await;
         self.failures = usize::from(!is_back);
     }
 
-    /// The best first. The leader needs none.
+    /// The nodes to poll, best first. The list is empty for the leader itself.
     fn sources(&self) -> Vec<NodeId> {
         let Context { me, liveness, tail, config, .. } = &*self.context;
         let leader = liveness.leader().map(|leader| leader.node);
@@ -136,7 +148,8 @@ impl Follower {
             let voters = announcement.membership.voter_ids().collect();
             let nodes: Vec<_> = tail.cluster_state().nodes().map(|node| node.spec.id).collect();
             sources = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
-            // When advice stops, the leader is the likeliest cause, and the worst node to crowd.
+            // When announcements stop, the leader is the likeliest cause, and also the worst node for
+            // everyone to turn to. Only its own children try it early.
             let is_child = sources.len() == 1;
             sources.retain(|&node| !liveness.is_suspect(node) && (is_child || node != leader));
         }
@@ -153,6 +166,7 @@ impl Follower {
         sources
     }
 
+    /// Polls `source` once, and returns whether it answered.
     async fn poll(&mut self, source: NodeId) -> bool {
         let Context { liveness, tail, .. } = &*self.context;
         let mut heard = Vec::new();
@@ -167,7 +181,7 @@ impl Follower {
             return false;
         };
         let had_commands = !update.is_empty();
-        // Advice is only for a node that has the cluster state that it was issued with.
+        // An announcement is accepted only together with the cluster state that it was issued with.
         let has_caught_up = catch_up::accept(&self.context, source, update, LONG_POLL_HOLD).await;
         if let Some(announcement) = announcement.filter(|_| has_caught_up) {
             self.context.learn_members(&announcement.membership);
@@ -181,8 +195,9 @@ impl Follower {
     }
 }
 
-/// A node's parent, its parent's parent and so on. `nodes` are sorted. The tree ignores who is
-/// alive, so that one failure doesn't give everyone a new parent.
+/// Returns a node's parent, its parent's parent and so on up to the leader. `nodes` must be sorted.
+///
+/// The tree ignores which nodes are alive, so that one failure doesn't give everyone a new parent.
 fn path_to_leader(
     me: NodeId,
     leader: NodeId,
@@ -196,7 +211,8 @@ fn path_to_leader(
     let mut index = tree.iter().position(|&node| node == me).unwrap_or(tree.len());
     let mut path = Vec::new();
     while index >= roots {
-        // The first level is dealt out in turn, so that a small cluster uses every voter.
+        // The first level below the voters is assigned to them in turn, so that even a small cluster uses
+        // every voter.
         let rank = index - roots;
         index = if rank < roots * fan_out { rank % roots } else { rank / fan_out };
         path.push(tree[index]);

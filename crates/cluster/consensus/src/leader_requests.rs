@@ -1,7 +1,10 @@
-//! Takes commits and reads to whoever leads, across elections and around broken links.
+//! Takes commits and reads to the current leader, retrying across elections and around broken links.
 //!
-//! A commit goes straight to the leader. A read goes to one of the other voters, which batches it
-//! with those of many nodes. If the first way is slow, the others are tried beside it.
+//! A commit goes straight to the leader. A read goes to one of the other voters, which combines it with the
+//! reads of many nodes, so that the leader is not swamped. If the first route is slow, the others are tried
+//! alongside it.
+//!
+//! Reads use Raft's ReadIndex protocol (Ongaro's dissertation, section 6.4).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -19,41 +22,46 @@ use crate::liveness::{CUT_OFF_AFTER, Leader};
 use crate::message::{LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use crate::{Log, catch_up};
 
-/// No attempt begins later than this, which is long enough for an election.
+/// No attempt begins later than this after the request was made. It is long enough for an election.
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
-/// A first attempt's timeout. It doubles each time that it runs out, for slow disks and links.
+/// The timeout of the first attempt. It doubles each time that it runs out, which adapts to slow disks and
+/// links.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(2000);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long each way has before the next is tried too.
+/// How long each route is given before the next one is tried as well.
 const COMMIT_HEAD_START: Duration = Duration::from_millis(600);
 const READ_HEAD_START: Duration = Duration::from_millis(80);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// After a read that served this many, the next waits a moment, and so serves more. Fewer may be
-/// clients that take turns, who would only be slowed.
+/// After a read that served at least this many callers, the next read waits a moment so as to serve more. A
+/// smaller batch may come from a few clients that each wait for their last answer, and a pause would only
+/// slow them down.
 const BUSY_BATCH: usize = 3;
 const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
 
 pub type ReadWaiter = oneshot::Sender<Result<Arc<ClusterState>>>;
 
-/// One errand, on all of its ways.
+/// A request to the leader, shared by its attempts on all routes.
 struct PendingRequest {
     request: LeaderRequest,
     ends_at: Instant,
-    /// The attempts of which it is not known that they put nothing in the log.
+    /// How many attempts may have put something in the log. While this is zero, a failure is known to have
+    /// had no effect.
     unsure: AtomicUsize,
 }
 
 impl Log {
-    /// Fails with `no_quorum`, `disk_full`, `overloaded` or `conflict` only if the command is surely not in the
-    /// log, and otherwise with `outcome_unknown`. The command may be delivered more than once. On
-    /// `Ok`, this node's cluster state is at least as new as the one that gave the outcome.
+    /// Commits a command and returns its outcome. This node's cluster state is then at least as new as the
+    /// one that gave the outcome. The command may be delivered to the log more than once.
+    ///
+    /// This fails with `no_quorum`, `disk_full`, `overloaded` or `conflict` only if the command is surely not
+    /// in the log. In any other case it fails with `outcome_unknown`.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
         Ok(self.commit_all(vec![command]).await?.remove(0))
     }
 
-    /// As [`Self::commit`] for each command, at about the cost of one. They are not atomic: each is
-    /// judged alone, and after `outcome_unknown` any of them may have taken effect.
+    /// Like [`Self::commit`] for several commands, at about the cost of one. They are not atomic: each is
+    /// accepted or refused alone, and after `outcome_unknown` any of them may have taken effect.
     pub async fn commit_all(&self, commands: Vec<Command>) -> Result<Vec<Outcome>> {
         for command in &commands {
             self.require_version_for(command).await?;
@@ -64,7 +72,8 @@ impl Log {
         Ok(outcomes)
     }
 
-    /// A cluster state with every command that was committed before this call.
+    /// A linearizable read: returns a cluster state that includes every command that was committed before
+    /// this call.
     pub async fn read_index(&self) -> Result<Arc<ClusterState>> {
         let overloaded = || Error::new(ErrorCode::Overloaded, "too many requests are waiting for the log");
         let (reader, cluster_state) = oneshot::channel();
@@ -72,7 +81,8 @@ impl Log {
         cluster_state.await.map_err(|_| self.no_quorum())?
     }
 
-    /// One read serves all who were waiting before it began.
+    /// The task behind [`Self::read_index`]. One read of the leader serves all callers that were waiting
+    /// before it began.
     pub(crate) async fn keep_reading(self: Arc<Self>, mut readers: mpsc::Receiver<ReadWaiter>) {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
@@ -90,7 +100,8 @@ impl Log {
         }
     }
 
-    /// Runs another node's errand. Its read is one of this node's that begins after it was asked for.
+    /// Carries out another node's request for it. A read joins this node's next read, which begins after the
+    /// request arrived and is therefore new enough.
     pub(crate) async fn relay(&self, request: LeaderRequest, position: Snapshot) -> LeaderReply {
         let outcome = match request {
             LeaderRequest::Read => {
@@ -104,6 +115,7 @@ impl Log {
         Ok((outcome, self.context.tail.update_from(position)))
     }
 
+    /// Takes a request to the leader, and starts again whenever a new leader becomes known.
     pub(crate) async fn run(&self, request: LeaderRequest) -> Result<Vec<Outcome>> {
         self.require_a_log()?;
         let pending =
@@ -129,7 +141,8 @@ impl Log {
         Err(Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {error}")))
     }
 
-    /// The first outcome or refusal that any way brings. `None` once the trip's time is up.
+    /// Tries the routes to `leader`, each a little later than the one before, and returns the first outcome
+    /// or refusal. Returns `None` when the request's time is up.
     async fn race(&self, leader: Option<Leader>, pending: &PendingRequest) -> Option<Result<Vec<Outcome>>> {
         if let Some(leader) = leader {
             let head_start = if pending.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
@@ -155,6 +168,7 @@ impl Log {
         None
     }
 
+    /// Retries one route until it brings an outcome or a refusal, or the request's time is up.
     async fn keep_attempting(
         &self,
         route: NodeId,
@@ -163,7 +177,8 @@ impl Log {
     ) -> Option<Result<Vec<Outcome>>> {
         let mut limit = if pending.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
         while Instant::now() < pending.ends_at {
-            // Sending a command into the void would only make its outcome unknown.
+            // A node that is cut off sends no commits. They would probably be lost, and the client would get
+            // `outcome_unknown` instead of a plain refusal.
             if pending.is_read() || self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some() {
                 let tried = Instant::now();
                 pending.unsure.fetch_add(1, Relaxed);
@@ -182,6 +197,8 @@ impl Log {
         None
     }
 
+    /// Makes one attempt. It succeeds only once this node has also caught up with the state that the reply
+    /// came from.
     async fn attempt(
         &self,
         route: NodeId,
@@ -207,13 +224,16 @@ impl Log {
             self.context.liveness.hear_of_leader(latest);
         }
         match reply.map(|(reply, _)| reply) {
-            // The network may deliver a request twice, so one refusal says nothing of the other copy.
+            // The network may deliver a request twice. So a node that says that it doesn't lead may still
+            // have accepted the other copy.
             Ok(Err(LeaderError::NotLeading)) | Err(NoReply::Lost) => Err(LeaderError::Unsure),
             Ok(reply) => reply,
             Err(NoReply::NotSent) => Err(LeaderError::NotLeading),
         }
     }
 
+    /// Runs alongside a read and never returns. If this node is a voter, it challenges a leader that keeps
+    /// the read waiting.
     async fn keep_challenging(&self) -> std::convert::Infallible {
         if let Some(voter) = self.voter.get() {
             voter.challenge_late_leader().await;
@@ -221,7 +241,8 @@ impl Log {
         std::future::pending().await
     }
 
-    /// Waiting can't mend this, so it must not pass for a quorum that will come back.
+    /// Fails with `corrupt_data` if the only voter has lost its log. Waiting can't mend that, so it must not
+    /// be reported as a quorum that may come back.
     fn require_a_log(&self) -> Result<()> {
         if self.voter.get().is_some_and(|voter| voter.has_lost_the_only_log()) {
             let name = &self.context.config.me.name;

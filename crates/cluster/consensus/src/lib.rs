@@ -1,10 +1,17 @@
-//! The one log that orders a cluster's changes, and the cluster state that every node derives from it.
+//! The one log that orders all of a cluster's changes, and the cluster state that every node derives from it.
 //!
-//! One, three or five *voters* run Raft (`voter`, `store`, `state_machine`), each after a [`recovery`]
-//! that makes up for an old or empty disk. Every node follows the committed commands through a tree
-//! (`follow`, `tail`, `catch_up`), which also carries who leads and who is alive (`announcement`). Any node takes
-//! commits and reads to the leader (`leader_requests`, `routes`), and the leader repairs the cluster (`repair`).
-//! It tells the node's [`Router`] which nodes there are, and which of them are silent.
+//! One, three or five nodes are *voters*, and run Raft. All other nodes only follow the committed commands.
+//! Any node can commit a command ([`Log::commit`]) or get an up-to-date cluster state ([`Log::read_index`]).
+//!
+//! - `voter`, `store` and `state_machine` run openraft, and [`recovery`] is what a voter does first, because
+//!   its disk may be old or empty.
+//! - `follow`, `tail` and `catch_up` bring the committed commands to every node, through a tree of long
+//!   polls.
+//! - `liveness` is what a node knows about who leads and who is alive. That travels through the same tree.
+//! - `leader_requests` and `routes` take commits and reads to the leader.
+//! - `repair` is the leader's loop that moves votes and replicas off failed nodes.
+//!
+//! `docs/explanation/safety/voters.md` argues why no committed command is lost.
 
 mod catch_up;
 mod config;
@@ -46,31 +53,35 @@ use liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};
 use message::{LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
 
-/// No request is worked on for longer, so those whose senders gave up can't pile up.
+/// No request is worked on for longer than this, so that requests whose senders have given up can't pile up.
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// One node's access to the replicated log.
 pub struct Log {
     context: Arc<Context>,
-    /// Set once the store has been read, on every node: any may be given a vote.
+    /// Set once the store has been read from disk. Every node has one, since any node may be made a voter.
     voter: OnceLock<Arc<Voter>>,
+    /// The callers of [`Self::read_index`] that are waiting for the next read.
     readers: mpsc::Sender<leader_requests::ReadWaiter>,
     routes: routes::LeaderRoutes,
 }
 
-/// What a node has heard of the cluster. Advice only.
+/// What a node has heard about the cluster. It may be out of date, so nothing but reports and routing may
+/// depend on it.
 #[derive(Clone, Debug, Default)]
 pub struct LogStatus {
     pub leader: Option<NodeId>,
     pub voters: BTreeSet<NodeId>,
-    /// Nodes that the leader has not heard of lately.
+    /// The nodes that the leader has not heard of lately.
     pub silent: BTreeSet<NodeId>,
-    /// Why this node is not ready.
+    /// What this node is waiting for before it is ready, or `None` if it is ready.
     pub waiting_for: Option<String>,
 }
 
 impl Log {
-    /// Returns at once; the node catches up in the background.
+    /// Starts the node's background tasks and returns at once. The node then joins the cluster and catches
+    /// up.
     pub fn start(env: Env, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
         let context = Arc::new(Context::new(env, network, config));
         let (readers, waiting) = mpsc::channel(leader_requests::MAX_WAITING_READS);
@@ -89,21 +100,24 @@ impl Log {
         log
     }
 
-    /// Never goes back, but starts out empty and may be behind.
+    /// The newest cluster state that this node has. It starts out empty and may be behind, but never goes
+    /// back. Use [`Self::read_index`] to get one that is surely up to date.
     pub fn cluster_state(&self) -> Arc<ClusterState> {
         self.context.tail.cluster_state()
     }
 
-    /// That of every cluster state that this process has had.
+    /// The lineage of every cluster state that this process has had. A new lineage begins when an operator
+    /// forces a recovery.
     pub fn lineage(&self) -> Lineage {
         self.context.tail.lineage()
     }
 
+    /// Watches [`Self::cluster_state`].
     pub fn changes(&self) -> watch::Receiver<Arc<ClusterState>> {
         self.context.tail.changes()
     }
 
-    /// Whether this node is in the cluster state, is keeping up with a leader, and votes if it should.
+    /// Whether this node has joined the cluster, is keeping up with a leader, and votes if it should.
     pub fn is_ready(&self) -> bool {
         self.waiting_for().is_none()
     }
@@ -116,18 +130,20 @@ impl Log {
         self.context.liveness.seems_alive(node)
     }
 
-    /// The latest that this node has heard of.
+    /// The latest leader that this node has heard of.
     pub fn leader(&self) -> Option<NodeId> {
         self.context.liveness.leader().map(|leader| leader.node)
     }
 
-    /// Fetches what `source` has of the log and this node lacks. It may bring nothing.
+    /// Fetches the commands that `source` has and this node lacks. It may bring nothing, so the caller must
+    /// check.
     pub async fn pull_from(&self, source: NodeId) {
         let _guard = self.context.pulling.lock().await;
         follow::pull(&self.context, source).await;
     }
 
-    /// Likewise up to `wanted`, but by way of `relay`, so that it takes no connection to `source`.
+    /// Like [`Self::pull_from`], but asks `relay` to fetch the commands up to `wanted`, so that no connection
+    /// to `source` is needed.
     pub async fn pull_through(&self, relay: NodeId, source: NodeId, wanted: Snapshot) {
         follow::pull_through(&self.context, relay, source, wanted).await;
     }
@@ -151,14 +167,18 @@ impl Log {
         }
     }
 
-    /// The operator's word that this voter's recovery may go on from the best log of a bare
-    /// majority. Acknowledged writes may be lost, so nodes that ran through the outage stop.
+    /// Lets this voter's recovery go on from the best log of a bare majority. Only an operator may ask for
+    /// this.
+    ///
+    /// Acknowledged writes may be lost, so the nodes that kept running through the outage stop, and rejoin
+    /// when they are started again.
     pub fn force_recovery(&self) {
         if let Some(voter) = self.voter.get() {
             voter.force();
         }
     }
 
+    /// Answers a call to `Service::Log`.
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
         let request = decode(&request)?;
         let reply = async {
@@ -190,6 +210,8 @@ impl Log {
         timeout(HANDLING_LIMIT, reply).await.ok()?
     }
 
+    /// Carries out a request if this node is the leader, and adds the commands that the asker lacks after
+    /// `position`.
     async fn serve(&self, request: LeaderRequest, position: Snapshot) -> LeaderReply {
         let outcome = self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request).await?;
         Ok((outcome, self.context.tail.update_from(position)))
@@ -198,7 +220,8 @@ impl Log {
     fn waiting_for(&self) -> Option<String> {
         let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
         let Some(announcement) = self.context.liveness.recent_announcement(CUT_OFF_AFTER) else {
-            // A recovery that its own disk holds up would blame the other voters.
+            // If this node's own disk is holding the recovery up, say so. The recovery itself would blame the
+            // other voters.
             let recovering = voter.recovering().map(|reason| voter.obstacle().unwrap_or(reason));
             return Some(recovering.unwrap_or_else(|| "a leader of the log".into()));
         };
@@ -214,6 +237,7 @@ impl Log {
         self.cluster_state().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
     }
 
+    /// Adds this node to the cluster state, or updates its description there.
     async fn join(self: Arc<Self>) {
         _ = self.context.liveness.announcement.subscribe().wait_for(Option::is_some).await;
         let command = Command::AddNodes(vec![self.context.config.me.clone()]);
@@ -223,7 +247,7 @@ impl Log {
             self.context.env.failures.report("join", &error);
             sleep(ANNOUNCE_INTERVAL).await;
         }
-        // A new log begins at version 1, in which no node can work any more.
+        // A new log begins at version 1, which this program no longer supports.
         while let Err(error) = self.require_version(self.versions().oldest, "this program").await {
             tracing::debug!(%error, "the cluster's version is not raised yet");
             sleep(CUT_OFF_AFTER).await;
@@ -240,6 +264,7 @@ impl Log {
         context.router.keep_connecting(ping).await;
     }
 
+    /// Reads the store, and from then on runs Raft whenever this node is one of its members.
     async fn vote_when_needed(self: Arc<Self>) {
         let voter = loop {
             match Voter::open(self.context.clone()).await {
@@ -253,7 +278,8 @@ impl Log {
     }
 }
 
-/// A timer would turn a pause of less than its millisecond into one of up to two.
+/// Sleeps until `end`, unless that is less than a millisecond away. Timers count whole milliseconds, and
+/// would stretch such a pause to up to two.
 async fn pause_until(end: Instant) {
     if end >= Instant::now() + Duration::from_millis(1) {
         sleep_until(end).await;

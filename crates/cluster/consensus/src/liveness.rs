@@ -1,7 +1,8 @@
-//! What a node has heard of the others: who leads, who votes and who has gone silent.
+//! What a node has heard about the others: who leads, who votes, and who has gone silent.
 //!
-//! Signs of life go up the tree of followers with their polls, and the leader's summary comes down
-//! with the replies. None of it is trusted for safety.
+//! Signs of life travel up the tree of followers with their polls. The leader sums them up twice a second in
+//! an [`Announcement`], which travels down with the replies. None of this is trusted for safety: a mistake
+//! only sends a request the long way round, or moves a replica needlessly.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,30 +18,33 @@ use tokio::time::Instant;
 
 use crate::types::Membership;
 
-/// How often the leader issues advice.
+/// How often the leader issues an announcement.
 pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(500);
-/// A sign of life climbs one level of the tree with each beat, and may have to go round a failure.
+/// A node counts as silent when nothing has been heard of it for this long. That allows for a sign of life to
+/// climb one level of the tree with each announcement, and to go around a failed parent.
 pub const SILENT_AFTER: Duration = Duration::from_secs(4);
-/// With no news of a leader for this long, a node counts itself cut off.
+/// A node that has had no announcement for this long regards itself as cut off from the leader.
 pub const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 
-/// Later leaders are greater.
+/// A leader and its term. A later leader compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Leader {
     pub term: u64,
     pub node: NodeId,
 }
 
-/// A leader and its count of beats.
+/// Identifies an announcement, by its leader and by how many that leader has issued before. A later one
+/// compares as greater.
 pub type Edition = (Leader, u64);
 
-/// Issued only within about a heartbeat of a majority confirming the leader.
+/// The leader's summary of the cluster. It is issued only if a majority have confirmed the leader within
+/// about one heartbeat, so a recent one also shows that the log is working.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Announcement {
     pub edition: Edition,
-    /// The last that was committed.
+    /// The last set of voters and learners that was committed.
     pub membership: Arc<Membership>,
-    /// The nodes that don't seem alive.
+    /// The nodes that are silent or dead.
     pub missing: BTreeMap<NodeId, Health>,
 }
 
@@ -50,13 +54,16 @@ impl Announcement {
     }
 }
 
+/// The latest leader and announcement that this node knows of, and when it last heard of the nodes below it
+/// in the tree.
 pub struct Liveness {
     /// It is told which nodes are silent, so that it chooses other relays.
     router: Arc<Router>,
     pub leader: watch::Sender<Option<Leader>>,
     pub announcement: watch::Sender<Option<Arc<Announcement>>>,
+    /// When the latest announcement arrived.
     announced_at: Mutex<Option<Instant>>,
-    /// The leader before the latest, and when this node heard of its end.
+    /// The leader before the latest one, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
     heard_at: Mutex<BTreeMap<NodeId, Instant>>,
 }
@@ -81,7 +88,7 @@ impl Liveness {
         self.announcement.borrow().clone()
     }
 
-    /// The advice, if it came within `age`.
+    /// The latest announcement, if it arrived less than `age` ago.
     pub fn recent_announcement(&self, age: Duration) -> Option<Arc<Announcement>> {
         self.announced_at.lock().filter(|at| at.elapsed() < age).and_then(|_| self.announcement())
     }
@@ -103,7 +110,8 @@ impl Liveness {
         });
     }
 
-    /// A leader is often replaced because it has failed, which the advice takes a while to say.
+    /// Whether `node` should be tried last, because it is missing or has just been deposed. A leader is often
+    /// replaced because it has failed, and the announcements take a few seconds to say so.
     pub fn is_suspect(&self, node: NodeId) -> bool {
         let leader = self.leader().map(|leader| leader.node);
         let deposed = self.deposed.lock().filter(|&(who, _)| Some(who) != leader);
@@ -121,7 +129,7 @@ impl Liveness {
         }
     }
 
-    /// Each of these nodes was alive that long ago.
+    /// Records that each of these nodes was alive the given time ago.
     pub fn hear_of_nodes(&self, ages: impl IntoIterator<Item = (NodeId, Duration)>) {
         let mut heard_at = self.heard_at.lock();
         let now = Instant::now();
@@ -131,14 +139,18 @@ impl Liveness {
         }
     }
 
+    /// The nodes that this one has heard of lately, each with the time since then. They are passed up the
+    /// tree.
     pub fn recently_heard(&self) -> Vec<(NodeId, Duration)> {
         let heard_at = self.heard_at.lock();
         let now = Instant::now();
         heard_at.iter().map(|(&node, &at)| (node, now - at)).filter(|(_, age)| *age < SILENT_AFTER).collect()
     }
 
-    /// A leader's judgement, after it has `listened` for this long. Until it hears of a node, it keeps
-    /// its predecessor's word: a new voter's arrival deposes it, and must not revive the dead.
+    /// Decides the health of `node`, for a leader that has been listening for the time `listened`.
+    ///
+    /// Until a new leader hears of a node, it keeps its predecessor's verdict. Adding a voter deposes the
+    /// leader, and that must not make dead nodes look alive again.
     pub fn judge(&self, node: NodeId, listened: Duration, dead_after: Duration) -> Health {
         let silence = self.heard_at.lock().get(&node).map_or(Duration::MAX, Instant::elapsed);
         if silence <= SILENT_AFTER {

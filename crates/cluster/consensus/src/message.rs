@@ -1,4 +1,4 @@
-//! What nodes send to each other's log service. Each request names its reply's type.
+//! The messages of the log service. The comment on each request names the type of its reply.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,41 +20,43 @@ use crate::types::{LogId, Membership, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub enum LogRequest {
-    /// [`Followed`], once there is news or a while has passed.
+    /// A long poll. The reply is [`Followed`], and comes once there is news or a while has passed.
     Follow(Follow),
-    /// The [`LogUpdate`] from this position, at once.
+    /// Asks for the commands after this position. The reply is a [`LogUpdate`], and comes at once.
     Pull(Snapshot),
-    /// The same, but a node that has yet to reach `wanted` first pulls from `source`.
+    /// Like `Pull`, but a receiver that has not reached `wanted` first pulls from `source`.
     PullThrough { position: Snapshot, wanted: Snapshot, source: NodeId },
-    /// [`LeaderReply`], and the latest leader that the node knows of.
+    /// A request for the leader, from a node at `position`. The reply is a [`LeaderReply`], and the latest
+    /// leader that the receiver knows of.
     Lead {
         #[serde(rename = "errand")]
         request: LeaderRequest,
         position: Snapshot,
     },
-    /// `()`. The members by the sender's log, with their addresses.
+    /// Tells the receiver which members the sender's log names, and their addresses. The reply is `()`.
     Meet(Membership),
-    /// [`RecoveryReply`].
+    /// One round of a voter's recovery. The reply is a [`RecoveryReply`].
     Recover(RecoveryRequest),
-    /// No reply from a node that is not running Raft, or is unable to take part.
+    /// A node that is not running Raft, or can't take part just now, doesn't reply.
     Raft(RaftRequest),
-    /// As for `Lead`, from a node that takes the errand to the leader.
+    /// Like `Lead`, but for a voter that takes the request on to the leader.
     Relay {
         #[serde(rename = "errand")]
         request: LeaderRequest,
         position: Snapshot,
     },
-    /// The sealed reply of the node that it is for.
+    /// A call to any service that goes through a relay. The node's router handles it.
     Forward(ForwardedCall),
-    /// [`CatchUpReply`].
+    /// Asks for more than a `Pull` may bring. The reply is a [`CatchUpReply`].
     CatchUp(CatchUpRequest),
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Follow {
     pub position: Snapshot,
+    /// The latest announcement that the sender has.
     pub edition: Option<Edition>,
-    /// How long ago each node that follows through the sender was last heard.
+    /// How long ago the sender last heard of each node that follows through it.
     pub heard: Vec<(NodeId, Duration)>,
 }
 
@@ -68,14 +70,14 @@ pub struct Followed {
 #[derive(Serialize, Deserialize)]
 pub struct CatchUpRequest {
     pub position: Snapshot,
-    /// The cluster state that the asker is fetching, and how many of its bytes it has.
+    /// The export that the asker is downloading, and how many of its bytes it already has.
     pub fetching: Option<(Digest, usize)>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum CatchUpReply {
     Commands(LogUpdate),
-    /// The next of the cluster state that was asked for, or the first of another.
+    /// The next piece of the export that was asked for, or the first piece of another if that one is gone.
     Piece {
         digest: Digest,
         total_bytes: usize,
@@ -87,59 +89,65 @@ pub enum CatchUpReply {
 /// What only the leader can do.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum LeaderRequest {
-    /// Appends each command as an entry of its own, all with one sync and one round to the voters.
+    /// Appends each command as an entry of its own. They all share one sync and one round to the voters.
     Commit(Vec<Arc<Command>>),
-    /// Confirms with a majority that it still leads.
+    /// Confirms with a majority that the leader still leads, so that its cluster state is known to be up to
+    /// date.
     Read,
 }
 
-/// The outcome of each command, and what brings the asker's cluster state up to the leader's.
+/// The outcome of each command, and the update that brings the asker's cluster state up to the leader's.
 pub type LeaderReply = Result<(Vec<Outcome>, LogUpdate), LeaderError>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LeaderError {
-    /// Nothing was put in the log.
+    /// The node is not the leader. It put nothing in the log.
     NotLeading,
-    /// Nothing was put in the log, and asking again at once would not help.
+    /// The leader put nothing in the log, and asking again at once would not help.
     Refused(Error),
-    /// The command is in a log, but may never be committed.
+    /// The commands may be in a log, and may or may not be committed later.
     Unsure,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct RecoveryReply {
     pub report: VoterReport,
-    /// For the voters' addresses.
+    /// It gives the recovering node the addresses of the voters.
     pub membership: Membership,
 }
 
+/// What voters ask of each other: Raft's own messages, and a few that replace a late leader sooner.
 #[derive(Serialize, Deserialize)]
 pub enum RaftRequest {
-    /// [`Appended`].
+    /// The reply is [`Appended`].
     Append(AppendEntriesRequest<Types>),
-    /// openraft's `VoteResponse`.
+    /// The reply is openraft's `VoteResponse`.
     PreVote(VoteRequest<Types>),
-    /// openraft's `VoteResponse`.
+    /// The reply is openraft's `VoteResponse`.
     Vote(VoteRequest<Types>),
-    /// The receiver's vote.
+    /// A piece of a Raft snapshot. The reply holds the receiver's vote.
     Snapshot(Chunk),
-    /// openraft's `TransferLeaderResponse`.
+    /// Tells the receiver to take over the lead. The reply is openraft's `TransferLeaderResponse`.
     Transfer(TransferLeaderRequest<Types>),
-    /// `()`. A fence has deposed the leader, so don't wait for the election timer.
+    /// A recovery has deposed the leader, so the receiver should campaign without waiting for its election
+    /// timer. The reply is `()`.
     Campaign,
-    /// Whether the receiver takes itself for the leader.
+    /// The reply is whether the receiver regards itself as the leader.
     Leads,
-    /// An optional [`Suspicion`], once the receiver has called the leader.
+    /// Asks the receiver to call the leader. The reply is a [`Suspicion`] if it too finds the leader late,
+    /// and otherwise `None`.
     #[serde(rename = "Doubt")]
     Suspect,
 }
 
-/// From a voter that finds the leader late.
+/// The reply of a voter that finds the leader late.
 #[derive(Serialize, Deserialize)]
 pub struct Suspicion {
     pub vote: Vote,
+    /// The end of the voter's log. The voter with the best log is chosen as the successor.
     pub last: Option<LogId>,
-    /// An election is under way or only just over, and a second heir would spoil it.
+    /// The voter objects to an election, because one is under way or only just over, and a second candidate
+    /// would spoil it.
     pub objects: bool,
 }
 
@@ -151,7 +159,7 @@ pub struct Chunk {
     pub is_last: bool,
 }
 
-/// openraft's `AppendResult`, which has no serde form.
+/// Mirrors openraft's `AppendResult`, which can't be serialized.
 #[derive(Serialize, Deserialize)]
 pub enum Appended {
     UpTo(Option<LogId>),

@@ -1,5 +1,8 @@
-//! The leader's upkeep: ticks, and moving votes and replicas off nodes that are dead or leaving.
-//! Each round plans from the present state, so a new leader takes over wherever the last stopped.
+//! The leader's repair loop. Once a second it proposes the ticks that are due, and moves votes and replicas
+//! off nodes that are dead or leaving.
+//!
+//! Each round plans from the current cluster state alone, so a new leader takes over wherever the last one
+//! stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,16 +21,16 @@ use crate::store::Store;
 use crate::types::{LogId, Proposal, members};
 
 const ROUND: Duration = Duration::from_secs(1);
-/// A learner this close to the end of the log may be given its vote.
+/// A learner may become a voter once it is within this many entries of the end of the log.
 const CAUGHT_UP_ENTRIES: u64 = 256;
 
 struct Repair<'a> {
     context: &'a Context,
     raft: &'a Raft,
-    /// A count of ticks, and when it was first seen.
+    /// The cluster state's count of ticks, and when this leader first saw that count.
     ticked: (u64, Instant),
-    /// The cluster state's position and the missing nodes for which no move was wanted. Planning reads every
-    /// shard, and would only find the same.
+    /// The position and the missing nodes with which the last plan needed no move. Planning reads every
+    /// shard, so it is skipped until one of them changes.
     settled: Option<(Snapshot, BTreeMap<NodeId, Health>)>,
 }
 
@@ -88,7 +91,8 @@ impl Repair<'_> {
         is_due.then_some(Command::Tick(cluster_state.ticks() + 1))
     }
 
-    /// A new voter is first a learner, until it has caught up.
+    /// Returns the next step towards the planned set of voters. A new voter is first added as a learner, and
+    /// gets its vote once it has caught up.
     fn next_change_of_members(
         &self,
         cluster_state: &ClusterState,
@@ -107,7 +111,8 @@ impl Repair<'_> {
         let missing: BTreeMap<_, _> = wanted.difference(&members).filter_map(with_address).collect();
         let is_caught_up = |node| {
             let matched = now.replication.as_ref().and_then(|matched| *matched.get(node)?);
-            // An entry of this leader's lies above any floor that the learner may have.
+            // The learner must hold an entry of this leader, since only such an entry is surely beyond the
+            // learner's recovery target.
             let is_recent = |last: LogId| now.last_log_index < Some(last.index + CAUGHT_UP_ENTRIES);
             matched.is_some_and(|last| last.leader_id == now.vote.leader_id && is_recent(last))
         };

@@ -1,4 +1,4 @@
-//! Which nodes to send an errand through, and in what order.
+//! Chooses the voters through which a request is sent to the leader, and the order in which they are tried.
 
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use crate::context::Context;
 use crate::liveness::Leader;
 use crate::message::LeaderRequest;
 
-/// How long a node keeps to another way before it tries the usual one again.
+/// How long a node keeps to another route before it tries the usual one again.
 pub const DETOUR: Duration = Duration::from_secs(10);
 
+/// Remembers the route that last worked when the usual one did not.
 #[derive(Default)]
 pub struct LeaderRoutes {
     for_reads: Mutex<Option<Detour>>,
@@ -27,7 +28,10 @@ struct Detour {
 }
 
 impl LeaderRoutes {
-    /// The leader and the other voters.
+    /// Returns the leader and the other voters, best first.
+    ///
+    /// Commits, and the reads of voters, go straight to the leader. The reads of other nodes are spread over
+    /// the remaining voters by node id.
     pub fn in_order(&self, context: &Context, leader: Leader, request: &LeaderRequest) -> Vec<NodeId> {
         let Context { me, liveness, .. } = context;
         let announcement = liveness.announcement();
@@ -46,6 +50,7 @@ impl LeaderRoutes {
         routes
     }
 
+    /// Makes `route` the first choice for this kind of request, for a while or until the leader changes.
     pub fn prefer(&self, route: NodeId, leader: Leader, request: &LeaderRequest) {
         *self.detour(request).lock() = Some(Detour { route, leader, since: Instant::now() });
     }

@@ -1,4 +1,6 @@
-//! Raft's state machine: the cluster state and the idempotency keys. Only its snapshots are durable.
+//! Raft's state machine, which consists of the cluster state and the idempotency keys.
+//!
+//! It lives in memory. After a restart it is rebuilt from the last Raft snapshot and the entries that follow.
 
 use std::io;
 use std::sync::Arc;
@@ -14,8 +16,8 @@ use crate::store::raft_snapshot::{self, Contents};
 use crate::tail::LogTail;
 use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
 
-/// A day's keys make a snapshot large, so the next is put off until it costs no more than this
-/// for each entry that it replaces.
+/// A day's idempotency keys make a Raft snapshot large. So the next snapshot is put off until it writes no
+/// more than this many bytes for each entry that it replaces.
 const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
 
 /// A running instance of openraft over this state machine.
@@ -36,7 +38,7 @@ struct State {
 }
 
 impl StateMachine {
-    /// Empty, until Raft installs the store's snapshot.
+    /// The state machine is empty until Raft installs the store's snapshot.
     pub fn new(env: Env, store: Store, tail: Arc<LogTail>) -> Self {
         Self { env, store, tail, state: State::default() }
     }
@@ -83,6 +85,8 @@ impl RaftStateMachine<Types> for StateMachine {
             }
             replies.extend(responder.map(|responder| (responder, outcome)));
         }
+        // The new state is published before anyone is answered, so that whoever learns an outcome can also
+        // see its effect.
         self.tail.publish(self.store.lineage(), cluster_state, after, effective);
         replies.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
         Ok(())

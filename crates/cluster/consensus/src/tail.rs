@@ -1,7 +1,8 @@
-//! This node's newest cluster state, and the last commands that led to it, for nodes that are behind.
+//! This node's newest cluster state, and the last commands that led to it, which are kept for nodes that are
+//! behind.
 //!
-//! Only committed commands ever get here, so it doesn't matter who brings them first: Raft, the
-//! node that this one follows, or the leader's reply to a request.
+//! Only committed commands ever get here. So it doesn't matter which source brings one first: Raft itself,
+//! the node that this one follows, or the leader's reply to a request.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +22,8 @@ use crate::Settings;
 /// A command that took effect, and its position.
 pub type AppliedCommand = (Snapshot, Arc<Command>);
 
-/// The first of the commands after some position. See `catch_up` for the rest.
+/// A page of the commands that follow some position. If the receiver is still behind `head` afterwards,
+/// `catch_up` fetches the rest.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LogUpdate {
     lineage: Lineage,
@@ -41,33 +43,38 @@ pub struct LogTail {
     /// It is told of every change to the nodes.
     router: Arc<Router>,
     settings: Settings,
-    /// Changed only while `recent` is locked.
+    /// It changes only while `recent` is locked, so that the two always agree.
     cluster_state: watch::Sender<Arc<ClusterState>>,
     recent: Mutex<Recent>,
 }
 
 #[derive(Default)]
 struct Recent {
-    /// That of the first cluster state that this process took.
+    /// The lineage of the first cluster state that this process received. It never changes after that.
     lineage: Option<Lineage>,
+    /// `commands` holds every command that took effect after this position.
     after: Snapshot,
     commands: VecDeque<AppliedCommand>,
     bytes: usize,
-    /// Until then some node is catching up, and only the bytes of the commands are limited.
+    /// Until this time some node is catching up from here, so only the size of the commands is limited, and
+    /// not their number.
     kept_until: Option<Instant>,
     grown_at: Option<Instant>,
 }
 
 impl Recent {
-    /// Whether news of this lineage can go on from what the node has.
+    /// Whether an update of this lineage continues what the node has. One of an earlier lineage is ignored,
+    /// and one of a later lineage stops the process.
     fn accepts(&self, lineage: Lineage) -> bool {
         let Some(own) = self.lineage else { return true };
-        // Its replicas may have applied writes that the log has lost. Only a rejoin finds those.
+        // After a forced recovery, this node's replicas may hold writes that the log has lost. Only the
+        // checks of a restart find those.
         assert!(lineage <= own, "the log was recovered by force while this node ran: start it again");
         lineage == own
     }
 
-    /// As many of those after `position` as fit in `max_bytes`. `None` if some are no longer here.
+    /// Returns as many of the commands after `position` as fit in `max_bytes`, or `None` if the first of them
+    /// is no longer kept.
     fn commands_after(&self, position: Snapshot, mut max_bytes: usize) -> Option<Vec<AppliedCommand>> {
         let known = self.commands.partition_point(|(at, _)| *at <= position);
         let fits = |(_, command): &&AppliedCommand| {
@@ -109,7 +116,7 @@ impl LogTail {
         self.recent.lock().lineage.unwrap_or_default()
     }
 
-    /// Whether the cluster state has taken a command that lately.
+    /// Whether the cluster state has changed within the last `time`.
     pub fn has_grown_within(&self, time: Duration) -> bool {
         self.recent.lock().grown_at.is_some_and(|at| at.elapsed() < time)
     }
@@ -118,14 +125,16 @@ impl LogTail {
         self.cluster_state.subscribe()
     }
 
-    /// Small enough to ride on any reply. It has no commands if the next is large, or is no longer here.
+    /// Returns an update that is small enough to travel with any reply. It has no commands if the next one is
+    /// too large, or is no longer kept.
     pub fn update_from(&self, position: Snapshot) -> LogUpdate {
         let recent = self.recent.lock();
         let commands = recent.commands_after(position, self.settings.tail_page_bytes).unwrap_or_default();
         LogUpdate { lineage: recent.lineage.unwrap_or_default(), commands, head: self.position() }
     }
 
-    /// Larger, and with the next command whatever its size. `None` if only the whole cluster state will do.
+    /// Returns a larger update, which includes the next command whatever its size. Returns `None` if that
+    /// command is no longer kept, so that the asker needs the whole cluster state.
     pub fn page_from(&self, position: Snapshot) -> Option<LogUpdate> {
         let recent = self.recent.lock();
         let next = recent.commands.get(recent.commands.partition_point(|(at, _)| *at <= position));
@@ -147,8 +156,8 @@ impl LogTail {
         self.recent.lock().kept_until = Some(until);
     }
 
-    /// `update` must have been asked for from a position that this feed has had. Returns the sender's
-    /// position, if this feed is still behind it.
+    /// Applies an update from another node, which must have been requested from a position that this tail has
+    /// had. Returns the sender's position if this tail is still behind it.
     pub fn accept(&self, LogUpdate { lineage, mut commands, head }: LogUpdate) -> Option<Snapshot> {
         let before = self.cluster_state();
         if !self.recent.lock().accepts(lineage) {
@@ -169,7 +178,8 @@ impl LogTail {
         Some(head).filter(|&head| self.position() < head)
     }
 
-    /// Takes `cluster_state` if it is newer. `commands` lead to it from the position `after`.
+    /// Makes `cluster_state` the current one if it is newer. `commands` are those that led to it from the
+    /// position `after`.
     pub fn publish(
         &self,
         lineage: Lineage,
@@ -177,7 +187,8 @@ impl LogTail {
         after: Snapshot,
         commands: Vec<AppliedCommand>,
     ) {
-        // The decoder skips fields that it doesn't know, so this node would go on with a part of the truth.
+        // The decoder skips fields that it doesn't know, so an old program that carried on would work from an
+        // incomplete state.
         assert!(
             cluster_state.version() <= self.settings.versions.newest,
             "the cluster is at version {}, but this program supports only up to {}: start a later one",
@@ -209,6 +220,7 @@ impl LogTail {
         self.cluster_state.send_replace(Arc::new(cluster_state.clone()));
     }
 
+    /// Tells the network about new addresses, and the router about the new set of nodes.
     fn introduce_nodes(&self, before: &ClusterState, cluster_state: &ClusterState) {
         if cluster_state.shares_nodes_with(before) {
             return;
@@ -249,7 +261,7 @@ mod tests {
         tail.publish(lineage, &cluster_state, cluster_state.position(), Vec::new());
     }
 
-    /// The positions of what a follower is sent. `None` for the whole cluster state.
+    /// The positions of the commands that a follower is sent, or `None` if it needs the whole cluster state.
     fn sent_after(tail: &LogTail, position: u64) -> Option<Vec<u64>> {
         Some(tail.page_from(Snapshot(position))?.commands.iter().map(|(at, _)| at.0).collect())
     }

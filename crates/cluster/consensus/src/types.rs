@@ -1,4 +1,4 @@
-//! Our instances of openraft's types.
+//! openraft's generic types, instantiated for Tideline.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,7 +13,7 @@ use tideline_state::{Command, Outcome};
 
 use crate::recovery::Tip;
 
-/// Election timeouts are drawn from a seed, so that a simulation replays.
+/// Election timeouts are drawn from a seeded generator, so that a simulation can be replayed.
 pub type Runtime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
@@ -27,7 +27,8 @@ pub type Membership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type RaftSnapshot = alias::SnapshotOf<Types, bytes::Bytes>;
 
-/// Signs the log's first entry and every fence. Real nodes are numbered from 1.
+/// Stands in for the leader in the log's first entry, and for the candidate in a fence. Real nodes are
+/// numbered from 1.
 pub const NOBODY: NodeId = NodeId(0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,7 +46,7 @@ impl From<LogId> for Tip {
     }
 }
 
-/// The voters, and any node that is catching up to become one.
+/// The voters, and the learners that are catching up to become voters.
 pub fn members(membership: &Membership) -> BTreeSet<NodeId> {
     membership.nodes().map(|(&id, _)| id).collect()
 }

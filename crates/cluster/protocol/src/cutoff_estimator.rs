@@ -1,4 +1,6 @@
-//! The k-th best score so far, from the nodes' reports. Nothing here can change an answer.
+//! Chooses cutoffs: the k-th best score among those that the nodes have reported so far.
+//!
+//! A cutoff is only advice, so nothing here can change an answer.
 
 use std::collections::BTreeMap;
 
@@ -6,23 +8,26 @@ use tideline_model::{RankKey, Score, ShardId};
 
 use crate::ScanProgress;
 
-/// A cutoff costs a frame for each node, so each waits until this many times more has been scanned.
+/// A cutoff costs a frame for each node. So the next one is sent only when this many times as much has been
+/// scanned.
 const GROWTH: u64 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct CutoffEstimator {
-    /// The latest of each node, by its first shard. One that is repeated counts once.
+    /// The latest report of each node, under its first shard. A report that arrives twice therefore counts
+    /// once.
     reports: BTreeMap<ShardId, ScanProgress>,
-    /// In all reports: scores, and steps of one shard.
+    /// The number of scores in all reports.
     scores: usize,
+    /// How much all reports have scanned, in steps of one shard.
     steps: u64,
-    /// How many steps the next cutoff waits for.
+    /// The value of `steps` at which the next cutoff is due.
     due_steps: u64,
     cutoff: Option<Score>,
 }
 
 impl CutoffEstimator {
-    /// The first cutoff waits for the first report on most of the `shards`.
+    /// The first cutoff waits until about two thirds of the `shards` have reported.
     pub fn new(shards: u32) -> Self {
         Self { due_steps: u64::from(shards) * 2 / 3, ..Self::default() }
     }
@@ -37,7 +42,7 @@ impl CutoffEstimator {
         }
     }
 
-    /// A cutoff above the last, if it is time for one.
+    /// Returns a new cutoff, if one is due and it is higher than the last.
     pub fn next_cutoff(&mut self, k: usize) -> Option<RankKey> {
         if self.steps < self.due_steps || !(1..=self.scores).contains(&k) {
             return None;

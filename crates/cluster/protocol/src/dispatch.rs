@@ -1,4 +1,7 @@
 //! Gets each shard of a round answered by one of its replicas, or says why that can't be done.
+//!
+//! It sends one request to each node, probes the nodes that stay quiet, and moves shards to other replicas
+//! when a node refuses, loses a frame or goes silent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,53 +15,57 @@ use tideline_model::{
 use crate::replicas::{Replicas, exhausted};
 use crate::{AttemptFault, AttemptId, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ShardRequest};
 
-/// How often both ends are told that time has passed. They count ticks and read no clock, so a
-/// node that was itself paused doesn't wake up to blame its peers.
+/// How often both ends are told that time has passed. They count ticks and never read a clock, so a node that
+/// was itself paused doesn't wake up and blame its peers for the delay.
 pub const TICK: Duration = Duration::from_millis(50);
-/// A node that has been quiet for this many ticks is probed. Probes are answered beside the scan,
-/// so a long scan is not silence.
+/// A node that has been quiet for this many ticks is probed. A node answers probes while it scans, so a long
+/// scan is not mistaken for silence.
 const PROBE_TICKS: u32 = 2;
-/// Each answer to a probe doubles that, up to this. Or a queue would cost frames, and so grow.
+/// Each answered probe doubles the wait before the next, up to this. Otherwise a node with a long queue would
+/// get more probes, which would make the queue longer still.
 const SLOWEST_PROBE_TICKS: u32 = 8;
-/// A node that has been quiet for this many is given up, counting as if its first probe was prompt.
-/// Each further turn doubles it.
+/// An attempt is abandoned when its node has been quiet for this many ticks, counted as if the first probe
+/// had been sent after [`PROBE_TICKS`]. This doubles each time that the same replica is tried again.
 const SILENCE_TICKS: u32 = 8;
-/// A patient round waits this many times as long.
+/// With [`Dispatch::set_long_timeouts`], a round waits this many times as long.
 const LONG_TIMEOUT_FACTOR: u32 = 4;
-/// Even a talkative node is probed this often, which renews its lease.
+/// Even a node that keeps replying is probed this often, because that renews the attempt's lease.
 pub(crate) const RENEWAL_TICKS: u32 = 16;
 
-/// The coordinator's end of a round: replies and ticks go in, and orders come out of its dispatch.
+/// The coordinator's end of a round. Replies and ticks go in, and orders come out of its [`Dispatch`].
 pub trait Round {
     type Output;
 
     fn dispatch(&mut self) -> &mut Dispatch;
 
+    /// Records a reply, and returns it if it carries data from a shard's latest attempt.
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply);
 
     fn tick(&mut self) {
         self.dispatch().tick();
     }
 
-    /// Acts on all that came in since the last call. `Some` ends the round.
+    /// Acts on everything that has come in since the last call. Returns `Some` when the round is over.
     fn advance(&mut self) -> Option<Result<Self::Output>>;
 
     fn add_costs_to(&self, profile: &mut Profile);
 
-    /// The cutoff, if it has risen since the last call. The caller knows the time.
+    /// Returns the cutoff if it has risen since the last call, for the search's profile. The caller fills in
+    /// the time.
     fn take_rise(&mut self) -> Option<CutoffChange> {
         None
     }
 }
 
-/// Which of the nodes that have yet to answer are given up.
+/// Which of the nodes that have not answered yet lose their shards to other replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hedge {
-    /// Those that leave a probe unanswered, as a node that is only busy doesn't.
+    /// Only those that have left a probe unanswered. A node that is merely busy still answers probes.
     Unresponsive,
     All,
 }
 
+/// What a round asks, and of which replicas. Most fields are passed on in each [`NodeRequest`].
 #[derive(Clone, Debug)]
 pub struct RoundPlan {
     pub round: RoundId,
@@ -75,15 +82,16 @@ pub struct RoundPlan {
 #[derive(Clone, Debug)]
 pub struct ShardTarget {
     pub request: ShardRequest,
-    /// The preferred first.
+    /// The shard's replicas, with the preferred one first.
     pub replicas: Vec<NodeId>,
 }
 
+/// The state of one shard in the round.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Assignment {
     request: ShardRequest,
     replicas: Replicas,
-    /// The latest attempt, which is the only one that is listened to.
+    /// The node and number of the shard's latest attempt. Replies from any other attempt are ignored.
     asked: Option<(NodeId, u32)>,
 }
 
@@ -91,6 +99,7 @@ struct Assignment {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Attempt {
     node: NodeId,
+    /// The shards that have not answered yet.
     open: BTreeSet<ShardId>,
     age_ticks: u32,
     quiet_ticks: u32,
@@ -100,7 +109,7 @@ struct Attempt {
 }
 
 impl Attempt {
-    /// Since the first probe that is still unanswered.
+    /// How long ago the first unanswered probe was sent, or `None` if none is outstanding.
     fn probed_ticks(&self) -> Option<u32> {
         self.quiet_ticks.checked_sub(self.probe_ticks)
     }
@@ -109,18 +118,19 @@ impl Attempt {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Dispatch {
     round: RoundId,
-    /// What every node is asked, but for the parts.
+    /// The request that every node gets, without its list of shards.
     ask: NodeRequest,
     shards: BTreeMap<ShardId, Assignment>,
+    /// The shards that need a new attempt.
     unasked: BTreeSet<ShardId>,
     attempts: BTreeMap<u32, Attempt>,
     attempts_made: u32,
     has_long_timeouts: bool,
-    /// A refusal that any replica would repeat.
+    /// A refusal that every replica would repeat, and that therefore ends the round.
     fatal: Option<Error>,
     orders: Vec<(NodeId, AttemptId, Order)>,
     faults: Vec<(NodeId, AttemptFault)>,
-    /// Shards asked again because an attempt brought no answer.
+    /// How many shards were asked again because an attempt brought no answer.
     failovers: u32,
 }
 
@@ -168,17 +178,18 @@ impl Dispatch {
         self.failovers
     }
 
-    /// For when so many nodes have seemed silent that they are more likely busy.
+    /// Makes the round wait longer for quiet nodes. The caller does this when so many nodes have seemed
+    /// silent that they are more likely to be busy.
     pub fn set_long_timeouts(&mut self, has_long_timeouts: bool) {
         self.has_long_timeouts = has_long_timeouts;
     }
 
-    /// The frames to send.
+    /// Returns the orders that should be sent now.
     pub fn take_orders(&mut self) -> Vec<(NodeId, AttemptId, Order)> {
         std::mem::take(&mut self.orders)
     }
 
-    /// What went wrong at which node, for later searches to avoid.
+    /// Returns what has gone wrong at which node, so that later searches can avoid it.
     pub fn take_faults(&mut self) -> Vec<(NodeId, AttemptFault)> {
         std::mem::take(&mut self.faults)
     }
@@ -193,13 +204,14 @@ impl Dispatch {
         self.abandon(|attempt| attempt.node == node, &AttemptFault::Unreachable);
     }
 
-    /// The relay to `nodes` has failed. That is no fault of theirs, so they are asked again.
+    /// Says that the relay to `nodes` has failed. That is not their fault, so they may be asked again by
+    /// another route.
     pub fn relay_lost(&mut self, nodes: &[NodeId]) {
         self.abandon(|attempt| nodes.contains(&attempt.node), &AttemptFault::Lost);
     }
 
-    /// Moves the shards that are still at their first replica to their second. That can't change
-    /// the answer, and happens to a shard only once, so it can't keep a round from ending.
+    /// Moves the shards that are still waiting for their first replica to their second. That can't change the
+    /// answer. It happens to each shard only once, so it can't keep a round from ending either.
     pub fn hedge(&mut self, hedge: Hedge) {
         let spared = self.shards.iter().filter(|(_, it)| it.replicas.has_untried_spare());
         let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
@@ -260,7 +272,8 @@ impl Dispatch {
         None
     }
 
-    /// Asks a replica of each shard that needs one, with one frame for each node.
+    /// Starts attempts for all shards that need one, with one request for each node. Fails if some shard has
+    /// no replica left to ask.
     pub(crate) fn ask(&mut self) -> Result<()> {
         if let Some(error) = self.fatal.clone() {
             return Err(error);
@@ -287,7 +300,7 @@ impl Dispatch {
         self.attempts.is_empty() && self.unasked.is_empty()
     }
 
-    /// Sends `cutoff` to every node that is scanning, and with any later request.
+    /// Sends `cutoff` to every node that is scanning, and includes it in any later request.
     pub(crate) fn advise(&mut self, cutoff: RankKey) {
         if let Pruning::Advised { cutoff: latest, .. } = &mut self.ask.pruning {
             *latest = Some(cutoff.clone());
@@ -295,7 +308,8 @@ impl Dispatch {
         }
     }
 
-    /// Asks shards that have answered once more, and from now on gives no advice.
+    /// Asks shards again whose results failed the proof. From now on the only cutoff is `proven`, and no more
+    /// advice is sent.
     pub(crate) fn repair(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
         self.ask.pruning = Pruning::Proven(proven);
         shards.iter().for_each(|&shard| self.strike(shard, &AttemptFault::Lost));
@@ -319,7 +333,7 @@ impl Dispatch {
         self.orders.push((node, AttemptId { round: self.round, number }, Order::Ask(ask)));
     }
 
-    /// Returns whether the attempt was still waiting for the shard.
+    /// Marks a shard as answered, and returns whether the attempt was still waiting for it.
     fn close(&mut self, number: u32, shard: ShardId) -> bool {
         let Some(attempt) = self.attempts.get_mut(&number) else { return false };
         let was_open = attempt.open.remove(&shard);
@@ -341,8 +355,8 @@ impl Dispatch {
     fn abandon(&mut self, should_abandon: impl Fn(&Attempt) -> bool, fault: &AttemptFault) {
         let abandoned: Vec<_> = self.attempts.extract_if(.., |_, attempt| should_abandon(attempt)).collect();
         for (number, attempt) in abandoned {
-            // A node that is merely slow should not scan on for nobody. One that is unreachable is
-            // left to its lease, since a frame for it would only lose the link again.
+            // A node that is merely slow is told to stop, so that it doesn't scan for nothing. An unreachable
+            // node is left to its lease, since sending it a frame would only fail again.
             if *fault != AttemptFault::Unreachable {
                 self.orders.push((attempt.node, AttemptId { round: self.round, number }, Order::Cancel));
             }
@@ -358,6 +372,7 @@ impl Dispatch {
         }
     }
 
+    /// Holds the fault against the replica that was asked, and queues the shard for a new attempt.
     fn strike(&mut self, shard: ShardId, fault: &AttemptFault) {
         let assignment = self.shards.get_mut(&shard).expect("only targets are asked");
         if let Some((node, _)) = assignment.asked.take() {

@@ -1,37 +1,38 @@
 //! The coordinator's end of a facet: what to ask the shards, and the proof that its top is exact.
 //!
-//! An attribute may have millions of values, so each shard first sends only its commonest, with a
-//! count that none of the others exceeds. Those counts add up to the *slack*: no value's true count
-//! is more than that above the sum of what was sent for it.
+//! An attribute may have millions of values, so each shard first sends only its commonest ones, together with
+//! a count that none of its other values exceeds. The sum of those counts is the *slack*. No value's true
+//! count is more than the slack above the sum of what was sent for it.
 //!
-//! - With no slack, every count is exact.
-//! - If the slack is below the last of the leading sums, a value that no shard sent can't be among the
-//!   leaders. A second round fetches the exact counts of the values that could (Cao and Wang, "Efficient
-//!   top-K query calculation in distributed networks", 2004).
+//! - If there is no slack, every count is exact.
+//! - If the slack is less than the n-th highest sum, a value that no shard sent can't be in the top n. A
+//!   second round then fetches the exact counts of the values that could be (Cao and Wang, "Efficient top-K
+//!   query calculation in distributed networks", 2004).
 //! - Otherwise all values are counted, page by page in the order of their keys.
 
 use std::cmp::Reverse;
 
 use tideline_model::{Bucket, Counts, Facet, Tally, TallySelection, Value};
 
-/// Each shard first sends this many values for each that is wanted, and at least `TallySizes::commonest`.
+/// Each shard first sends this many values for each one that is wanted, and at least
+/// [`TallySizes::commonest`].
 const VALUES_PER_WANTED: u32 = 2;
 
-/// How many values a shard sends at a time. They can't change an answer.
+/// How many values a shard sends at a time. These sizes affect only the cost, never the answer.
 #[derive(Clone, Copy, Debug)]
 pub struct TallySizes {
     pub commonest: u32,
     pub page: u32,
 }
 
-/// One facet, from round to round.
+/// The state of one facet, which is carried from round to round.
 #[derive(Clone, Debug)]
 pub struct FacetCount {
     facet: Facet,
     page: u32,
-    /// `None` once the facet is exact.
+    /// What the next round asks for, or `None` once the facet is exact.
     next: Option<TallySelection>,
-    /// Exact counts, of the values that may still be in the answer.
+    /// The exact counts of the values that may still be in the answer.
     exact: Counts,
 }
 
@@ -62,12 +63,12 @@ impl FacetCount {
         }
     }
 
-    /// Of the values that it holds.
+    /// The total size of the values that are being held, for limiting memory.
     pub fn key_bytes(&self) -> usize {
         self.exact.key_bytes()
     }
 
-    /// `None` if a shard sent a key that is no value's.
+    /// The facet's result. Returns `None` if a shard sent a key that doesn't decode to a value.
     pub fn buckets(&self) -> Option<Vec<Bucket>> {
         let ordered = match self.facet {
             Facet::Top(top) => top_values(&self.exact, top),
@@ -92,15 +93,17 @@ impl FacetCount {
     }
 }
 
-/// Every key has at least one byte, so all are above the empty one.
+/// Asks for the first `limit` values. Every key has at least one byte, so all of them come after the empty
+/// key.
 pub fn first_page(limit: u32) -> TallySelection {
     TallySelection::After { key: Vec::new(), limit }
 }
 
-/// Appends the counts that the shards' answers to `asked` make exact, and returns the page after them.
+/// Adds the shards' answers to `asked` to the exact counts, and returns the request for the next page, if
+/// there is one.
 ///
-/// A shard that had to stop may hold any key above its last, so only keys up to the lowest such
-/// stop are complete. The rest is asked for again.
+/// A shard that stopped at the page's limit may hold any key after its last. So only the keys up to the
+/// lowest such stop are complete, and the rest are asked for again.
 pub fn add_page(
     exact: &mut Counts,
     tallies: &[Tally],
@@ -119,7 +122,7 @@ fn sum(tallies: &[Tally]) -> impl Iterator<Item = (&[u8], u64)> {
     Counts::sum(tallies.iter().map(|tally| tally.counts.iter()))
 }
 
-/// The first `top`, by falling count and then rising key.
+/// Returns the `top` values with the highest counts. Among equal counts, lower keys come first.
 fn top_values(counts: &Counts, top: u32) -> Vec<(&[u8], u64)> {
     let mut all: Vec<_> = counts.iter().collect();
     if all.len() > top as usize {

@@ -1,3 +1,5 @@
+//! The simple kind of round: ask every shard, and collect one answer from each.
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -5,11 +7,11 @@ use tideline_model::{NodeId, Profile, Result, ShardId};
 
 use crate::{AttemptId, Dispatch, Pruning, Reply, Round, RoundPlan};
 
-/// A round in which each shard answers in one frame: statistics, or documents.
+/// A round in which each shard answers with a single frame, such as its statistics or some documents.
 #[derive(Clone, Debug)]
 pub struct Gather {
     dispatch: Dispatch,
-    /// By shard, so an answer that arrives twice counts once.
+    /// The answers are kept by shard, so one that arrives twice counts once.
     answers: BTreeMap<ShardId, Bytes>,
 }
 

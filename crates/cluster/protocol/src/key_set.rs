@@ -1,7 +1,11 @@
+//! The set of hits that has arrived from one shard.
+
 use tideline_model::RankKey;
 
-/// Distinct keys, best first. They come in pages that nearly always follow one another, so a list
-/// takes them with one comparison each.
+/// Distinct rank keys, best first.
+///
+/// They arrive in sorted pages that nearly always follow one another, so a plain list can take them with one
+/// comparison each. It is sorted again only if a page is late or repeated.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct KeySet(Vec<RankKey>);
 
@@ -10,7 +14,7 @@ impl KeySet {
         &self.0
     }
 
-    /// The page may be in any order, and may repeat keys.
+    /// Adds a page of keys, which may be in any order and may repeat earlier ones.
     pub fn add(&mut self, mut page: Vec<RankKey>) {
         let last = self.0.len().saturating_sub(1);
         if self.0.is_empty() {

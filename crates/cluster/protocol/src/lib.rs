@@ -1,7 +1,13 @@
-//! Both ends of the search protocol and the proof that an answer is exact, without IO.
+//! Both ends of the search protocol, and the proof that an answer is exact. This crate does no IO and reads
+//! no clock: `tideline-search` feeds it frames and ticks.
 //!
-//! A search is a few *rounds*: statistics, a scan for each ranking, documents. A round needs one
-//! answer from each shard, and makes *attempts* to get it, each a request to one node.
+//! A search consists of a few *rounds*: one for the term statistics, a scan for each ranking, and one for the
+//! winners' documents. A round needs one answer from each shard. It gets them by *attempts*, each of which is
+//! a request to one node for some of its shards.
+//!
+//! In a scan, the coordinator may send a *cutoff*, which advises the nodes that hits ranking after it are
+//! unlikely to be needed. Each shard ends with a *floor*, which promises that it has sent every hit up to
+//! that key.
 //!
 //! ```text
 //! coordinator                               node
@@ -14,9 +20,10 @@
 //!   prove(), then serve or ask again
 //! ```
 //!
-//! [`Dispatch`] gets every shard answered by some replica. [`Gather`] and [`Ranker`] are rounds
-//! built on it. Only [`prove`] and the floor that [`NodeScan`] ends with decide what is served;
-//! a mistake anywhere else costs time. `docs/explanation/safety/searches.md` has the argument.
+//! [`Dispatch`] gets every shard answered by one of its replicas. [`Gather`] and [`Ranker`] are the two kinds
+//! of round that are built on it. Only [`prove`], and the floor that [`NodeScan`] ends with, decide what is
+//! served. A mistake anywhere else can only cost time. `docs/explanation/safety/searches.md` has the
+//! argument.
 
 mod cutoff_estimator;
 mod dispatch;

@@ -1,18 +1,20 @@
-//! A node's end of a scan of some of its shards: how many hits to keep, what to report meanwhile,
-//! and the floor to end with.
+//! A node's end of a scan of some of its shards. It decides how many hits to keep, what progress to report,
+//! and which floor each shard ends with.
 
 use tideline_model::{RankKey, Score, ShardHits, ShardId, Statistics};
 
 use crate::quota::quota;
 use crate::{AttemptId, Ending, NodeRequest, Pruning, Reply, ScanProgress, ScoringBasis};
 
-/// Reports go out when 1/32, 1/8 and 1/2 of the scan are done.
+/// Progress is reported each time that this many times as much is done, which is at 1/32, 1/8 and 1/2 of the
+/// scan.
 const REPORT_GROWTH: u8 = 4;
-/// The k-th best of half the corpus lets about this many times k hits through. Quotas that let
-/// fewer through leave a cutoff nothing to save.
+/// The last cutoff is the k-th best score of half the corpus, so it lets about this many times k hits
+/// through. If the quotas already let fewer through, cutoffs can save nothing, and no progress is reported.
 const LAST_CUTOFF_EXCESS: f64 = 2.0;
 
-/// Each report carries this many scores at most, when it is only for someone to watch.
+/// Progress that is reported only because someone is watching is skipped if a report could have more scores
+/// than this.
 const MAX_WATCHED_HITS: u32 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -20,7 +22,8 @@ pub struct NodeScan {
     attempt: AttemptId,
     pruning: Pruning,
     limit: u32,
-    /// `None` if reports would be of no use.
+    /// The progress so far, and the shard under whose name it is reported. It is `None` if reports would be
+    /// of no use.
     report: Option<(ShardId, ScanProgress)>,
 }
 
@@ -39,18 +42,19 @@ impl NodeScan {
         Self { attempt, pruning: ask.pruning.clone(), limit, report }
     }
 
-    /// The most hits to keep, of all the shards together.
+    /// The most hits to keep, for all the shards together.
     pub fn limit(&self) -> u32 {
         self.limit
     }
 
-    /// What ranks strictly after this may be withheld.
+    /// The current cutoff. Hits that rank strictly after it may be withheld.
     pub fn cutoff(&self) -> Option<&RankKey> {
         let (Pruning::Advised { cutoff, .. } | Pruning::Proven(cutoff)) = &self.pruning;
         cutoff.as_ref()
     }
 
-    /// Honest cutoffs only rise, so a lower one is an old one. A repair takes no advice.
+    /// Takes a cutoff from the coordinator. Genuine cutoffs only rise, so a lower one must be an old one and
+    /// is ignored. A repair ignores all advice.
     pub fn advise(&mut self, advice: &RankKey) {
         if let Pruning::Advised { cutoff, .. } = &mut self.pruning
             && cutoff.as_ref().is_none_or(|cutoff| advice < cutoff)
@@ -59,12 +63,13 @@ impl NodeScan {
         }
     }
 
-    /// Whether [`Self::report`] can give anything.
+    /// Whether [`Self::report`] can ever return anything.
     pub fn reports(&self) -> bool {
         self.report.is_some()
     }
 
-    /// Takes the exact scores of new candidates, and the share of the scan that is `done`.
+    /// Takes the exact scores of newly found candidates and the fraction of the scan that is `done`. Returns
+    /// a report if one is due.
     pub fn report(&mut self, found: impl Iterator<Item = Score>, done: f32) -> Option<Reply> {
         let (shard, progress) = self.report.as_mut()?;
         for score in found {
@@ -79,7 +84,8 @@ impl NodeScan {
         Some(Reply::Progress(*shard, progress.clone()))
     }
 
-    /// A shard's last frames, with `page` hits in each at most. The latest cutoff applies to them.
+    /// Returns a shard's last replies, with at most `page` hits in each. If the latest cutoff withholds any
+    /// hit, the floor is moved to cover that.
     pub fn end(
         &self,
         shard: ShardId,
@@ -96,7 +102,8 @@ impl NodeScan {
         let ending = Ending { attempt: self.attempt, basis, share, floor, hits: hits.len() as u32, count };
         let mut hits = hits.into_iter();
         let mut replies = Vec::new();
-        // A repair is one frame, so it can't fail again for a page that is lost or late.
+        // A repair is sent as one frame, however large, so that it can't fail again because of a lost or late
+        // page.
         while hits.len() > page && matches!(self.pruning, Pruning::Advised { .. }) {
             replies.push(Reply::Hits(shard, hits.by_ref().take(page).collect(), basis));
         }

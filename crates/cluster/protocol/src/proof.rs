@@ -1,4 +1,9 @@
-//! The check that stands between every search and its client.
+//! The proof that a search's answer is exact. No ranking reaches a client without passing [`prove`].
+//!
+//! Every shard says that it has sent all its candidates up to its floor. If the k-th best of the hits that
+//! arrived ranks at or before every floor, then whatever was withheld ranks after it, and the k hits are the
+//! best of the corpus. The other checks make sure that these statements are about this search, this snapshot
+//! and these statistics.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,13 +11,13 @@ use tideline_model::{RankKey, ShardId, Snapshot, Statistics};
 
 use crate::{AttemptId, Ending, KeySet, ScoringBasis};
 
-/// All that arrived from one shard in its latest attempt.
+/// Everything that has arrived from one shard in its latest attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ShardResult {
     pub attempt: AttemptId,
     pub hits: KeySet,
-    /// Of every frame. Two runs of a repeated request share an attempt, so the ending of one can't
-    /// speak for the hits of the other.
+    /// The basis of every frame that arrived. If a request is delivered twice, its two runs have the same
+    /// attempt id but may differ in their basis, so the ending of one can't vouch for the hits of the other.
     pub bases: BTreeSet<ScoringBasis>,
     pub ending: Option<Ending>,
 }
@@ -20,15 +25,15 @@ pub struct ShardResult {
 /// Why the hits at hand may not be the answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ProofFailure {
-    /// These shards may hold a winner that isn't here. At least k real hits rank at or before
-    /// `cutoff`, so they can be asked again with it.
+    /// These shards may hold a winner that has not arrived. At least k real hits rank at or before `cutoff`,
+    /// so it is safe to ask them again with it.
     Shards { shards: Vec<ShardId>, cutoff: Option<RankKey> },
     /// The statistics that everything was scored with are not those of the corpus.
     Statistics,
 }
 
-/// The best `k` of the whole corpus, best first, or the reason why that isn't certain.
-/// `results` has an entry for every shard of the collection.
+/// Returns the best `k` hits of the whole corpus, best first, or the reason why they are not certain.
+/// `results` must have an entry for every shard of the collection.
 pub fn prove<'a>(
     k: usize,
     snapshot: Snapshot,
@@ -54,20 +59,24 @@ pub fn prove<'a>(
     if shares == *sums { Ok(top) } else { Err(ProofFailure::Statistics) }
 }
 
-/// Whether all that the shard withheld ranks after the k-th hit. With fewer than k hits, anything
-/// withheld would be a winner.
+/// Whether everything that the shard withheld ranks after the k-th hit. If there are fewer than k hits,
+/// anything that was withheld would be a winner.
 fn clears(kth: Option<&RankKey>, ending: &Ending) -> bool {
     ending.floor.as_ref().is_none_or(|floor| kth.is_some_and(|kth| kth <= floor))
 }
 
 impl ShardResult {
+    /// Returns the shard's ending, provided that it belongs to this attempt and that every frame had this
+    /// basis.
     fn ending_on(&self, basis: ScoringBasis) -> Option<&Ending> {
         let is_on_basis = self.bases.iter().eq([&basis]);
         self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && is_on_basis)
     }
 
-    /// Only hits up to the floor are counted. One beyond it, sent by a second run of a repeated
-    /// request, must not stand in for one that was lost.
+    /// Whether fewer hits have arrived than the ending says were sent.
+    ///
+    /// Only hits up to the floor are counted. A hit beyond it, from a second run of a repeated request, must
+    /// not make up for one that was lost.
     pub(crate) fn lacks_hits(&self) -> bool {
         self.ending.as_ref().is_some_and(|ending| {
             let is_within = |hit: &RankKey| ending.floor.as_ref().is_none_or(|floor| hit <= floor);

@@ -1,20 +1,23 @@
-//! How many of a search's winners can lie in a given part of the corpus.
+//! The *quota*: how many of a search's k winners a node should expect to hold, with a wide margin.
 //!
-//! Ids are hashed to shards, so a set of shards is a random sample whatever the corpus is like, and
-//! its number of winners is binomial. Ids that were chosen to defeat the hash cost a repair.
+//! Documents are assigned to shards by a hash of their ids, so a set of shards is a random sample of the
+//! corpus, whatever the corpus is like. The number of winners in it is therefore binomially distributed. A
+//! node that holds more than its quota, as it can if ids were chosen to defeat the hash, fails the proof and
+//! is asked again.
 
 /// The chance that a node holds its quota of winners or more. A search that asks 400 nodes then
 /// needs a repair at most 6 times in 1,000.
 const MISS_CHANCE: f64 = 1.5e-5;
-/// Terms this much smaller than the largest don't matter.
+/// Probabilities that are this much smaller than the largest one are left out of the sums.
 const NEGLIGIBLE: f64 = 1e-10;
 
-/// A number of the best `k` that a random `share` of the corpus hardly ever reaches, or else `k`.
+/// Returns a number of winners, at most `k`, that a random `share` of the corpus reaches only with the
+/// probability [`MISS_CHANCE`].
 pub(crate) fn quota(k: u32, share: f64) -> u32 {
     if !(share > 0.0 && share < 1.0) {
         return k;
     }
-    // Each count's chance is taken relative to the likeliest, which needs no factorials.
+    // Each probability is computed relative to that of the likeliest count, which avoids factorials.
     let likeliest = ((f64::from(k) + 1.0) * share) as u32;
     let step_up = |count: u32| f64::from(k - count) / f64::from(count + 1) * share / (1.0 - share);
     let mut total = 1.0;

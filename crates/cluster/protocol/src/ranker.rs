@@ -1,5 +1,5 @@
-//! The coordinator's end of a scan: it holds the only ranked list, passes cutoffs on, and asks again
-//! until the proof holds.
+//! The coordinator's end of a scan. It collects the shards' hits, sends cutoffs while they scan, and asks
+//! shards again until the proof holds.
 
 use std::collections::BTreeMap;
 
@@ -13,22 +13,24 @@ use crate::{
     prove,
 };
 
-/// How long hits that their ending overtook are waited for before their shard is asked again.
+/// If an ending arrives before some of its hits, those are waited for this long before the shard is asked
+/// again.
 const OVERTAKEN_TICKS: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RankingGoal {
     pub k: u32,
-    /// What the shards are told to score with. `None`: one node is to work that out.
+    /// The corpus statistics that the shards are told to score with. It is `None` if a single node scans
+    /// every shard and sums them itself.
     pub sums: Option<Statistics>,
     pub side: RankingKind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Ranked {
-    /// `count` is there if every shard counted.
+    /// The exact hits. There is a `count` if every shard counted its matches.
     Proven { hits: Vec<RankKey>, count: Option<u64>, sums: Statistics },
-    /// No repair can help: the search must sum its statistics anew.
+    /// Asking shards again can't help. The search must start over with a new round of statistics.
     WrongStatistics,
 }
 
@@ -40,7 +42,7 @@ pub struct Ranker {
     results: BTreeMap<ShardId, ShardResult>,
     cutoff_estimator: CutoffEstimator,
     risen_to: Option<Score>,
-    /// Since the last shard ended.
+    /// How many ticks have passed since the last shard ended.
     waited_ticks: u32,
     hits_received: u64,
     repairs: u32,
@@ -83,7 +85,8 @@ impl Ranker {
         self.results.values().map(|result| result.ending.as_ref())
     }
 
-    /// If no statistics were sent, the proof holds every score to those that the shares add up to.
+    /// The statistics that every score must have been computed with. If none were sent, they are the sum of
+    /// the shares that the shards reported.
     fn sums(&self) -> Statistics {
         self.goal.sums.clone().unwrap_or_else(|| {
             let mut sums = Statistics::default();
@@ -92,6 +95,7 @@ impl Ranker {
         })
     }
 
+    /// Tries the proof, once every shard has ended. Returns `None` if the round has to go on.
     fn conclude(&mut self) -> Option<Ranked> {
         if self.waited_ticks < OVERTAKEN_TICKS && self.results.values().any(ShardResult::lacks_hits) {
             return None;
@@ -110,7 +114,8 @@ impl Ranker {
                 self.dispatch.repair(&shards, cutoff);
                 None
             }
-            // A node that is asked again for only some shards could not work the statistics out.
+            // If no statistics were sent, a repair is impossible, because a node that is asked for only some
+            // shards could not sum them.
             Err(ProofFailure::Statistics | ProofFailure::Shards { .. }) => Some(Ranked::WrongStatistics),
         }
     }

@@ -1,4 +1,7 @@
-//! Which of a shard's replicas to ask next, and what to say when none is left.
+//! Decides which of a shard's replicas to ask next, and which error to give when none is left.
+//!
+//! Each fault earns a replica some *strikes*, more for a worse fault. The replica with the fewest strikes,
+//! counted in whole *turns*, is asked next.
 
 use tideline_model::{Error, ErrorCode, NodeId, ShardId};
 
@@ -16,9 +19,9 @@ pub enum AttemptFault {
     Refused(Error),
 }
 
-/// A replica is passed over for a while each time it earns this many strikes.
+/// Each time that a replica has earned this many strikes, the others are tried before it.
 const STRIKES_PER_TURN: u32 = 3;
-/// It is given up after this many turns, so every round ends.
+/// A replica is given up after this many turns, which guarantees that every round ends.
 const TURNS: u32 = 4;
 
 impl AttemptFault {
@@ -26,9 +29,9 @@ impl AttemptFault {
         match self {
             AttemptFault::Lost => 1,
             AttemptFault::Slow | AttemptFault::Silent => STRIKES_PER_TURN,
-            // It is behind the log, and may have caught up by its next turn.
+            // The replica is behind the log, and may have caught up by its next turn.
             AttemptFault::Refused(error) if error.code == ErrorCode::ShardUnavailable => STRIKES_PER_TURN,
-            // The link that broke may have been an old one to a node that is back.
+            // The connection that broke may have been an old one, to a node that has since come back.
             AttemptFault::Unreachable => 2 * STRIKES_PER_TURN,
             AttemptFault::Refused(_) => TURNS * STRIKES_PER_TURN,
         }
@@ -55,7 +58,7 @@ struct Replica {
     last_fault: ErrorCode,
 }
 
-/// One shard's replicas, the preferred first, and how each has done in this round.
+/// One shard's replicas, with the preferred one first, and how each has done in this round.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Replicas(Vec<Replica>);
 
@@ -65,13 +68,14 @@ impl Replicas {
         Self(nodes.into_iter().map(fresh).collect())
     }
 
-    /// The node to ask, and how many turns it has used up.
+    /// Returns the node to ask and how many turns it has used up, or `None` if all replicas have been given
+    /// up.
     pub fn next(&self) -> Option<(NodeId, u32)> {
         let turns = self.0.iter().map(|replica| (replica.node, replica.strikes / STRIKES_PER_TURN));
         turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
     }
 
-    /// Whether there is a second replica, and none has failed or been hedged.
+    /// Whether there is a second replica, and no replica has failed or been hedged yet.
     pub fn has_untried_spare(&self) -> bool {
         self.0.len() > 1 && self.0.iter().all(|replica| replica.strikes == 0)
     }
@@ -83,7 +87,8 @@ impl Replicas {
         }
     }
 
-    /// Of the reasons that the replicas gave, the one that says most about when to try again.
+    /// Of the reasons why the replicas failed, returns the one that tells the client most about when to try
+    /// again.
     pub fn verdict(&self) -> ErrorCode {
         use ErrorCode::*;
         let given = |code: &ErrorCode| self.0.iter().any(|replica| replica.last_fault == *code);
@@ -92,7 +97,7 @@ impl Replicas {
     }
 }
 
-/// The error for `shards`, which all have no replica left for the reason `code`.
+/// Builds the error for `shards` that have no replica left, for the reason `code`.
 pub(crate) fn exhausted(code: ErrorCode, shards: Vec<ShardId>) -> Error {
     let reason = match code {
         ErrorCode::Overloaded => "no replica has room for the search on",
@@ -104,7 +109,7 @@ pub(crate) fn exhausted(code: ErrorCode, shards: Vec<ShardId>) -> Error {
     Error::new(code, format!("{reason} {}", name_shards(&shards))).at(shards)
 }
 
-/// Such as "shard 3" or "shards 0, 1, 2, 3, 4, 5, 6, 7 and 392 more".
+/// Names shards in an error message, as in "shard 3" or "shards 0, 1, 2, 3, 4, 5, 6, 7 and 392 more".
 pub fn name_shards(shards: &[ShardId]) -> String {
     const NAMED: usize = 8;
     let names = shards.iter().take(NAMED).map(ShardId::to_string).collect::<Vec<_>>().join(", ");

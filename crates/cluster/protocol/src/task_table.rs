@@ -1,4 +1,6 @@
-//! The attempts that a node is working on, for any coordinator.
+//! A node's table of the attempts that it is working on, for all coordinators.
+//!
+//! Each attempt has a lease, which every order from its coordinator renews.
 
 use std::collections::BTreeMap;
 
@@ -7,8 +9,8 @@ use tideline_model::{Error, ErrorCode, NodeId, RankKey, ShardId};
 use crate::dispatch::RENEWAL_TICKS;
 use crate::{AttemptId, NodeRequest, Order, Reply};
 
-/// An attempt whose coordinator says nothing for this long is dropped. That stops the work of a
-/// coordinator that died, or whose `Cancel` was lost or overtook its `NodeRequest`.
+/// An attempt is dropped if its coordinator says nothing for this long. That stops the work when the
+/// coordinator has died, or when its `Cancel` was lost or arrived before its `Ask`.
 const LEASE_TICKS: u32 = 3 * RENEWAL_TICKS;
 
 /// The work of one attempt. Dropping it must stop the work.
@@ -23,8 +25,8 @@ struct Lease<J> {
     quiet_ticks: u32,
 }
 
-/// Nothing is kept of an attempt that is over. A request that is repeated after that runs again,
-/// which the proof allows for.
+/// Nothing is remembered of an attempt that is over. If its request is delivered again after that, it simply
+/// runs again, which the proof allows for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TaskTable<J> {
     leases: BTreeMap<(NodeId, AttemptId), Lease<J>>,
@@ -36,7 +38,8 @@ impl<J: RunningTask> TaskTable<J> {
         Self { leases: BTreeMap::new(), max_attempts }
     }
 
-    /// Carries out an order and returns the replies. `start` begins the job of a new request.
+    /// Carries out an order, and returns the replies to send. `start` is called to begin the work of a new
+    /// request.
     pub fn handle_order(
         &mut self,
         from: NodeId,
@@ -71,11 +74,13 @@ impl<J: RunningTask> TaskTable<J> {
         Vec::new()
     }
 
-    /// Call after the attempt's last frame was sent, or a probe could report it lost.
+    /// Removes an attempt that has ended. Call it only after the attempt's last frame was sent, or the reply
+    /// to a probe could report that frame as lost.
     pub fn finish(&mut self, from: NodeId, attempt: AttemptId) {
         self.leases.remove(&(from, attempt));
     }
 
+    /// Ages the leases, and drops the attempts whose leases have run out.
     pub fn tick(&mut self) {
         self.leases.retain(|_, lease| {
             lease.quiet_ticks += 1;
@@ -87,7 +92,7 @@ impl<J: RunningTask> TaskTable<J> {
         self.leases.is_empty()
     }
 
-    /// For a driver that runs the jobs itself, step by step.
+    /// The running tasks, for a test that drives them itself, step by step.
     pub fn jobs(&mut self) -> impl Iterator<Item = &mut J> {
         self.leases.values_mut().map(|lease| &mut lease.job)
     }

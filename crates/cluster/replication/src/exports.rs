@@ -1,3 +1,8 @@
+//! The checkpoints that peers are copying from this node.
+//!
+//! An export is *pinned* for the peer that asked for it, so that its files stay readable even if merges
+//! replace them meanwhile.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +13,14 @@ use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_state::ShardRef;
 use tokio::time::Instant;
 
-/// An export that nobody reads for this long is let go.
+/// An export that nobody has read for this long is dropped.
 const MAX_IDLE: Duration = Duration::from_secs(30);
 
-/// The checkpoints that peers are copying from this node, and the pace at which they get them.
+/// The pinned exports, and the limit on the rate at which they are sent.
 pub(crate) struct Exports {
     pinned: Mutex<BTreeMap<(NodeId, ShardRef), Pinned>>,
     bytes_per_second: u64,
+    /// The time at which the next chunk may be sent.
     next_turn: Mutex<Instant>,
 }
 
@@ -44,7 +50,7 @@ impl Exports {
         self.pinned.lock().retain(|_, pinned| pinned.used.elapsed() < MAX_IDLE);
     }
 
-    /// When `bytes` more may be sent.
+    /// Reserves time for sending `bytes` at the limited rate, and returns when the sending may begin.
     pub fn book(&self, bytes: u64) -> Instant {
         let mut next_turn = self.next_turn.lock();
         let turn = Instant::now().max(*next_turn);

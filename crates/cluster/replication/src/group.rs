@@ -1,9 +1,10 @@
 //! Group commit: the small writes that a node coordinates at about the same time share their round trips.
 //!
-//! A write takes three: a read of the log, a call to each replica, and a commit. Each costs about the
-//! same for one write as for a hundred, so a group makes each once for all its members. Nothing else
-//! is shared. Every write keeps its own task, parts, key, check, log entry, number and refusal, and
-//! one that has to repeat a step repeats it alone.
+//! A write takes three round trips: a read of the log, a call to each replica, and a commit. Each costs about
+//! the same for a hundred writes as for one, so a group makes each of them once for all its members.
+//!
+//! Nothing else is shared. Every write keeps its own task, parts, idempotency key, preconditions, log entry,
+//! number and refusal. A write that has to repeat a step repeats it alone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::Replication;
 use crate::messages::Store;
 
 pub(crate) const MAX_WRITES: usize = 256;
-/// How long the members that have reached a step wait for the rest, whose replicas may be slow.
+/// How long the members that have reached a step wait for the others, whose replicas may be slow.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(5);
 
 /// A write that waits for the next group.
@@ -27,13 +28,14 @@ pub(crate) struct WaitingWrite {
     joined: oneshot::Sender<Result<(Arc<ClusterState>, Group)>>,
 }
 
-/// A write's membership. Each step can be shared once. Dropping it tells the others not to wait.
+/// One write's membership of a group. Each step can be shared only once. Dropping this tells the other
+/// members not to wait for the write.
 pub(crate) struct Group {
     stores: Option<mpsc::UnboundedSender<Vec<StoreCall>>>,
     commits: Option<mpsc::UnboundedSender<CommitCall>>,
 }
 
-/// Where one member hears of a shared call. The outer error is the whole call's.
+/// The channel on which a member gets its result from a shared call. An error here is that of the whole call.
 type Reply<T> = oneshot::Sender<Result<T>>;
 type CommitCall = (Command, Reply<Outcome>);
 
@@ -44,7 +46,7 @@ pub(crate) struct StoreCall {
 }
 
 impl Group {
-    /// For a write that goes alone.
+    /// The membership of a write that is in no group, and makes all its calls alone.
     pub fn none() -> Self {
         Self { stores: None, commits: None }
     }
@@ -67,19 +69,21 @@ impl Group {
 }
 
 impl Replication {
-    /// Waits for a group to begin. The cluster state holds every command that was committed before this call.
+    /// Waits for the next group to begin. The cluster state that it returns holds every command that was
+    /// committed before this call.
     pub(crate) async fn join_group(&self) -> Result<(Arc<ClusterState>, Group)> {
         let (joined, has_joined) = oneshot::channel();
         _ = self.joining.send(WaitingWrite { since: Instant::now(), joined }).await;
         has_joined.await.map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))?
     }
 
-    /// Decides when each group begins: as soon as it has as many writes as were under way at once
-    /// during the last one, and at the latest when one has waited for `group_wait`.
+    /// The task that decides when each group begins. A group begins as soon as it has as many writes as were
+    /// under way at once during the last group, and at the latest when a write has waited for `group_wait`.
     ///
-    /// Clients that each wait for their last answer can all be in one group, and it begins when the
-    /// last of them is back. So a lone client never waits, and nor does a write after a lull. When
-    /// writes come from many clients, the groups grow until the time limit ends them.
+    /// If each client waits for one answer before it sends its next write, all the clients fit in one group,
+    /// which begins when the last of them is back. So a lone client never waits, and neither does a write
+    /// after a lull. When writes come from many independent clients, the groups grow until the time limit
+    /// ends them.
     pub(crate) async fn keep_grouping(self: Arc<Self>, mut waiting_writes: mpsc::Receiver<WaitingWrite>) {
         let wait = self.settings.group_wait;
         let mut expected = 1;
@@ -94,15 +98,18 @@ impl Replication {
             let size = members.len();
             let (running, ended) = oneshot::channel();
             tokio::spawn(self.clone().run_group(std::mem::take(&mut members), Arc::new(running)));
-            // A group that a failed node holds up must not hold up the next.
+            // The next group normally waits for this one to end, but not for long, since a failed node may be
+            // holding it up.
             _ = timeout(wait, ended).await;
             last_ended = Instant::now();
             expected = MAX_WRITES.min(size + waiting_writes.len());
         }
     }
 
-    /// `running` is dropped just before the last members are answered, so that their clients' next
-    /// writes don't count as having been under way beside these.
+    /// Makes the shared calls of one group.
+    ///
+    /// `running` is dropped just before the last members are answered, so that their clients' next writes
+    /// don't count as having been under way together with these.
     async fn run_group(self: Arc<Self>, members: Vec<WaitingWrite>, running: Arc<oneshot::Sender<()>>) {
         let cluster_state = self.log.read_index().await;
         let (stores, mut store_calls) = mpsc::unbounded_channel();
@@ -133,8 +140,8 @@ async fn commit_together(log: Arc<Log>, calls: Vec<CommitCall>, running: Arc<one
     reply_to_each(replies, outcomes);
 }
 
-/// The calls of all members that have yet to make theirs, or of those that make it soon after the
-/// first. `None` once every member has made its call or left.
+/// Collects one call from each remaining member, or from those whose call comes soon after the first. Returns
+/// `None` once every member has made its call or has left.
 async fn next_batch<T>(calls: &mut mpsc::UnboundedReceiver<T>) -> Option<Vec<T>> {
     let mut batch = vec![calls.recv().await?];
     let deadline = Instant::now() + STRAGGLER_WAIT;

@@ -1,4 +1,5 @@
-//! Reading a collection's writes back, in order and a page at a time, for a backup.
+//! Reads a collection's writes back from its shards, in order and a page at a time. Backups are made this
+//! way.
 
 use std::collections::BTreeMap;
 
@@ -11,11 +12,13 @@ use crate::Replication;
 use crate::messages::{HistoryRange, Request};
 
 const SHARDS_AT_ONCE: usize = 16;
-/// A page is about this many chunks, shared among the shards. A write is never divided.
+/// A page has about the size of this many chunks, divided among the shards. It may be larger, because a write
+/// is never split.
 const CHUNKS_PER_PAGE: u64 = 8;
 
 impl Replication {
-    /// The first of the writes above `after` and up to `through`: at least one, if there is any.
+    /// Returns the first page of the writes after `after` and up to `through`. It has at least one write, if
+    /// there is any.
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryPage> {
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(collection)?;
@@ -40,6 +43,7 @@ impl Replication {
         Ok(joined(stream::iter(asks).buffered(SHARDS_AT_ONCE).try_collect().await?, through))
     }
 
+    /// Asks the shard's replicas in turn, beginning with this node's own, until one answers.
     async fn ask_replicas(&self, shard: &ShardState, range: HistoryRange) -> Result<HistoryPage> {
         let mut nodes: Vec<NodeId> = shard.replicas.iter().map(|replica| replica.node).collect();
         nodes.sort_by_key(|&node| (node != self.me(), !self.log.seems_alive(node)));
@@ -67,7 +71,8 @@ impl Replication {
     }
 }
 
-/// The shards' pages as one, as far as all of them go.
+/// Merges the shards' pages into one. It ends where the shortest of them ends, since a later write might lack
+/// that shard's changes.
 fn joined(pages: Vec<HistoryPage>, through: Snapshot) -> HistoryPage {
     let through = pages.iter().map(|page| page.through).fold(through, Snapshot::min);
     let mut whole = HistoryPage { through, ..HistoryPage::default() };

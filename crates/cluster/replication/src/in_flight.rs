@@ -1,3 +1,5 @@
+//! Limits on the memory that writes in progress may hold.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -5,19 +7,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 
-/// What a request costs beside its bytes, so that the number of small ones is bounded too.
+/// What each request counts besides its own bytes, so that the number of small requests is bounded too.
 const OVERHEAD_BYTES: u64 = 64 << 10;
-/// What any peer may have, however much the others hold.
+/// What any peer may have in flight, however much the others hold.
 const LEAST_SHARE_BYTES: u64 = 16 * OVERHEAD_BYTES;
 
-/// Bounds the bytes of the requests in progress. A request that is alone always fits.
+/// Limits the total size of the requests in progress. A request that is alone is accepted whatever its size.
 pub(crate) struct InFlightLimit {
     limit_bytes: u64,
     used_bytes: Arc<AtomicU64>,
 }
 
-/// Bounds the bytes on their way to peers. None gets more than is still free, so those that take
-/// nothing can't stop the others.
+/// Limits the bytes on their way to peers. No peer may hold more than is still free of the total, so peers
+/// that have stopped answering can't take it all and starve the others.
 pub(crate) struct PeerLimits {
     for_one_bytes: u64,
     for_all_bytes: u64,

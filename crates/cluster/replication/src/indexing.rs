@@ -1,7 +1,8 @@
-//! Turning parts into segments, within the node's memory.
+//! Decodes and indexes parts, within the node's limit on memory.
 //!
-//! A write is admitted when its parts are stored, and only then can it be refused. Once committed, it is applied
-//! by every replica that stored it, however short of memory: or else a full node could not restart.
+//! A write can be refused for lack of memory only while its parts are being stored. Once it is committed,
+//! every replica that stored it must apply it, however short of memory the node is. Otherwise a full node
+//! could never restart.
 
 use std::sync::Arc;
 
@@ -13,21 +14,22 @@ use tideline_state::ChainLink;
 use crate::Replication;
 use crate::parts::{Part, ShardChanges};
 
-/// Deletes and purges that need no more memory than this are never refused for want of it.
+/// Deletes and purges that need no more memory than this are never refused, since they are how an operator
+/// makes room.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
 
-/// How a part came here.
+/// Where a part came from, which decides whether it may be refused.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// From a coordinator, which has yet to commit it.
+    /// From a coordinator that has not committed the write yet.
     Coordinator,
-    /// From the node's own log of parts, so it has been admitted before.
+    /// From this node's own log of parts, so the node has accepted it before.
     Disk,
-    /// From a peer, after its commit. This node missed it, or refused it.
+    /// From a peer, after the commit. This node missed the part when it was first sent, or refused it.
     Peer,
 }
 
-/// A part's changes, and the memory to index them.
+/// A part's changes, together with the memory that was reserved to index them.
 pub(crate) struct DecodedPart {
     schema: Arc<Schema>,
     shares: Vec<ShardChanges>,
@@ -35,27 +37,31 @@ pub(crate) struct DecodedPart {
     memory: Charge,
 }
 
-/// A part's shares, checked and ready to be applied.
+/// A part's changes, checked against the schema and ready to be applied.
 pub(crate) struct ReadyPart {
     pub shares: ReadyChanges,
     pub memory: Charge,
 }
 
 pub(crate) enum ReadyChanges {
+    /// The changes of each write, indexed as a segment of their own.
     Indexed(Vec<(Option<ChainLink>, PreparedWrite)>),
-    /// Too small to be worth a segment of their own. They are indexed with the writes around them.
+    /// Changes that are too few to be worth a segment of their own. They are indexed later, together with the
+    /// writes around them.
     Small(Vec<ShardChanges>),
 }
 
 impl DecodedPart {
-    /// A part of few bytes can still be much work, such as one of many ids.
+    /// Whether indexing this is bulk work. Even a part of few bytes can be, for example if it consists of
+    /// very many short ids.
     pub fn is_bulk(&self) -> bool {
         self.part_bytes >= BULK_BYTES || self.memory.bytes() >= 8 * BULK_BYTES
     }
 }
 
 impl Replication {
-    /// Decodes one of some parts that have `all_bytes` together. Fails with `memory_full`.
+    /// Decodes a part and reserves the memory to index it, or fails with `memory_full`. `all_bytes` is the
+    /// size of all the parts that arrived together, which decides whether this is done off the async threads.
     pub(crate) async fn decode_part(
         &self,
         schema: Arc<Schema>,

@@ -1,11 +1,16 @@
 //! Takes writes to the replicas of their shards, and keeps each replica equal to what the cluster state says.
 //!
-//! A write goes around the log. Its coordinator splits it into one *part* for each shard and stores
-//! each on a majority of that shard's replicas (`write`, `parts`); the log then orders one small
-//! record. Replicas watch the cluster state, find the parts that it names and apply them in order
-//! (`replica`). Every start is a rejoin: no replica serves before it has checked its files, replayed
-//! the log and found its content equal to the cluster state's chain. Concurrent small writes share their
-//! calls and syncs (`group`), and replicas index them together (`replica/gather`).
+//! The documents of a write never pass through the log. The node that coordinates the write splits it into
+//! one *part* for each shard, and stores each part on a majority of that shard's replicas (`write`, `parts`).
+//! The log then orders one small record that names the parts. Replicas watch the cluster state, find the
+//! parts that it names, and apply them in order (`replica`).
+//!
+//! A replica never trusts its own disk. After every start it checks its files, replays the writes that it
+//! lacks, and compares its content with the hash chain in the cluster state. Only then does it serve.
+//!
+//! Concurrent small writes share their calls and syncs (`group`), and replicas index them together
+//! (`replica::apply_batch`). `docs/explanation/safety/writes.md` argues why no acknowledged write is lost.
+//! This crate keeps two folders:
 //!
 //! ```text
 //! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
@@ -59,32 +64,34 @@ use space::SpaceReservations;
 pub use status::{ReplicaPhase, ReplicaStatus, ReplicationStatus};
 pub use write::{Check, Checked, IdempotencyKey};
 
-/// One node's share of replication.
+/// One node's replicas and stored parts, and the coordinator of the writes that reach the node.
 pub struct Replication {
     env: Env,
     network: Arc<dyn Network>,
     log: Arc<Log>,
     settings: Settings,
-    /// Set once the parts on disk have been found.
+    /// Set once the files of parts have been read at the start.
     parts: OnceLock<PartStore>,
     prepared: PreparedCache,
     exports: Exports,
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<group::WaitingWrite>,
     replica_table: watch::Sender<ReplicaTable>,
-    /// The collections of the replicas that have lately left the roster.
+    /// The collections of the replicas that have just deleted themselves. The supervisor checks whether they
+    /// are wanted again.
     retired: Mutex<BTreeSet<CollectionId>>,
     has_retired: Notify,
-    /// Rung when a replica has progress to report.
+    /// Signalled when a replica has a new checkpoint to report.
     progressed: Notify,
-    /// The bytes of the writes that this node coordinates, and of the parts that it is storing.
+    /// Limits the bytes of the writes that this node is coordinating.
     coordinating: InFlightLimit,
+    /// Limits the bytes of the parts that this node is storing for coordinators.
     storing: InFlightLimit,
-    /// The bytes on their way to each peer, so that a paused one can't fill this node's memory.
+    /// Limits the bytes on their way to each peer, so that a paused peer can't fill this node's memory.
     sending: PeerLimits,
     work_limits: WorkLimits,
     space: SpaceReservations,
-    /// What the open replicas of each collection share.
+    /// The bases that rotate each collection's vectors, which its open replicas share.
     bases: Mutex<BTreeMap<CollectionId, Weak<Bases>>>,
     merges: AtomicU64,
 }
@@ -92,26 +99,27 @@ pub struct Replication {
 /// The replicas on this node.
 #[derive(Default)]
 struct ReplicaTable {
-    /// `None` until this start is registered. There are no replicas before.
+    /// `None` until this start of the node is registered. No replica is started before that.
     incarnation: Option<Incarnation>,
-    /// The cluster state's `placed_at` when it was last searched for this node's shards.
+    /// The cluster state's `placed_at` when the table was last brought up to date.
     placed_at: Option<Snapshot>,
     replicas: BTreeMap<ShardRef, Arc<Replica>>,
 }
 
-/// Bounds each kind of heavy work, however many replicas want it.
+/// Limits how many jobs of each heavy kind run at once, however many replicas want one.
 struct WorkLimits {
     applying: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
-    /// For those that the memory has no room for. They must run, but not all at once.
+    /// For the checkpoints for which no memory could be reserved. They must run anyway, but only one at a
+    /// time.
     tight_checkpoints: Semaphore,
     merges: Semaphore,
     copies: Semaphore,
 }
 
 impl Replication {
-    /// Returns at once; the node registers and its replicas rejoin in the background.
+    /// Returns at once. The node registers, and its replicas rejoin, in the background.
     pub fn start(env: Env, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
         let (joining, waiting_writes) = mpsc::channel(group::MAX_WRITES);
         let node = Arc::new(Self {
@@ -130,7 +138,8 @@ impl Replication {
             progressed: Notify::new(),
             coordinating: InFlightLimit::new(settings.memory_bytes),
             storing: InFlightLimit::new(settings.memory_bytes),
-            // A write goes to three replicas or so, and the slowest may get it after its commit.
+            // All peers together may have four times what is being coordinated. Each write goes to about
+            // three replicas, and the slowest may still be receiving it after the commit.
             sending: PeerLimits::new(settings.memory_bytes / 2, 4 * settings.memory_bytes),
             work_limits: WorkLimits {
                 applying: Semaphore::new(settings.cores.max(2)),
@@ -148,8 +157,11 @@ impl Replication {
         node
     }
 
-    /// This node's replica at snapshot `at`. `needs` is the shard's last write in the coordinator's
-    /// cluster state, or `at` if that is less. Waits briefly for a replica that is merely behind.
+    /// Returns a view of this node's replica at snapshot `at`. It waits briefly if the replica is merely
+    /// behind.
+    ///
+    /// `needs` is the write that the replica must have applied first. The coordinator takes it from
+    /// [`tideline_state::ShardState::needed_for`].
     pub async fn view(
         &self,
         shard_ref: ShardRef,
@@ -168,8 +180,8 @@ impl Replication {
         })
     }
 
-    /// For each shard and the write that it needs, what [`Self::view`] gives if it need not wait and does
-    /// not fail. That is the usual case, and this way it costs far less.
+    /// A much cheaper form of [`Self::view`] for many shards, each with the write that it needs. A shard's
+    /// result is `None` if `view` would have to wait or would fail, which is rare.
     pub fn views_at_once(
         &self,
         wanted: impl Iterator<Item = (ShardRef, Snapshot)>,
@@ -189,8 +201,9 @@ impl Replication {
         wanted.map(view).collect()
     }
 
-    /// Whether this node can tell, with no message and no wait, that the newest snapshot of `collection` has the
-    /// document: its own replica has it, and none of the writes that that has yet to apply may delete it.
+    /// Whether this node can tell, without a message or a wait, that the document exists in the newest
+    /// snapshot of `collection`. That is so if its own replica has the document, and none of the writes that
+    /// the replica has yet to apply could delete it.
     pub fn surely_has(&self, collection: &Collection, id: &DocId) -> bool {
         let shard_ref = ShardRef { collection: collection.id, shard: id.shard(collection.shard_count()) };
         let Some((shard, index)) =
@@ -203,18 +216,20 @@ impl Replication {
             && index.view(applied).has(id)
     }
 
-    /// A read found the replica damaged. It stops serving until it has rejoined.
+    /// Says that a read found the replica damaged. It stops serving until it has checked its files, and has
+    /// replaced them if need be.
     pub fn report_damage(&self, shard_ref: ShardRef) {
         if let Some(replica) = self.replica(shard_ref) {
             replica.suspect();
         }
     }
 
-    /// Whether this start is registered and every replica on the node serves.
+    /// Whether this start of the node is registered, and every replica that the cluster counts on is serving.
     pub fn is_ready(&self) -> bool {
         let cluster_state = self.log.cluster_state();
         let replica_table = self.replica_table.borrow();
-        // Neither a move's newcomer nor a new collection's first moments take a node out of service.
+        // A node stays ready while a replica is being moved to it, and during the first moments of a new
+        // collection.
         let is_owed = |shard_ref| {
             cluster_state
                 .shard(shard_ref)
@@ -235,7 +250,8 @@ impl Replication {
         }
     }
 
-    /// The log's usual feed is paced, and may come through a node that is paused.
+    /// Fetches the log up to `position` if this node is behind. Commands normally arrive at a limited pace,
+    /// and through a parent that may be paused, which is too slow for a waiting search.
     async fn catch_up_to(&self, position: Snapshot, coordinator: NodeId) {
         if self.log.cluster_state().position() >= position
             || self.replica_table.borrow().incarnation.is_none()
@@ -256,7 +272,8 @@ impl Replication {
         }
     }
 
-    /// Waits if the collection is too new for the roster.
+    /// Looks a replica up. If its collection is so new that the table doesn't know it yet, this waits for the
+    /// table.
     async fn await_replica(&self, shard_ref: ShardRef) -> Result<Arc<Replica>> {
         let mut replica_table = self.replica_table.subscribe();
         let knows =
@@ -296,7 +313,7 @@ impl Replication {
         self.parts.get().expect("parts are opened before the node registers")
     }
 
-    /// Runs blocking `work` on about so many `bytes`, once there is a free turn.
+    /// Runs blocking `work` on about `bytes` bytes, once the semaphore has a permit for it.
     async fn run_limited<T: Send + 'static>(
         &self,
         work_limits: &Semaphore,

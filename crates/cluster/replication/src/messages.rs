@@ -1,5 +1,7 @@
-//! What nodes ask of each other. Any request may be handled twice. Those of `Service::Replication`
-//! may come through a relay, and so must not depend on who sent them.
+//! What nodes ask of each other about writes and replicas.
+//!
+//! Any request may be handled twice. Those of `Service::Replication` may come through a relay, so their
+//! handlers must not depend on who sent them.
 
 use std::sync::Arc;
 
@@ -13,30 +15,33 @@ use crate::parts::Part;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Replies with a `Result<Incarnation>` for each: that start of the node has its parts synced.
+    /// Asks the node to sync the parts of some writes. The reply has a `Result<Incarnation>` for each write,
+    /// which names the start of the node that did so.
     Store(Vec<Store>),
-    /// Replies `Supply<Bytes>`.
+    /// Asks for the part with this name. The reply is a `Supply<Bytes>`.
     Part(Digest),
-    /// Asks for a checkpoint that goes at least `through` a write. Replies `Supply<Listing>`.
+    /// Asks for a checkpoint that includes the write `through`. The reply is a `Supply` of the list of its
+    /// files.
     Export { shard: ShardRef, through: Snapshot },
-    /// A piece of a file that was listed for the caller. Replies `Result<Bytes>`.
+    /// Asks for a piece of a file of that checkpoint. The reply is a `Result<Bytes>`.
     Chunk { shard: ShardRef, file: Digest, offset: u64 },
-    /// Replies `Vec<ReplicaStatus>`.
+    /// The reply is a `Vec<ReplicaStatus>`.
     Status,
-    /// Replies `Result<HistoryPage>`.
+    /// The reply is a `Result<HistoryPage>`.
     History(HistoryRange),
 }
 
-/// All of one write's parts that belong on a node.
+/// All the parts of one write that belong on one node.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Store {
     pub schema: Arc<Schema>,
-    /// The node keeps the parts until the cluster state has reached this.
+    /// The node must keep the parts until a commit with this expiry would be refused.
     pub expires: Snapshot,
     pub parts: Vec<Part>,
-    /// The whole write is small, so its parts are indexed only after the commit, together with others.
+    /// Whether the whole write is small. Its parts are then indexed only after the commit, together with
+    /// other writes.
     pub is_small: bool,
-    /// Who is charged for indexing a large write.
+    /// Whose share of the CPU is charged for indexing a large write.
     pub account: Option<Account>,
 }
 
@@ -46,7 +51,7 @@ impl Store {
     }
 }
 
-/// One shard's share of a page.
+/// Asks one shard for about `bytes` bytes of its writes after `after` and up to `through`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct HistoryRange {
     pub shard: ShardRef,
@@ -67,10 +72,12 @@ impl Request {
     }
 }
 
+/// A node's answer when it is asked for a part or a checkpoint.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Supply<T> {
     Here(T),
-    /// The node can't tell yet, or can't be reached.
+    /// The node can't tell yet, or can't be reached. It may have the data.
     Unknown,
+    /// The node surely doesn't have it. Data counts as lost only if every replica says this.
     Absent,
 }

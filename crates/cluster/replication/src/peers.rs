@@ -1,4 +1,4 @@
-//! Asking other nodes.
+//! Calls to other nodes: which connection they take, and how several peers are asked for the same data.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,13 +15,14 @@ use tokio::time::timeout;
 use crate::messages::{Request, Supply};
 use crate::{ReplicaStatus, Replication};
 
-/// How long a peer has to itself before the next is asked too.
+/// How long a peer is given before the next one is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// Messages beyond this size are encoded and decoded off the async threads.
 const LARGE_BYTES: u64 = 1 << 20;
 
 impl Replication {
-    /// What each node that answers promptly says of its replicas. It is for operators only.
+    /// Asks every node for the status of its replicas, and leaves out those that don't answer promptly. This
+    /// is only for showing to operators.
     pub async fn replicas_everywhere(&self) -> BTreeMap<NodeId, Vec<ReplicaStatus>> {
         let ask = |node| async move {
             Some((
@@ -36,7 +37,8 @@ impl Replication {
             .collect()
     }
 
-    /// A call that moves about `bytes`, one way or the other. `None` if there is no reply.
+    /// Makes a call that carries about `bytes` bytes in one direction or the other. Returns `None` if there
+    /// is no reply.
     pub(crate) async fn ask<Reply>(&self, to: NodeId, request: Request, bytes: u64) -> Option<Reply>
     where
         Reply: DeserializeOwned + Send + 'static,
@@ -44,8 +46,10 @@ impl Replication {
         self.ask_among(to, request, bytes, bytes).await
     }
 
-    /// One of several calls that move `all_bytes` together. If that is little, they take the links that
-    /// searches keep open. Bulk would be in their way, and is worth connections of its own.
+    /// Makes one of several calls that together carry `all_bytes` bytes.
+    ///
+    /// If that is little, the calls go along the grid, on the connections that searches keep open. Bulk would
+    /// delay those searches, and is worth direct connections.
     pub(crate) async fn ask_among<Reply>(
         &self,
         to: NodeId,
@@ -68,6 +72,8 @@ impl Replication {
         self.transcode(reply.len() as u64, move || decode(&reply)).await
     }
 
+    /// Runs the encoding or decoding of `bytes` bytes: in place if they are few, and otherwise on a blocking
+    /// thread.
     pub(crate) async fn transcode<T: Send + 'static>(
         &self,
         bytes: u64,
@@ -77,8 +83,8 @@ impl Replication {
     }
 }
 
-/// Asks one peer after another, without waiting long for any, until one supplies. It is `Absent`
-/// only if all say so.
+/// Asks one peer after another, without waiting long for any, until one has the data. The result is `Absent`
+/// only if every peer says so.
 pub(crate) async fn first_to_supply<T, Asking>(
     peers: &[NodeId],
     ask: impl Fn(NodeId) -> Asking,

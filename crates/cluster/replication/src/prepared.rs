@@ -1,3 +1,6 @@
+//! Holds parts that were indexed while their writes were still being committed, so that applying them takes
+//! little time.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +12,12 @@ use tokio::time::Instant;
 
 use crate::indexing::ReadyPart;
 
-/// By then the write was abandoned, or the replica came by the part in another way.
+/// An entry that is still here after this long will not be asked for. Either its write was abandoned, or the
+/// replica got the part in another way.
 const MAX_AGE: Duration = Duration::from_secs(30);
 
-/// Parts that were made ready ahead of their commits, so that applying one takes little time. One that is
-/// missing here is simply read from the disk.
+/// A cache of parts that are ready to be applied. A part that is missing here is simply read from the disk
+/// again.
 pub(crate) struct PreparedCache {
     limit_bytes: u64,
     content: Mutex<Content>,
@@ -37,7 +41,7 @@ impl PreparedCache {
         Self { limit_bytes, content: Mutex::default() }
     }
 
-    /// Keeps what `work` makes of the part, unless the cache has it already or is full.
+    /// Runs `work` and keeps its result, unless the cache already has the part or is full.
     pub async fn fill(
         &self,
         name: Digest,
@@ -50,7 +54,7 @@ impl PreparedCache {
         Ok(())
     }
 
-    /// Waits if the part is being indexed right now.
+    /// Removes a part from the cache. If it is being indexed right now, this waits for that.
     pub async fn take(&self, name: Digest) -> Option<ReadyPart> {
         let slot = {
             let mut content = self.content.lock();

@@ -1,4 +1,5 @@
-//! Counts the replies to one round of storing a write's parts. No IO.
+//! Counts the replies to one round of storing a write's parts, and says when each part is on a majority of
+//! its replicas. This module does no IO.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,10 +8,10 @@ use tideline_state::{Collection, Incarnation, ShardState};
 
 pub(crate) struct QuorumTracker<'a> {
     collection: &'a Collection,
-    /// The shards whose parts each node is sent.
+    /// For each node, the shards whose parts it is sent.
     shares: BTreeMap<NodeId, Vec<ShardId>>,
     replies: BTreeMap<NodeId, Result<Incarnation>>,
-    /// Shards whose part is not yet on a majority.
+    /// The shards whose part is not on a majority yet.
     lacking: BTreeSet<ShardId>,
 }
 
@@ -30,7 +31,7 @@ impl<'a> QuorumTracker<'a> {
         &self.shares
     }
 
-    /// Fails as soon as some shard can no longer reach a majority.
+    /// Records a node's reply. It fails as soon as some shard can no longer reach a majority.
     pub fn record(&mut self, node: NodeId, reply: Result<Incarnation>) -> Result<()> {
         self.replies.insert(node, reply);
         let mut failed_shards = Vec::new();
@@ -49,12 +50,14 @@ impl<'a> QuorumTracker<'a> {
         self.lacking.is_empty()
     }
 
+    /// The nodes that have confirmed the shard's part, each with the incarnation in which it did so.
     pub fn holders(&self, shard: ShardId) -> Vec<(NodeId, Incarnation)> {
         let stored = |node| Some((node, *self.replies.get(&node)?.as_ref().ok()?));
         self.shard(shard).holders().filter_map(|replica| stored(replica.node)).collect()
     }
 
-    /// Names the cause that a client or an operator can do most about.
+    /// Builds the error for a shard that can't reach a majority. Of the replicas' reasons, it names the one
+    /// that a client or an operator can do most about.
     fn quorum_error(&self, shard: ShardId) -> Error {
         let refusal = |node| Some((node, self.replies.get(&node)?.as_ref().err()?));
         let refusals = self.shard(shard).holders().filter_map(|replica| refusal(replica.node));

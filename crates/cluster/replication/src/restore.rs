@@ -1,4 +1,4 @@
-//! Bringing an archive's writes back under their old numbers, many to a commit.
+//! Restores the writes of an archive under their original numbers, many in each commit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,17 +11,18 @@ use crate::Replication;
 use crate::group::Group;
 use crate::parts::{Part, ShardChanges, Split, by_shard};
 
-/// Old writes, divided among the new shards.
+/// Consecutive writes of an archive, divided among the shards of the new collection.
 struct ArchivedWrites {
+    /// The collection's hash chain after these writes.
     head: ChainLink,
     purges: bool,
-    /// With each shard's own chain after them.
+    /// For each shard, its own hash chain after these writes, and its changes from each of them.
     shards: BTreeMap<ShardId, (ChainLink, Vec<ShardChanges>)>,
 }
 
 impl Replication {
-    /// Appends those of `writes` that the collection lacks. They must bring its hash chain to `chain`,
-    /// so a run that is out of turn or damaged changes nothing.
+    /// Appends those of `writes` that the collection doesn't have yet. They must bring its hash chain to
+    /// `chain`, so a batch that is damaged or out of order changes nothing.
     pub async fn restore(
         self: &Arc<Self>,
         collection: &str,
@@ -91,8 +92,9 @@ impl ArchivedWrites {
         }
     }
 
-    /// The parts, the collection's head, and the head of each part's shard. The cluster state takes those
-    /// heads in place of the digests that it would extend its chains with.
+    /// Returns the parts, the collection's new hash chain, and the new chain of each part's shard. The
+    /// cluster state takes these chains as they are, since it can't compute them from a commit that stands
+    /// for many writes.
     fn split(self, collection: &Collection, salt: u128) -> (Split, ChainLink, Vec<ChainLink>) {
         let part = |(shard, (head, shares)): (ShardId, (ChainLink, Vec<ShardChanges>))| {
             ((Part::new(collection, shard, salt, shares), Default::default()), head)

@@ -1,5 +1,7 @@
-//! Answering other nodes. Replicas that are still rejoining give what they have too, or a cluster
-//! whose nodes all died would wait for ever.
+//! Answers the requests of other nodes.
+//!
+//! A replica that is still rejoining supplies what it has, just like one that serves. Otherwise the replicas
+//! of a cluster whose nodes had all restarted would wait for each other for ever.
 
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
@@ -30,7 +32,7 @@ impl Replication {
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;
-                // Encoding is what reads its pages from the disk.
+                // The chunk is memory-mapped, so encoding it is what reads it from the disk.
                 self.env.blocking(move || encode(&chunk)).await
             }
             Request::History(range) => {
@@ -43,7 +45,8 @@ impl Replication {
         })
     }
 
-    /// Each write succeeds or fails alone, but they reach the disk together and so share a sync.
+    /// Stores the parts of several writes. Each write succeeds or fails alone, but they reach the disk
+    /// together and so share a sync.
     pub(crate) async fn store_all(&self, stores: Vec<Store>) -> Vec<Result<Incarnation>> {
         let store_parts = |store: Store| {
             RequestContext::new(store.account.unwrap_or_default()).scope(self.store_parts(store))
@@ -51,8 +54,8 @@ impl Replication {
         join_all(stores.into_iter().map(store_parts)).await
     }
 
-    /// Syncs the parts, and indexes those of a large write. A bulk load thus waits for its own
-    /// indexing, and searches don't.
+    /// Syncs one write's parts, and at the same time indexes them if the write is large. A bulk load thus
+    /// waits for its own indexing, and searches don't have to.
     async fn store_parts(
         &self,
         Store { schema, expires, parts, is_small, .. }: Store,
@@ -77,7 +80,9 @@ impl Replication {
         stored.and(indexed).map(|_| incarnation)
     }
 
-    /// Only a checkpoint lets parts go. So if they took the room that it needs, the disk would stay full for good.
+    /// Checks that the disk would still have room for a checkpoint after taking this part. Only a checkpoint
+    /// allows parts to be deleted, so if parts took the room that it needs, the disk would stay full for
+    /// good.
     async fn await_space_to_checkpoint(&self, part: &Part, all_bytes: u64) -> Result<()> {
         let Some(replica) = self.replica(part.shard) else { return Ok(()) };
         let unsaved_bytes = replica.await_checkpoints(&self.settings).await + part.size();
@@ -108,6 +113,8 @@ impl Replication {
         }
     }
 
+    /// Pins a checkpoint that includes the write `through` for the peer `to`, and returns the list of its
+    /// files.
     async fn export(&self, to: NodeId, shard_ref: ShardRef, through: Snapshot) -> Supply<FileListing> {
         let Some(replica) = self.replica(shard_ref) else { return Supply::Unknown };
         let index = match replica.index_through(through) {

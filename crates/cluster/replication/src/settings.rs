@@ -1,3 +1,5 @@
+//! The sizes, limits and intervals of replication.
+
 use std::num::NonZero;
 use std::time::Duration;
 
@@ -6,53 +8,62 @@ use tideline_state::{Backlog, ShardState};
 const MIB: u64 = 1 << 20;
 
 pub(crate) const COPIES_AT_ONCE: usize = 4;
-/// A call may take this much longer for each byte: that is 1 MB a second.
+/// A call's timeout grows by this much for each byte that it carries, which allows for a link of 1 MB a
+/// second.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 
-/// None of these bears on safety, and nodes need not agree on them.
+/// None of these settings bears on safety, and nodes need not agree on them.
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub index: tideline_index::Settings,
-    /// Bounds indexing, checking and merging.
+    /// The number of cores, which sets how many indexing, checking and merging jobs run at once.
     pub cores: usize,
-    /// Bounds each of: writes being coordinated, parts being stored, and parts indexed but not applied.
+    /// The limit for each of three uses of memory: writes that are being coordinated, parts that are being
+    /// stored, and parts that are indexed but not yet applied.
     pub memory_bytes: u64,
-    /// Free space that is left to the log.
+    /// Writes are refused when less disk space than this is free, so that the Raft log and checkpoints can
+    /// still be written.
     pub reserve_bytes: u64,
     /// How long a small call to a peer may take.
     pub call_timeout: Duration,
-    /// How long a request waits for a node or a replica that is nearly there.
+    /// How long a request waits for a node that is starting, or a replica that is slightly behind.
     pub readiness_timeout: Duration,
-    /// How many log positions a stored part waits for its commit.
+    /// For how many positions of the log a stored part waits for its commit.
     pub part_lifetime: u64,
     /// How long an overdue part waits before its holder asks the log to expire it. See `parts/abandoned.rs`.
     pub abandoned_part_grace: Duration,
+    /// The size at which a new file of parts is begun.
     pub part_file_bytes: u64,
     /// A replica that has more than this to apply refuses new parts.
     pub max_lag: Backlog,
-    /// A write of fewer bytes than this joins a group, and its replicas gather it with others.
+    /// A write of fewer bytes than this is small. It joins a group commit, and its replicas index it together
+    /// with other writes.
     pub small_write_bytes: u64,
     /// The longest that a small write waits for others to join its group.
     pub group_wait: Duration,
-    /// While no search needs them, a replica leaves up to this many committed writes unapplied, for
-    /// up to `apply_delay`, so that it can index them together.
+    /// While no search needs them, a replica leaves up to this many committed writes unapplied, so that it
+    /// can index them together.
     pub apply_batch: Backlog,
+    /// The longest that it leaves them unapplied.
     pub apply_delay: Duration,
-    /// A replica that falls further behind its peers' checkpoints has to copy one.
+    /// How much of a shard's queue is kept for a replica that is behind. One that falls further behind has to
+    /// copy a peer's checkpoint.
     pub keep_for_stragglers: Backlog,
-    /// Kept instead for a replica that may be copying, so that the copy is not out of date when it ends.
-    /// It stays short of the length at which a queue refuses writes.
+    /// How much is kept instead while a replica may be copying, so that its copy is not already out of date
+    /// when it ends. This stays below the length at which a queue refuses writes.
     pub keep_for_copies: Backlog,
-    /// A shorter limit on that queue, so that a simulation can reach it.
+    /// Lowers the length at which a queue refuses writes, so that a simulation can reach it.
     pub max_pending: Option<usize>,
-    /// A replica checkpoints once it has applied more than this, or after `checkpoint_age`.
+    /// A replica writes a checkpoint once its unsaved writes exceed this, or the oldest of them is
+    /// `checkpoint_age` old.
     pub checkpoint_after: Backlog,
     pub checkpoint_age: Duration,
-    /// The least time between two reports of progress, and between two collections of parts.
+    /// The least time between two reports of checkpoints, and between two garbage collections of parts.
     pub maintenance_interval: Duration,
-    /// The size of one step of a copy or a scrub. Less than a huge page would not be cached as one.
+    /// The size of one step of a copy or a scrub. It is at least a huge page, so that the kernel can cache
+    /// copied files in huge pages.
     pub chunk_bytes: u64,
-    /// What a node sends to all that copy from it.
+    /// The rate at which a node sends to all peers that copy from it, together.
     pub copy_bytes_per_second: u64,
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub.
@@ -91,7 +102,7 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// A few dozen small writes reach every threshold.
+    /// Settings for tests, under which a few dozen small writes reach every threshold.
     pub fn small() -> Self {
         Self {
             index: tideline_index::Settings::small(),
@@ -115,15 +126,16 @@ impl Settings {
         }
     }
 
-    /// Shrinks what a node holds at once to fit its limit. In particular no segment grows so large that it
-    /// could not be rewritten for a purge in the memory that writes leave free.
+    /// Lowers the settings to suit a node with a memory limit of `limit_bytes`. In particular, no segment may
+    /// grow so large that it could not be rewritten for a purge in the memory that writes leave free.
     pub fn fit_memory(&mut self, limit_bytes: u64) {
         self.memory_bytes = self.memory_bytes.min(limit_bytes / 8);
         self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
         self.checkpoint_after.bytes = self.checkpoint_after.bytes.min(limit_bytes / 64);
     }
 
-    /// A checkpoint may use half of the reserve, because it lets parts be collected.
+    /// The disk space that a checkpoint must leave free. It may use half of the reserve, because it allows
+    /// parts to be deleted.
     pub(crate) fn checkpoint_min_free_bytes(&self) -> u64 {
         self.reserve_bytes / 2
     }

@@ -1,7 +1,7 @@
-//! Room on the disk and in memory for the large jobs of the background: copies, merges and erasures.
+//! Reserves disk space and memory for the large background jobs: copies, merges and erasures.
 //!
-//! A job begins only when all that it will write fits beside what the running ones have yet to write. Otherwise
-//! several could each get halfway, and together hold the disk at its reserve, where writes are refused.
+//! A job begins only if all that it will write fits beside what the running jobs have yet to write. Otherwise
+//! several jobs could each get halfway, and together keep the disk so full that writes are refused.
 
 use std::sync::Arc;
 
@@ -9,12 +9,13 @@ use tideline_index::RewriteCost;
 use tideline_model::{Error, ErrorCode, Result};
 use tideline_runtime::{ByteAccount, Charge, Disk, Env, Memory, Purpose};
 
-/// Clones share the reservations. Its methods may block on the disk.
+/// The disk space that running jobs have reserved. Clones share it. The methods may block on the disk.
 #[derive(Clone)]
 pub(crate) struct SpaceReservations {
     disk: Arc<dyn Disk>,
     memory: Memory,
-    /// The disk's reserve, and a quarter more, so that small writes go on beside a job that only just fits.
+    /// The space that jobs leave free: the disk's reserve and a quarter more, so that small writes go on
+    /// beside a job that only just fits.
     margin_bytes: u64,
     reserved: ByteAccount,
 }
@@ -29,13 +30,13 @@ impl SpaceReservations {
         }
     }
 
-    /// Fails with `disk_full` or `memory_full`.
+    /// Reserves both disk space and memory, or fails with `disk_full` or `memory_full`.
     pub fn reserve(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
         let memory = self.memory.reserve(needs.memory_bytes, Purpose::Maintenance)?;
         Ok([self.reserve_disk(needs.disk_bytes)?, memory])
     }
 
-    /// Fails with `disk_full`.
+    /// Reserves disk space, or fails with `disk_full`.
     pub fn reserve_disk(&self, bytes: u64) -> Result<Charge> {
         let usable_bytes = self.usable_bytes()?;
         self.reserved.charge_within(bytes, usable_bytes).ok_or_else(|| {
@@ -45,7 +46,7 @@ impl SpaceReservations {
         })
     }
 
-    /// What one job could have if no other ran.
+    /// The disk space that one job could have if no other were running.
     pub fn usable_bytes(&self) -> Result<u64> {
         Ok(free_bytes(&*self.disk)?.saturating_sub(self.margin_bytes))
     }

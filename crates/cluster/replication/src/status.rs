@@ -6,12 +6,12 @@ use tideline_state::{Backlog, Incarnation, ShardRef};
 
 #[derive(Clone, Debug, Default)]
 pub struct ReplicationStatus {
-    /// `None` until this start is registered.
+    /// `None` until this start of the node is registered.
     pub incarnation: Option<Incarnation>,
     pub replicas: Vec<ReplicaStatus>,
     /// The size of the log of parts.
     pub part_bytes: u64,
-    /// Merges of files since this start.
+    /// How many merges of segment files have ended since the node started.
     pub merges: u64,
 }
 
@@ -19,25 +19,29 @@ pub struct ReplicationStatus {
 pub struct ReplicaStatus {
     pub shard: ShardRef,
     pub phase: ReplicaPhase,
+    /// The last write that searches can see.
     pub applied: Snapshot,
+    /// The last write in the replica's checkpoint.
     pub durable: Snapshot,
-    /// The writes that it knows of and has yet to apply.
+    /// The committed writes that the replica knows of and has yet to apply.
     pub lag: Backlog,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaPhase {
-    /// Of a collection that has just been created. Searches wait the moment that it takes.
+    /// The collection has just been created. Searches wait for the moment that it takes to open the replica.
     Starting,
-    /// Checking its files, replaying the log, or comparing its content with the cluster state's chain.
+    /// The replica is checking its files, replaying writes, or comparing its content with the hash chain.
     Rejoining,
+    /// The replica is copying a peer's checkpoint.
     Copying {
         from: NodeId,
         copied_bytes: u64,
         total_bytes: u64,
     },
     Serving,
-    /// What it needs is damaged or missing on every replica. It keeps asking.
+    /// Data that the replica needs is damaged or missing on every replica. It keeps asking, in case a disk
+    /// comes back.
     Lost(Error),
 }
 

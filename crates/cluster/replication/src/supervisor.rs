@@ -1,4 +1,5 @@
-//! The tasks that a node has one of: they register it, keep its roster, report and collect.
+//! The node-wide background tasks. They register the node, start its replicas, report their checkpoints to
+//! the log, and delete the parts that are no longer needed.
 
 use std::io;
 use std::sync::Arc;
@@ -15,13 +16,15 @@ use crate::{Replication, Settings};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
-/// After a start every replica has news, and one entry of the log must stay small enough for any link.
+/// The most replicas in one report. After a start every replica has something to report, and one entry of the
+/// log must stay small enough for any link.
 const REPLICAS_PER_REPORT: usize = 2048;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Chores are done this often even if the cluster state stands still.
+/// Garbage is collected at least this often, even if the cluster state doesn't change.
 const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Replication {
+    /// Reads the disk, registers this start of the node, and then starts all other tasks.
     pub(crate) async fn supervise(self: Arc<Self>) {
         let on_disk = loop {
             match self.survey_disk().await {
@@ -34,7 +37,8 @@ impl Replication {
         let incarnation = loop {
             match self.register(nonce).await {
                 Ok(incarnation) => break incarnation,
-                // A node that has just started has yet to hear of a leader, and `/readyz` says so.
+                // This is normal for a node that has just started and has yet to hear of a leader, and
+                // `/readyz` already says so.
                 Err(error) if error.code == ErrorCode::NoQuorum => {
                     tracing::debug!(%error, "not registered yet")
                 }
@@ -43,7 +47,8 @@ impl Replication {
             sleep(RETRY_AFTER).await;
         };
         tracing::info!(position = %incarnation.0, "registered");
-        // From here on the cluster state holds the registration, and so every commit that counted on an earlier start.
+        // From here on the cluster state includes the registration. It therefore also includes every commit
+        // that counted on an earlier start of this node.
         tokio::spawn(self.clone().report_progress(incarnation));
         tokio::spawn(self.clone().keep_collecting_garbage());
         tokio::spawn(self.clone().keep_expiring_parts());
@@ -65,16 +70,18 @@ impl Replication {
         Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
     }
 
-    /// Starts a replica for each shard that is placed here or was left on the disk, and shows each
-    /// its shard whenever that changes. A node may hold tens of thousands, so it looks only at those
-    /// of the collections that have changed.
+    /// Starts a replica for each shard that is placed on this node or was left on its disk, and updates each
+    /// replica's goal when its shard changes.
+    ///
+    /// A node may hold tens of thousands of replicas, so it looks only at those of the collections that have
+    /// changed.
     async fn keep_replica_table(self: &Arc<Self>, incarnation: Incarnation, mut on_disk: Vec<ShardRef>) {
         let mut changes = self.log.changes();
         let mut before = Arc::<ClusterState>::default();
         loop {
             let cluster_state = changes.borrow_and_update().clone();
             let changed = cluster_state.collections_changed_since(&before);
-            // A replica may be wanted again by the time that it has deleted itself.
+            // A shard may have been placed here again while its old replica was deleting itself.
             let retired = std::mem::take(&mut *self.retired.lock());
             if !retired.is_empty() || self.replica_table.borrow().placed_at != Some(cluster_state.placed_at())
             {
@@ -124,7 +131,7 @@ impl Replication {
         });
     }
 
-    /// Tells the log, of every checkpoint that it doesn't know.
+    /// Reports to the log every checkpoint that the cluster state doesn't know of yet.
     async fn report_progress(self: Arc<Self>, incarnation: Incarnation) {
         loop {
             self.progressed.notified().await;
@@ -157,7 +164,8 @@ impl Replication {
         }
     }
 
-    /// Whether a peer has not reported since it started, or is alive and behind the queue.
+    /// Whether some peer may be copying this shard, so that more of its queue should be kept. That is so if
+    /// the peer has not reported since it started, or is alive and lacks writes that have been trimmed.
     fn awaits_copy(&self, shard: &ShardState) -> bool {
         let mut peers = shard.holders().filter(|holder| holder.node != self.me());
         peers.any(|peer| {

@@ -1,4 +1,4 @@
-//! Leases and tallies at their exact limits, against a cluster state and without a cluster.
+//! Leases and quorums at their exact limits, tested against a cluster state without a running cluster.
 
 use std::time::Duration;
 

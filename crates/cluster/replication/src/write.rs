@@ -1,4 +1,5 @@
-//! The coordinator's side of a write: split, store, commit.
+//! The coordinator's side of a write. It splits the write into parts, stores each on a majority of its
+//! shard's replicas, and commits a record of that to the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,22 +22,25 @@ use crate::messages::{Request, Store};
 use crate::parts::Split;
 use crate::quorum::QuorumTracker;
 
-/// How often a write is stored afresh because a node restarted, a replica moved or its parts expired.
+/// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, or
+/// its parts expired before the commit.
 const MAX_ROUNDS: usize = 4;
-/// How often a checked write is checked afresh because another write came in between.
+/// How often a write's preconditions are checked at most. They have to be checked again if another write came
+/// in between.
 const MAX_CHECKS: u64 = 16;
 
-/// Finds that a write may change what its ids hold in a cluster state that is no older than the request. It says
-/// what it looked at if that must still be so at the commit.
+/// Checks a write's preconditions against a cluster state that is no older than the request. If they must
+/// still hold at the commit, it returns what it looked at.
 pub type Check<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
 
-/// No write that may change this comes between a passed [`Check`] and the commit.
+/// What a [`Check`] looked at: these attributes of the write's documents, at this snapshot. The commit is
+/// refused if another write may have changed them since.
 pub struct Checked {
     pub at: Snapshot,
     pub attributes: BTreeSet<String>,
 }
 
-/// The name under which a client may send a write again.
+/// The name under which a client may safely send a write again.
 #[derive(Clone, Copy)]
 pub struct IdempotencyKey<'a> {
     name: &'a str,
@@ -45,20 +49,22 @@ pub struct IdempotencyKey<'a> {
 }
 
 impl<'a> IdempotencyKey<'a> {
-    /// For a write that is the same on every try.
+    /// The key of a write that is the same on every try.
     pub fn new(name: &'a str) -> Self {
         Self { name, fingerprint: None }
     }
 
-    /// For a write that differs from try to try, although the `request` that it is made from doesn't.
-    /// The name is hashed in, so that the log can't confirm a guess at a tag without it.
+    /// The key of a write that differs from try to try, although the `request` that it is made from doesn't.
+    ///
+    /// The name is hashed into the fingerprint. Otherwise anyone who could read the log could confirm a guess
+    /// at the request's content.
     pub fn for_request(name: &'a str, request: Digest) -> Self {
         Self { name, fingerprint: Some(Digest::of_fields([name.as_bytes(), &request.0])) }
     }
 }
 
 impl Replication {
-    /// Admits a client's write against the collection's schema, commits it and returns its number.
+    /// Validates a client's write against the collection's schema, commits it, and returns its number.
     pub async fn write(
         self: &Arc<Self>,
         collection: &str,
@@ -68,7 +74,7 @@ impl Replication {
         self.write_if(collection, write, key.map(IdempotencyKey::new), None).await
     }
 
-    /// As [`Self::write`], but only if `check` passes.
+    /// Like [`Self::write`], but commits only if `check` passes.
     pub async fn write_if(
         self: &Arc<Self>,
         collection: &str,
@@ -78,7 +84,8 @@ impl Replication {
     ) -> Result<Snapshot> {
         let bytes = write.total_bytes() as u64;
         let is_small = bytes < self.settings.small_write_bytes;
-        // Fresh, or the write could be judged by the schema of a collection that has been replaced.
+        // The state must be up to date. Otherwise the write could be validated against the schema of a
+        // collection that has since been dropped and made again.
         let (cluster_state, group) = match is_small {
             true => self.join_group().await?,
             false => (self.log.read_index().await?, Group::none()),
@@ -97,12 +104,15 @@ impl Replication {
                 .store_and_commit(id, &split, IdempotencyHash::drawn(salt), Command::commit, check, group)
                 .await;
         };
-        // One more entry in the log costs far less than storing and indexing a large write a second time.
+        // A large write first asks whether its key is known. One more entry in the log costs far less than
+        // storing and indexing the write a second time.
         if split.bytes() >= BULK_BYTES
             && let Some(outcome) = self.look_up_outcome(id, &split, key).await
         {
             return outcome;
         }
+        // If this try fails before its commit, an earlier try may still have succeeded, and the client must
+        // then get that outcome.
         match self.store_and_commit(id, &split, key, Command::commit, check, group).await {
             Err(error)
                 if matches!(
@@ -120,13 +130,15 @@ impl Replication {
         }
     }
 
-    /// What the write with this key and fingerprint was answered, if one has been committed.
+    /// Returns the outcome of an earlier write with this key and fingerprint, or `None` if none was
+    /// committed.
     pub async fn first_answer(&self, collection: &str, key: IdempotencyKey<'_>) -> Option<Result<Snapshot>> {
         let id = self.log.cluster_state().collection(collection).ok()?.id;
         let nothing = Split { fingerprint: key.fingerprint, ..Split::default() };
         self.look_up_outcome(id, &nothing, IdempotencyHash::chosen(id, key.name)).await
     }
 
+    /// Draws 128 random bits.
     pub fn salt(&self) -> u128 {
         u128::from(self.env.random()) << 64 | u128::from(self.env.random())
     }
@@ -150,7 +162,8 @@ impl Replication {
         }
     }
 
-    /// The parts are stored already, so the time in which a rival can overtake is short.
+    /// Checks the preconditions and commits, and does both again if another write overtakes this one. The
+    /// parts are already stored, so the time in which that can happen is short.
     async fn commit_if(
         &self,
         commit: Commit,
@@ -161,7 +174,8 @@ impl Replication {
         let Some(check) = check else { return group.commit(&self.log, command(commit)).await };
         let mut checks = 1;
         loop {
-            // The write began with a read of the log, so only a rival is a reason for another.
+            // The write began with a read of the log, so the first check needs no other. A later one must see
+            // the write that overtook it.
             let cluster_state =
                 if checks == 1 { self.log.cluster_state() } else { self.log.read_index().await? };
             let (checked_at, checked_attributes) =
@@ -175,7 +189,10 @@ impl Replication {
         }
     }
 
-    /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
+    /// Returns the outcome that the log remembers for `key`, or `None` if it doesn't know the key.
+    ///
+    /// Only voters hold the keys, so this asks by sending a commit. That commit has already expired, so it
+    /// can't take effect.
     async fn look_up_outcome(
         &self,
         collection: CollectionId,
@@ -187,12 +204,13 @@ impl Replication {
         match self.log.commit(Command::commit(commit)).await {
             Ok(Err(Refusal::Expired)) => None,
             Ok(outcome) => Some(outcome.map_err(Error::from)),
-            // This request's commit is harmless whatever became of it, but the key's fate is unknown.
+            // The expired commit is harmless whatever became of it, but it is still unknown whether an
+            // earlier try took effect.
             Err(error) => Some(Err(error)),
         }
     }
 
-    /// Sends the parts to all their holders, and returns as soon as each is on a majority.
+    /// Sends the parts to all their replicas, and returns the commit as soon as each part is on a majority.
     async fn store(
         self: &Arc<Self>,
         cluster_state: &ClusterState,
@@ -242,8 +260,8 @@ impl Replication {
         })
     }
 
-    /// Makes one call to each node. Each has a task of its own, so that slower replicas still get
-    /// their parts after the commit.
+    /// Makes one call to each node, for all the writes together. Each call has a task of its own, so that
+    /// slower replicas still get their parts after the commit.
     pub(crate) fn send_stores(self: &Arc<Self>, calls: impl IntoIterator<Item = StoreCall>) {
         let mut by_node = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
         let mut all_bytes = 0;

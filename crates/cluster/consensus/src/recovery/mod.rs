@@ -1,12 +1,17 @@
-//! What a voter does before it starts Raft, because it can't tell whether its disk is old. No IO.
+//! What a voter does before it starts Raft.
 //!
-//! 1. **Survey** the voters for the highest era. An era is a block of 2^32 terms.
+//! Raft assumes that a voter never forgets a vote or an acknowledgement. A voter can't tell whether its disk
+//! was replaced by an older copy, so at every start it assumes that it may have forgotten some, and goes
+//! through these steps:
+//!
+//! 1. **Survey** the voters for the highest era. An *era* is a block of 2^32 terms.
 //! 2. **Reserve** the next era, so that every later survey sees it.
-//! 3. **Fence**: each voter raises its vote to that era, and only then reports its log. This voids
-//!    the votes and acknowledgements that this node may have given and forgotten.
-//! 4. The best of the voters' logs is the **floor**. Until its own log reaches it, the node helps no
-//!    candidate below it, itself included.
+//! 3. **Fence**: each voter raises its vote to that era, and only then reports its log. This voids any vote
+//!    or acknowledgement that this node gave and has forgotten.
+//! 4. The best of the voters' logs becomes the **recovery target**. Until its own log reaches the target, the
+//!    node helps no candidate whose log is behind it, not even itself.
 //!
+//! This module only decides, and does no IO. `voter::recover` sends the requests.
 //! `docs/explanation/safety/voters.md` has the argument, and `tests/model` checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,11 +19,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tideline_model::{Lineage, NodeId};
 
-/// How many voters may be on an old disk at once.
+/// How many voters may be running on an old disk at the same time.
 const OLD_DISKS: usize = 1;
-/// Far more than a cluster's voters will ever restart. A forced recovery skips the rest of them.
+/// Each recovery uses one era, and this is far more than a cluster will ever need. A forced recovery skips to
+/// the first era of the next lineage.
 const ERAS_IN_LINEAGE: u32 = 1 << 24;
 
+/// A block of 2^32 Raft terms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Era(pub u32);
 
@@ -36,7 +43,8 @@ impl Era {
     }
 }
 
-/// A log's last entry, ordered as Raft orders logs.
+/// Identifies the last entry of a log. Tips are ordered as Raft orders logs, so a greater one is a better
+/// log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tip {
     pub term: u64,
@@ -49,7 +57,7 @@ impl Tip {
     pub const FIRST: Tip = Tip { term: 0, leader: NodeId(0), index: 0 };
 }
 
-/// A log that reaches the floor holds every entry committed before the fence.
+/// A log that reaches this tip holds every entry that was committed before the fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RecoveryTarget(Option<Tip>);
 
@@ -59,7 +67,7 @@ impl RecoveryTarget {
     }
 }
 
-/// A node makes what is asked durable before it reports.
+/// The three rounds of a recovery. A node makes what was asked durable before it reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RecoveryRequest {
     Survey,
@@ -67,45 +75,51 @@ pub enum RecoveryRequest {
     Fence(Era),
 }
 
-/// How far a node's store can be trusted to hold all that the node ever promised.
+/// How far a node's store can be trusted to hold everything that the node ever promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Integrity {
-    /// It was found empty or damaged, and has reached no floor since.
+    /// The store was found empty or damaged, and has not reached a recovery target since.
     Lost,
-    /// It looks whole, but so would an old copy.
+    /// The store looks complete, but so would an old copy of it.
     #[serde(rename = "Doubtful")]
     Unverified,
-    /// It has reached a floor since this process started.
+    /// The store has reached a recovery target since this process started.
     #[serde(rename = "Sound")]
     Verified,
 }
 
+/// What a node says about itself in each round of another node's recovery, or of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VoterReport {
-    /// Kept outside the store from before the node first runs Raft: the last change of members
-    /// that it knows to be committed.
+    /// From the node's bootstrap state: the last change of members that it knows to be committed. It is
+    /// `None` if the node has never run Raft.
     #[serde(rename = "mark")]
     pub committed_membership: Option<Tip>,
     #[serde(rename = "memory")]
     pub integrity: Integrity,
+    /// The highest era that the node has been asked to reserve.
     pub reserved: Era,
-    /// The era of its vote.
+    /// The era of the node's current vote.
     pub fenced: Era,
     pub tip: Option<Tip>,
-    /// The voters by its log: one set, or two while they change.
+    /// The voters according to the node's log: one set, or two while they are being changed.
     pub configs: Vec<BTreeSet<NodeId>>,
     pub learners: BTreeSet<NodeId>,
 }
 
 pub type VoterReports = BTreeMap<NodeId, VoterReport>;
 
+/// What a recovering node does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RecoveryStep {
-    /// Write the log's first entry, which is the same on every seed, and survey again.
+    /// Found the cluster: write the log's first entry, which is the same on every seed, and then survey
+    /// again.
     Found,
+    /// Go on to this round.
     Ask(RecoveryRequest),
-    /// The best log gives this node no part in Raft.
+    /// Don't run Raft, because the best log doesn't name this node as a member.
     Outside,
+    /// The recovery is over. Start Raft with this target.
     Start(RecoveryTarget),
 }
 
@@ -113,12 +127,13 @@ pub enum RecoveryStep {
 pub struct Recovery {
     pub me: NodeId,
     pub seeds: BTreeSet<NodeId>,
-    /// An operator has accepted that the best log of a bare majority may lack committed entries.
+    /// Whether an operator has accepted that the best log of a bare majority may lack committed entries.
     pub forced: bool,
 }
 
 impl Recovery {
-    /// What follows from the answers to one round of `ask`; `None` while they are too few.
+    /// Decides the next step from the reports of one round. Returns `None` while they are not enough to go
+    /// on.
     pub fn next(&self, ask: RecoveryRequest, reports: &VoterReports) -> Option<RecoveryStep> {
         let mine = reports.get(&self.me).filter(|report| report.has_done(ask))?;
         if ask == RecoveryRequest::Survey && self.is_founding(reports) {
@@ -131,7 +146,8 @@ impl Recovery {
         if !best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me)) {
             return Some(RecoveryStep::Outside);
         }
-        // A former voter never catches up, so any number of them may have forgotten being replaced.
+        // If some node has recorded a later change of members than the best log has, these may all be former
+        // voters. Those never catch up, so any number of them may have forgotten that they were replaced.
         let is_outdated =
             !self.forced && reports.values().any(|report| report.committed_membership > best.tip);
         if is_outdated || !best.configs.iter().all(|voters| self.is_quorum(voters, ask, reports)) {
@@ -151,14 +167,15 @@ impl Recovery {
             }
             RecoveryRequest::Reserve(era) => RecoveryStep::Ask(RecoveryRequest::Fence(era)),
             RecoveryRequest::Fence(_) => {
-                // A learner may hold more than any voter, but can't be elected to hand it on.
+                // Only voters count here. A learner may hold more than any voter, but it can't be elected, so
+                // a target taken from it might never be reached.
                 let voters = best.configs.iter().flatten().filter_map(|voter| reports.get(voter));
                 RecoveryStep::Start(RecoveryTarget(voters.map(|report| report.tip).max()?))
             }
         })
     }
 
-    /// Whether nobody who answered has ever run Raft, and some seed still lacks the first entry.
+    /// Whether no node that answered has ever run Raft, and some seed still lacks the first entry.
     fn is_founding(&self, reports: &VoterReports) -> bool {
         let is_new =
             |report: &VoterReport| report.committed_membership.is_none() && report.tip <= Some(Tip::FIRST);
@@ -166,7 +183,8 @@ impl Recovery {
         reports.values().all(is_new) && self.seeds.iter().any(is_empty)
     }
 
-    /// Whether those who answered meet every majority of `voters` in a node that forgot nothing.
+    /// Whether the nodes that answered include, from every majority of `voters`, at least one that has
+    /// forgotten nothing. That takes a majority, plus one for each node that may have forgotten.
     fn is_quorum(&self, voters: &BTreeSet<NodeId>, ask: RecoveryRequest, reports: &VoterReports) -> bool {
         let answers =
             voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.has_done(ask));

@@ -1,3 +1,5 @@
+//! The decisions of a recovery, for reports that are made by hand.
+
 use super::Integrity::{Lost, Unverified, Verified};
 use super::*;
 

@@ -1,7 +1,8 @@
-//! The little that a voter keeps outside its data folder, so that it outlives a wiped or old disk.
+//! The little that a voter keeps outside its data folder, so that it survives a wiped or old data disk.
 //!
-//! The file `founded` is one of the store's frames, holding a stored [`Tip`]: the last change of
-//! members that the node knows to be committed. While it exists, the node founds nothing.
+//! It is one file, `founded`, which is a single [`frame`] with a stored [`Tip`]: the last change of members
+//! that the node knows to be committed. A node that has this file never founds a cluster. That keeps voters
+//! which have all lost their data from starting a second, empty one.
 
 use std::io;
 use std::sync::Arc;
@@ -23,12 +24,13 @@ impl Stored for Tip {
 pub struct BootstrapState {
     env: Env,
     disk: Arc<dyn Disk>,
+    /// The tip that is durable.
     saved: Arc<Mutex<Option<Tip>>>,
     writing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl BootstrapState {
-    /// A damaged mark still says that there was a founding.
+    /// Reads the file. If it is damaged, its existence still shows that the cluster was founded.
     pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let source = disk.clone();
         let file = env.blocking(move || source.read(FILE)).await?;
@@ -41,12 +43,13 @@ impl BootstrapState {
         *self.saved.lock()
     }
 
-    /// Returns once `tip` or a later one is durable.
+    /// Records `tip`, and returns once it or a later one is durable.
     pub async fn raise(&self, tip: Tip) -> io::Result<()> {
         if self.get() >= Some(tip) {
             return Ok(());
         }
-        // The turn goes with the work, which may outlast this call and must not undo a later one.
+        // The guard moves into the blocking work. That work may go on after this call is dropped, and must
+        // not overwrite the result of a later call.
         let guard = self.writing.clone().lock_owned().await;
         let disk = self.disk.clone();
         let saved = self.saved.clone();

@@ -1,4 +1,4 @@
-//! The frames that the store's files are made of. Numbers are little-endian.
+//! The checksummed frames that the store's files are made of. Numbers are little-endian.
 //!
 //! | bytes | what |
 //! |---|---|
@@ -15,6 +15,8 @@ const HEADER_BYTES: usize = 28;
 const END: u8 = 0xff;
 const SECTOR_BYTES: usize = 512;
 
+/// Wraps `payload` in a frame. `sequence` counts the frames before it in its file, so that a missing frame is
+/// noticed.
 pub fn seal(sequence: u64, payload: &[u8]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(HEADER_BYTES + payload.len() + 1);
     frame.extend(MAGIC);
@@ -45,15 +47,18 @@ fn header(bytes: &[u8]) -> Option<Header> {
     })
 }
 
-/// The payload of the frame that `bytes` begins with, and what follows that frame.
+/// Returns the payload of the frame at the start of `bytes`, and the bytes after that frame. Returns `None`
+/// if the frame is damaged, incomplete or out of sequence.
 pub fn open(sequence: u64, bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let header = header(bytes).filter(|header| header.sequence == sequence)?;
     let (payload, rest) = bytes[HEADER_BYTES..].split_at_checked(header.length)?;
     (crc32fast::hash(payload) == header.checksum).then_some((payload, rest.strip_prefix(&[END])?))
 }
 
-/// Whether a power loss explains `tail`, which fails to [`open`] at `sequence`. A frame is synced
-/// before the next is begun, so only the last can be torn: cut short, or with sectors left zero.
+/// Tells a torn write from damage, for the `tail` of a file at which [`open`] has failed.
+///
+/// Each frame is synced before the next is begun, so a power loss can only tear the last one. It then is cut
+/// short, or has sectors that are still zero. Anything else is damage.
 pub fn is_torn(sequence: u64, tail: &[u8]) -> bool {
     let is_other_frame = |at| header(&tail[at..]).is_some_and(|header| header.sequence != sequence);
     let length = header(tail).map_or(0, |header| header.length);

@@ -1,4 +1,4 @@
-//! What the store holds, and the records that change it. No IO.
+//! The store's contents in memory, and the journal records that change them. This module does no IO.
 
 use std::collections::VecDeque;
 use std::ops::RangeBounds;
@@ -14,17 +14,18 @@ use super::raft_snapshot::open_raft_snapshot;
 use crate::recovery::Era;
 use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
 
+/// One change to the store. The journal is a list of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JournalRecord {
     Vote(Vote),
     Reserve(Era),
-    /// The log has reached a floor, so the store no longer counts as empty.
+    /// The log has reached a recovery target, so the store no longer counts as lost.
     Whole,
-    /// In place of any entries from its index on.
+    /// Appends an entry, in place of any entries from its index on.
     Entry(Entry),
     /// Drops the entries from this index on.
     Truncate(u64),
-    /// Drops the entries up to this one, which the snapshot holds.
+    /// Drops the entries up to this one, because the Raft snapshot covers them.
     Purge(LogId),
 }
 
@@ -36,6 +37,7 @@ impl Stored for JournalRecord {
 pub struct Image {
     pub vote: Option<Vote>,
     pub reserved: Era,
+    /// False for a store that is new or was found damaged, until it has reached a recovery target.
     pub whole: bool,
     pub purged: Option<LogId>,
     entries: VecDeque<Entry>,
@@ -43,8 +45,10 @@ pub struct Image {
 }
 
 impl Image {
-    /// Reads the two files, and says whether they are intact. If they aren't, the image is what
-    /// came before the damage, and is not `whole`. Fails if a sound frame holds an unknown record.
+    /// Builds the image from the journal and the Raft snapshot, and says whether both were intact. If they
+    /// were not, the image holds what came before the damage, and is not `whole`.
+    ///
+    /// It fails if an undamaged frame holds a record that this program doesn't know.
     pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> Result<(Self, bool), DecodeError> {
         let mut image = Image::default();
         let mut is_intact = image.replay(journal)?;
@@ -54,7 +58,8 @@ impl Image {
         }
         let covered = image.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id);
         is_intact &= covered >= image.purged;
-        // The snapshot is written first, so a crash may leave a log that doesn't lead up to it.
+        // A received snapshot is saved before the log is purged. A crash between the two leaves entries that
+        // don't lead up to the snapshot, and they are dropped here.
         if covered != image.purged && !image.entries.iter().any(|entry| Some(entry.log_id) == covered) {
             image.entries = VecDeque::new();
             image.purged = covered;
@@ -63,6 +68,8 @@ impl Image {
         Ok((image, is_intact))
     }
 
+    /// Applies the journal's records. Returns false if it ends in damage, and true if it ends cleanly or in a
+    /// torn write.
     fn replay(&mut self, mut journal: &[u8]) -> Result<bool, DecodeError> {
         let mut sequence = 0;
         while let Some((payload, rest)) = frame::open(sequence, journal) {
@@ -90,7 +97,7 @@ impl Image {
         }
     }
 
-    /// The shortest journal that loads as this image.
+    /// The shortest list of records that rebuilds this image.
     pub fn records(&self) -> Vec<JournalRecord> {
         let head = [
             self.vote.map(JournalRecord::Vote),
@@ -121,7 +128,7 @@ impl Image {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }
 
-    /// The newest in the log, committed or not.
+    /// The newest set of members in the log, whether or not it is committed.
     pub fn membership(&self) -> Membership {
         let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(nodes) => Some(Membership::new(Some(entry.log_id), nodes.clone())),

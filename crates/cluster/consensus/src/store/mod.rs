@@ -1,9 +1,11 @@
-//! A voter's vote, log and snapshot: all in memory, and made durable by one writing task.
+//! A voter's durable state: its vote, its log and its Raft snapshot.
 //!
-//! Both files are made of [`frame`]s. One is the [`raft_snapshot`]. The other, `log/journal`, has a frame for each
-//! sync, holding a stored list of [`JournalRecord`]s.
-//! The journal is written anew from memory after a start, a purge or any failure, so
-//! nothing relies on a file whose sync once failed. While the disk fails, writers just wait.
+//! Everything is held in memory, and one task writes the changes to disk. There are two files, both made of
+//! [`frame`]s. `log/snapshot` is the [`raft_snapshot`]. `log/journal` has one frame for each sync, which
+//! holds a stored list of [`JournalRecord`]s.
+//!
+//! The journal is rewritten from memory after a start, a purge or any failure, so nothing relies on a file
+//! whose sync has once failed. While the disk is failing, writers wait and get no error.
 
 mod bootstrap;
 pub mod frame;
@@ -34,6 +36,7 @@ const JOURNAL: &str = "log/journal";
 const SNAPSHOT: &str = "log/snapshot";
 pub const DISK_RETRY: Duration = Duration::from_millis(500);
 
+/// A handle to the store. Clones share it.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
@@ -41,6 +44,7 @@ struct Shared {
     env: Env,
     bootstrap: BootstrapState,
     state: Mutex<State>,
+    /// Wakes the task that writes the journal.
     work: Notify,
     saving_snapshot: tokio::sync::Mutex<()>,
 }
@@ -50,24 +54,28 @@ type Waiter = Box<dyn FnOnce() + Send>;
 #[derive(Default)]
 struct State {
     image: Image,
+    /// The records that are in the image but not yet in the journal.
     unwritten: Vec<JournalRecord>,
-    /// What the mark must say before the journal is next written.
+    /// What the bootstrap state must say before the journal is next written.
     membership_to_record: Option<Tip>,
+    /// Called once all records that were written before them are durable.
     waiters: Vec<Waiter>,
     failure: Option<Error>,
-    /// Until when an election that this node has voted in may just be waiting for disks like ours.
+    /// Until this time, an election in which this node has voted may still be waiting for other disks that
+    /// are as slow as this one.
     voting_until: Option<Instant>,
     voted_at: Option<Instant>,
 }
 
-/// The journal's file, every byte of which is synced.
+/// The open journal file. Every byte of it has been synced.
 struct Journal {
     file: Box<dyn File>,
     frames: u64,
 }
 
 impl Store {
-    /// Damaged files are copied aside for the operator. An intact or absent store is only read.
+    /// Reads the store, and starts the task that writes it. Damaged files are copied aside for the operator.
+    /// If the store is intact or absent, nothing is written.
     pub async fn open(env: &Env, bootstrap_disk: Arc<dyn Disk>) -> io::Result<Store> {
         let bootstrap = BootstrapState::open(env, bootstrap_disk).await?;
         let disk = env.disk.clone();
@@ -88,12 +96,12 @@ impl Store {
         &self.0.bootstrap
     }
 
-    /// What is read may not be durable yet.
+    /// Looks at the store's contents, which may include changes that are not durable yet.
     pub fn read<T>(&self, look: impl FnOnce(&Image) -> T) -> T {
         look(&self.0.state.lock().image)
     }
 
-    /// Records become durable in the order of their writing; see [`Store::flush`].
+    /// Applies records in memory. They become durable in this order, at the next [`Store::flush`].
     pub fn write(&self, records: impl IntoIterator<Item = JournalRecord>) {
         let mut state = self.0.state.lock();
         for record in records {
@@ -108,7 +116,7 @@ impl Store {
         self.0.work.notify_one();
     }
 
-    /// Returns once all that was written before is durable.
+    /// Returns once everything that was written before this call is durable.
     pub async fn flush(&self) {
         let (done, is_done) = oneshot::channel();
         self.when_durable(move || _ = done.send(()));
@@ -118,7 +126,7 @@ impl Store {
         }
     }
 
-    /// Why the journal can't be written just now.
+    /// Why the journal can't be written just now, or `None` if the disk is working.
     pub fn failure(&self) -> Option<Error> {
         self.0.state.lock().failure.clone()
     }
@@ -127,16 +135,18 @@ impl Store {
         self.read(|image| Era::of(image.vote.map_or(0, |vote| vote.leader_id.term)).lineage())
     }
 
+    /// Whether an election in which this node has voted may still succeed.
     pub fn is_voting(&self) -> bool {
         self.0.state.lock().voting_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// Whether Raft has changed its vote that lately. Following a new leader is such a change.
+    /// Whether Raft has changed its vote within the last `time`. Beginning to follow a new leader is such a
+    /// change.
     pub fn has_voted_within(&self, time: Duration) -> bool {
         self.0.state.lock().voted_at.is_some_and(|at| at.elapsed() < time)
     }
 
-    /// Returns once this snapshot or a newer one is durable.
+    /// Returns once this Raft snapshot or a newer one is durable.
     pub async fn save_snapshot(&self, snapshot: &RaftSnapshot) {
         let _guard = self.0.saving_snapshot.lock().await;
         let saved = self.read(|image| image.snapshot.as_ref()?.meta.last_log_id);
@@ -175,6 +185,8 @@ impl Store {
         }
     }
 
+    /// Appends the unwritten records with one sync, or rewrites the journal if it is not open or entries were
+    /// purged. After a failure `journal` is left as `None`.
     async fn write_out(&self, journal: &mut Option<Journal>) -> io::Result<()> {
         let (open, records, membership_to_record) = {
             let mut state = self.0.state.lock();
@@ -204,8 +216,11 @@ impl Store {
 }
 
 impl State {
-    /// A change is proposed only once the one before it is committed. That one is marked before this
-    /// one is acknowledged, so by the time that a voter is out, most who stay can't forget it.
+    /// When a change of members arrives, arranges for the previous one to be recorded in the bootstrap state.
+    ///
+    /// A change is proposed only once the previous one is committed, so that one is safe to record, and it is
+    /// recorded before the new one is acknowledged. By the time that a voter has been removed, a majority of
+    /// the remaining ones can therefore never forget that the removal began.
     fn note_change_of_members(&mut self, record: &JournalRecord) {
         if let JournalRecord::Entry(entry) = record
             && let EntryPayload::Membership(_) = entry.payload
@@ -219,7 +234,8 @@ impl State {
 
 impl Journal {
     fn replace(disk: &dyn Disk, records: &[JournalRecord]) -> io::Result<Self> {
-        // The empty frame after the first shows that damage to the first is no torn write.
+        // Only the last frame of a file can be torn. The empty frame after the first ensures that damage to
+        // the first is never taken for a torn write.
         let mut content = frame::seal(0, &encode(&records));
         content.extend(frame::seal(1, &encode(&Vec::<JournalRecord>::new())));
         disk.replace(JOURNAL, &content)?;
@@ -238,7 +254,8 @@ fn load(disk: &dyn Disk) -> io::Result<Image> {
     let journal = disk.read(JOURNAL)?;
     let snapshot = disk.read(SNAPSHOT)?;
     let loaded = Image::load(journal.as_deref().unwrap_or_default(), snapshot.clone());
-    // Taken for damage, it would be cut off on every voter that went back to this program.
+    // An unknown record must not be treated as damage. Otherwise every voter that went back to this program
+    // would cut its log off at that record.
     let (image, is_intact) =
         loaded.map_err(|error| io::Error::other(format!("a later version of Tideline wrote it: {error}")))?;
     if !is_intact {
@@ -248,7 +265,8 @@ fn load(disk: &dyn Disk) -> io::Result<Image> {
                 disk.replace(&format!("{path}.damaged"), &content)?;
             }
         }
-        // In this order, so that a crash between the two can't make the rest look whole.
+        // The journal is marked as not whole before the snapshot is removed, so that a crash between the two
+        // steps can't make what is left look complete.
         Journal::replace(disk, &image.records())?;
         if image.snapshot.is_none() {
             disk.remove(SNAPSHOT)?;

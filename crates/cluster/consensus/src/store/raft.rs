@@ -1,4 +1,5 @@
-//! The store as openraft sees it. It never reports an error, which would stop Raft for good.
+//! Implements openraft's storage traits for the store. They never return an error, because that would stop
+//! Raft for good. They wait for the disk instead.
 
 use std::fmt::Debug;
 use std::io;
@@ -12,10 +13,12 @@ use tokio::time::Instant;
 use super::{JournalRecord, Store};
 use crate::types::{Entry, LogId, NOBODY, Proposal, Types, Vote};
 
+/// About how many bytes of entries the leader sends in one call.
 const APPEND_BYTES: usize = 512 << 10;
-/// After its own vote, a winning election still waits for the other voters' and the leader's syncs.
+/// After this node has synced its vote, a winning election still has to wait for about this many syncs on
+/// other voters and on the new leader.
 const SYNCS_IN_ELECTION: u32 = 4;
-/// A disk that took longer was failing rather than slow.
+/// A sync that took longer than this says that the disk was failing, and not how slow the other disks are.
 const SLOWEST_SYNC: Duration = Duration::from_secs(1);
 
 impl RaftLogReader<Types> for Store {
@@ -26,7 +29,8 @@ impl RaftLogReader<Types> for Store {
         Ok(self.read(|image| image.entries(range)))
     }
 
-    /// What the leader sends in one call, which must arrive within seconds even on a slow link.
+    /// Returns the entries that the leader sends in one call. They are limited in size so that they arrive
+    /// within seconds even on a slow link.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         let mut bytes_before = 0;
         let fits = |entry: &Entry| {

@@ -1,5 +1,7 @@
-//! The file `log/snapshot`. It is one [`frame`], which holds two stored values: Raft's metadata, and then
-//! the [`Contents`]. The first can be read without the second, which may be large.
+//! The file `log/snapshot`, which holds Raft's snapshot of the state machine.
+//!
+//! It is one [`frame`] with two stored values: Raft's metadata, and then the [`Contents`]. The metadata can
+//! be read without decoding the contents, which may be large.
 
 use std::io;
 
@@ -19,7 +21,7 @@ impl Stored for Head {
     type V1 = v1::log::SnapshotMeta;
 }
 
-/// All that the commands up to the snapshot have made.
+/// The result of applying all commands up to the snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Contents {
     #[serde(rename = "ledger")]
@@ -35,7 +37,7 @@ pub fn seal(meta: &SnapshotMeta, contents: &Contents) -> Vec<u8> {
     frame::seal(0, &[stored::encode(meta), stored::encode(contents)].concat())
 }
 
-/// `None` if the file is damaged.
+/// Checks the file and reads its metadata. Returns `None` if it is damaged.
 pub fn open_raft_snapshot(file: Bytes) -> Option<RaftSnapshot> {
     let (Head(meta), _) = stored::decode_first(frame::open(0, &file)?.0).ok()?;
     Some(RaftSnapshot { meta, snapshot: file })

@@ -1,3 +1,5 @@
+//! The store under damage, torn writes and failing disks.
+
 use std::collections::BTreeMap;
 
 use openraft::storage::RaftLogStorage;

@@ -1,10 +1,13 @@
 //! Replaces a leader that keeps reads waiting, long before Raft's own timers would.
 //!
-//! A voter whose read is late has the others call the leader. If a majority get no prompt answer,
-//! though they answer each other promptly, the one with the best log campaigns at once. That covers a
-//! leader that is dead, paused, cut off or slow, and leaves alone one that is as slow as all others.
-//! A leader that `timing` has found sluggish counts as not answering.
-//! It is an ordinary election, which Raft allows at any time, so no timeout here bears on safety.
+//! 1. A voter finds that one of its reads is late, and asks the other voters to call the leader.
+//! 2. Each voter that gets no prompt answer says so. A leader that `timing` has found sluggish counts as not
+//!    answering.
+//! 3. If a majority say so, and say it promptly, the one with the best log campaigns at once.
+//!
+//! This replaces a leader that is dead, paused, cut off or slow, but leaves alone one that is only as slow as
+//! everyone else. The result is an ordinary election, which Raft allows at any time, so no timeout here bears
+//! on safety.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,23 +25,26 @@ use crate::types::Vote;
 
 /// A read that has taken this long is late.
 const LATE: Duration = Duration::from_millis(40);
-/// How long the leader has to answer a call that needs no disk and no other node.
+/// How long the leader has to answer a call that needs neither its disk nor any other node.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(100);
-/// The other voters have half of that on top.
+/// How long the other voters have to call the leader and report back.
 const POLL_TIMEOUT: Duration = Duration::from_millis(150);
-/// How long an election is left to itself, and then its winner. On machines so busy that any leader
-/// is late, the second bounds how often it changes.
+/// A voter objects to a challenge for this long after it has voted, so that an election can finish.
 const ELECTION_GRACE: Duration = Duration::from_millis(150);
+/// A new leader that is merely slow to answer is left alone for this long. On machines so busy that any
+/// leader is late, this bounds how often the leader changes.
 const LEADER_GRACE: Duration = Duration::from_secs(2);
-/// How long a voter that has doubted takes no entries from that leader: until the poll and the election are over.
+/// How long a voter holds back the entries of a leader that it suspects. That is long enough for the poll and
+/// the election.
 const APPEND_PAUSE: Duration = Duration::from_millis(150);
-/// Where every leader is late, no election follows a poll. So a voter is deaf only in the first part of each such period.
+/// If all nodes are far apart, every read is late and polls go on without causing an election. So entries are
+/// held back only during this first part of each [`PAUSE_PERIOD`].
 const MAX_PAUSED_PER_PERIOD: Duration = Duration::from_millis(500);
 const PAUSE_PERIOD: Duration = Duration::from_secs(10);
-/// How often a voter names an heir to one leader. After that it trusts Raft's timers.
+/// How often a voter names a successor to the same leader. After that it leaves the matter to Raft's timers.
 const NOMINATIONS: u32 = 2;
 
-/// The entries of a leader that this node has doubted wait for a while.
+/// Says until when the entries of a suspected leader are held back.
 #[derive(Clone, Copy)]
 pub(super) struct AppendPause {
     leader: Vote,
@@ -47,7 +53,8 @@ pub(super) struct AppendPause {
 }
 
 impl Voter {
-    /// To be run beside a read, and dropped with it.
+    /// Polls the voters at growing intervals. It is meant to run alongside a read, and to be dropped when the
+    /// read ends.
     pub async fn challenge_late_leader(self: &Arc<Self>) {
         let mut pause = LATE;
         while self.raft().is_some() {
@@ -58,7 +65,8 @@ impl Voter {
                 && self.may_nominate(leader)
             {
                 tracing::info!(leader = %leader.node, %successor, "the log's leader is late");
-                // As if the leader had named it: that sets aside the leases of those who followed it.
+                // The request claims that the leader chose this successor. That makes the other voters
+                // disregard the leader's lease, and vote at once.
                 self.tell(
                     successor,
                     RaftRequest::Transfer(TransferLeaderRequest::new(suspicion.vote, successor, None)),
@@ -67,7 +75,8 @@ impl Voter {
         }
     }
 
-    /// `None` if the leader answers in time, or if this voter could not take its place.
+    /// Calls the leader, and returns a suspicion if it doesn't answer in time. Returns `None` if it does, or
+    /// if this voter could not take its place.
     pub(super) async fn check_leader(&self) -> Option<Suspicion> {
         let leader = self.context.liveness.leader()?;
         let raft = self.raft()?;
@@ -96,8 +105,10 @@ impl Voter {
         *append_pause = Some(AppendPause { leader, period_began, until });
     }
 
-    /// A leader that is only slow goes on sending entries. If one reached another voter between the
-    /// poll and the election, the heir's log would no longer be the best, and it would lose.
+    /// Delays entries from a suspected leader.
+    ///
+    /// A leader that is only slow goes on sending entries. If one reached another voter between the poll and
+    /// the election, the chosen successor's log would no longer be the best, and it would lose.
     pub(super) async fn wait_out_append_pause(&self, leader: Vote) {
         let append_pause = self.state.lock().append_pause;
         if let Some(append_pause) = append_pause.filter(|it| it.leader == leader) {
@@ -105,7 +116,8 @@ impl Voter {
         }
     }
 
-    /// The voter with the best log, if a majority doubt the leader.
+    /// Asks every voter but the leader to check it. If a majority suspect it and none objects, returns the
+    /// voter with the best log.
     async fn poll_voters(&self, leader: NodeId) -> Option<(NodeId, Suspicion)> {
         let voters: Vec<NodeId> = self.context.liveness.announcement()?.membership.voter_ids().collect();
         let ask = async |&voter: &NodeId| {

@@ -1,4 +1,7 @@
-//! Lets the reads of all nodes share the leader's rounds of heartbeats.
+//! Lets many reads share one of the leader's rounds of heartbeats.
+//!
+//! Before the leader answers a read, a majority must confirm that it still leads. One round confirms all
+//! reads that arrived before it began.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -7,15 +10,17 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-/// While reads overlap, a round waits this many times as long as the last one took. Rounds back to back
-/// would cost a large cluster's leader as much as all of its writes; quick ones are also cheap.
+/// While reads overlap, the next round first waits this many times as long as the last one took. Rounds
+/// without a pause would cost the leader of a large cluster as much as all its writes. Quick rounds are
+/// cheap, and so get short pauses.
 const REST_FACTOR: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub struct Confirmations {
+    /// How many rounds have begun.
     begun: AtomicU64,
-    /// Held during a round.
+    /// The last round that ended. The lock is held during a round.
     last: Mutex<Round>,
 }
 
@@ -28,8 +33,8 @@ struct Round {
 }
 
 impl Confirmations {
-    /// The outcome of a round that began after this call did: an earlier one could miss a commit.
-    /// `round` is run only if there has been none.
+    /// Returns the result of a round that began after this call did, since an earlier round could miss a
+    /// commit. It runs `round` only if no other caller has run such a round.
     pub async fn share(&self, round: impl Future<Output = bool>) -> bool {
         let too_early = self.begun.load(SeqCst);
         let is_alone = self.last.try_lock().is_ok();

@@ -1,4 +1,4 @@
-//! Raft's requests as they arrive.
+//! Answers the requests of other voters, and keeps from openraft those that this node must not grant.
 
 use bytes::Bytes;
 use openraft::raft::SnapshotResponse;
@@ -21,7 +21,8 @@ impl Voter {
             self.should_start.notify_one();
             return None;
         };
-        // Heartbeats need no disk, so reads go on even when every voter's disk is full.
+        // A node whose disk is failing still answers heartbeats, which need no disk. So reads go on even when
+        // every voter's disk is full.
         let is_heartbeat = matches!(&request, RaftRequest::Append(append) if append.entries.is_empty());
         if self.store.failure().is_some() && !is_heartbeat && !matches!(request, RaftRequest::Leads) {
             return None;
@@ -41,7 +42,9 @@ impl Voter {
         })
     }
 
-    /// Chunks of two transfers may get mixed. The checksum then fails, and the leader starts over.
+    /// Collects the chunks of a Raft snapshot, and installs it after the last.
+    ///
+    /// If the chunks of two transfers get mixed, the checksum fails, and the leader starts over.
     async fn receive(&self, raft: &Raft, chunk: Chunk) -> Option<SnapshotResponse<Types>> {
         let vote = metrics(raft).vote;
         if chunk.vote < vote {

@@ -1,4 +1,5 @@
-//! What a voter does while it leads.
+//! What a voter does while it leads: it proposes commands, confirms reads, issues announcements and runs the
+//! repair loop.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::repair;
 use crate::state_machine::Raft;
 use crate::types::Proposal;
 
-/// Beyond this many entries that a majority has not taken, commits are refused.
+/// Commits are refused while more than this many entries are waiting for a majority.
 const MAX_UNCOMMITTED: u64 = 8192;
 
 impl Voter {
@@ -90,7 +91,8 @@ impl Voter {
         let mut confirmed_at = Instant::now();
         for number in 0.. {
             if was_lately_confirmed(raft).await {
-                // Silence means nothing while this node is itself paused or cut off.
+                // If this node was itself paused or cut off, the silence of the others proves nothing, so it
+                // starts listening anew.
                 if confirmed_at.elapsed() > CUT_OFF_AFTER {
                     listening_since = Instant::now();
                 }
@@ -115,8 +117,10 @@ impl Voter {
         liveness.accept_announcement(Arc::new(Announcement { edition, membership, missing }));
     }
 
-    /// To a voter that has saved what this one could not, if the others have committed it. If they
-    /// can't either, this one stays, so that reads go on.
+    /// Hands the lead to another voter, because this one's disk is failing.
+    ///
+    /// The successor must have saved and committed all the entries that this node could not save. If no voter
+    /// has, their disks are probably failing too, and this node keeps the lead so that reads go on.
     async fn hand_over(&self, raft: &Raft) {
         let now = metrics(raft);
         let last = self.store.read(|image| image.last());
@@ -131,13 +135,14 @@ impl Voter {
     }
 }
 
-/// Whether a majority still follows this node, by a new round of heartbeats and not by a lease. If
-/// so, all that was committed before the call is in this node's cluster state.
+/// Whether a majority still follow this node. It asks them in a new round of heartbeats, and never relies on
+/// a lease. If they do, this node's cluster state holds everything that was committed before the call.
 async fn confirm(raft: &Raft) -> bool {
     raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
 }
 
-/// The last regular heartbeat will do, if a majority answered it. That is enough only for advice.
+/// Whether a majority answered the last regular heartbeat. That costs no extra round, and is good enough for
+/// an announcement, but not for a read.
 async fn was_lately_confirmed(raft: &Raft) -> bool {
     let age = Duration::from_millis(HEARTBEAT_MS * 5 / 4);
     raft.ensure_linearizable(LinearizerOption::new(Some(age), true)).await.is_ok()

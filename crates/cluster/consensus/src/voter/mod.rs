@@ -1,4 +1,8 @@
-//! A node's part in Raft: none, until its log or another voter says that it has one.
+//! Runs Raft on this node, for as long as the node is a member of the Raft group.
+//!
+//! Every node has a [`Voter`], but it stays idle until its own log names it as a member, or another voter
+//! treats it as one. It then recovers (`recover`), starts openraft, and stops it again if the node is removed
+//! from the group.
 
 mod challenge;
 mod confirmations;
@@ -27,11 +31,14 @@ use crate::state_machine::{Raft, StateMachine};
 use crate::store::{JournalRecord, Store};
 use crate::types::{LogId, Runtime, Types, members};
 
-/// They are most of what an idle leader does. Three in a row must be lost to start an election.
+/// Heartbeats are most of what an idle leader does, so they are not frequent. Three in a row must be lost
+/// before an election starts.
 const HEARTBEAT_MS: u64 = 300;
-/// openraft waits for the longest of these and then a random one, so 1.0 to 1.3 s in all.
+/// openraft waits for the upper end of this range and then for a random time within it, so an election starts
+/// after 1.0 to 1.3 s of silence.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 350..650;
-/// With no leader for this long, the log that set the floor may be gone. It doubles each time.
+/// If there is no leader for this long, the only log that reached the recovery target may be gone, so the
+/// node recovers again. The wait doubles each time.
 const STALL: Duration = Duration::from_secs(4);
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 
@@ -39,11 +46,13 @@ pub struct Voter {
     context: Arc<Context>,
     store: Store,
     state: Mutex<State>,
-    /// Held to start or stop Raft, and to change the vote, which is Raft's own while it runs.
+    /// Held while Raft is started or stopped, and while a fence changes the vote. When Raft is running, the
+    /// vote may only be changed through it.
     changing: tokio::sync::Mutex<()>,
-    /// Another node has treated this one as a member.
+    /// Signalled when there is reason to think that this node is a member, such as a Raft request from
+    /// another node.
     should_start: Notify,
-    /// Some voter's read is late.
+    /// Signalled when some voter's read is late, which makes this node time the leader.
     read_is_late: Notify,
     confirmations: Confirmations,
 }
@@ -51,14 +60,15 @@ pub struct Voter {
 #[derive(Default)]
 struct State {
     raft: Option<Raft>,
-    /// Set by a recovery, and dropped when the log reaches it.
+    /// Set by a recovery, and cleared when the log reaches it.
     target: Option<RecoveryTarget>,
+    /// Whether the log has reached a recovery target since this process started.
     is_verified: bool,
     is_forced: bool,
-    /// What the recovery under way is waiting for.
+    /// What the recovery is waiting for, if one is under way.
     recovering: Option<String>,
     incoming_snapshot: Vec<u8>,
-    /// The last leader that this node has named an heir to, and how often.
+    /// The last leader to which this node named a successor, and how often it did so.
     nominated: Option<(Leader, u32)>,
     append_pause: Option<challenge::AppendPause>,
     slow_leader: Option<timing::SlowLeader>,
@@ -79,6 +89,7 @@ impl Voter {
         }))
     }
 
+    /// Forces the recovery that is under way. It has no effect on a later one.
     pub fn force(&self) {
         let mut state = self.state.lock();
         state.is_forced = state.recovering.is_some();
@@ -88,14 +99,14 @@ impl Voter {
         self.state.lock().recovering.clone()
     }
 
-    /// Whether this node founded the cluster alone and has lost its log. No peer can give it back.
+    /// Whether this node founded the cluster alone and has since lost its log, which no peer can give back.
     pub fn has_lost_the_only_log(&self) -> bool {
         self.store.bootstrap_state().get().is_some()
             && self.context.contacts().iter().eq([&self.context.me])
             && !self.store.read(|image| image.whole)
     }
 
-    /// What keeps this node from voting.
+    /// What keeps this node from voting, if anything does.
     pub fn obstacle(&self) -> Option<String> {
         if let Some(failure) = self.store.failure() {
             return Some(format!("its disk: {failure}"));
@@ -108,12 +119,13 @@ impl Voter {
         self.state.lock().raft.clone()
     }
 
-    /// Whether this node may help a candidate with that log, be it another or itself.
+    /// Whether this node may help a candidate whose log ends at `log`. The candidate may be the node itself.
     fn may_support(&self, log: Option<LogId>) -> bool {
         self.state.lock().target.is_none_or(|target| target.is_reached_by(log.map(Tip::from)))
             && self.store.failure().is_none()
     }
 
+    /// Recovers and runs Raft whenever this node seems to be a member. It never returns.
     pub async fn run(self: Arc<Self>) {
         let me = self.context.me;
         let is_member = self.store.read(|image| members(&image.membership()).contains(&me));
@@ -135,14 +147,15 @@ impl Voter {
                 }
                 self.stop_raft(raft).await;
             }
-            // Each start deposes the leader, so a Raft that keeps failing must back off.
+            // Each recovery deposes the leader, so a Raft that keeps failing must wait longer each time.
             pause = if began.elapsed() > LONGEST_STALL {
                 ANNOUNCE_INTERVAL
             } else {
                 LONGEST_STALL.min(pause * 2)
             };
             sleep(pause).await;
-            // Whatever stopped Raft, only a survey may decide that it stays stopped.
+            // Whatever stopped Raft, the node asks the other voters again. Only their survey can tell that it
+            // is no longer a member.
             self.should_start.notify_one();
         }
     }
@@ -153,7 +166,7 @@ impl Voter {
         let state_machine = StateMachine::new(env.clone(), self.store.clone(), tail.clone());
         let config = raft_config(config.settings.raft_snapshot_entries);
         let peers = outbound::Peers(self.clone());
-        // Raft takes all that it reads from the store to be durable.
+        // Raft assumes that everything it reads from the store is durable.
         self.store.flush().await;
         let start = Raft::new(*me, config, peers, self.store.clone(), state_machine);
         let raft = Runtime::scope(env.random(), start).await;
@@ -174,7 +187,8 @@ impl Voter {
         }
     }
 
-    /// Passes on who leads, until Raft fails or this node is no longer a member.
+    /// Tells the rest of the node who leads. It returns when Raft fails, or when this node is no longer a
+    /// member.
     async fn watch(&self, raft: &Raft) {
         let liveness = &self.context.liveness;
         let mut changes = raft.server_metrics();
@@ -186,7 +200,8 @@ impl Voter {
             if vote.committed {
                 liveness.hear_of_leader(Leader { term: vote.leader_id.term, node: vote.leader_id.node_id });
             }
-            // Advice lags, and may be from just before this node was added.
+            // An announcement may date from just before this node was added, so the node stops only if
+            // several in a row leave it out.
             let announcement = liveness.recent_announcement(CUT_OFF_AFTER);
             let is_outside = announcement
                 .is_some_and(|announcement| !members(&announcement.membership).contains(&self.context.me));
@@ -205,6 +220,7 @@ impl Voter {
         }
     }
 
+    /// Waits until the log has reached the recovery target, and then records that the store can be trusted.
     async fn reach_target(self: &Arc<Self>, raft: &Raft) {
         let mut changes = raft.data_metrics();
         let mut stall_timeout = STALL;
@@ -243,11 +259,14 @@ fn raft_config(raft_snapshot_entries: u64) -> Arc<openraft::Config> {
         election_timeout_min: ELECTION_TIMEOUT_MS.start,
         election_timeout_max: ELECTION_TIMEOUT_MS.end,
         enable_pre_vote: Some(true),
-        // A leader that can send but not hear must fall silent, or nobody could replace it.
+        // A leader that can send but not receive must fall silent for a while. Otherwise its heartbeats would
+        // keep the others from replacing it.
         quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
-        // A restarted leader has to pass its floor like any other candidate.
+        // A leader that restarts must reach its recovery target and be elected again, like any other
+        // candidate.
         enable_leader_restore: Some(false),
-        // The fence makes it safe. Without it, a late reply from a shorter log is a panic.
+        // A follower's log may become shorter, because its disk may be replaced. The fence makes that safe.
+        // Without this setting openraft would panic on such a reply.
         allow_log_reversion: Some(true),
         backoff: Some("50ms 100ms ...250ms".into()),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(raft_snapshot_entries),

@@ -1,4 +1,5 @@
-//! Raft's requests as they leave.
+//! Sends openraft's requests to the other voters, with timeouts that adapt to their disks, and around broken
+//! links.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,19 +23,20 @@ use crate::message::{Appended, Chunk, LogRequest, RaftRequest};
 use crate::routes::DETOUR;
 use crate::types::{RaftSnapshot, Types, Vote};
 
-/// openraft's own deadlines are the heartbeat interval, which no real disk meets. Ours starts
-/// short, so that a lost message costs little, and stays at twice the last call's time.
+/// openraft would allow a call only one heartbeat interval, which a slow disk can't meet. Our timeout starts
+/// short, so that a lost message costs little, and then stays at twice the time that the last call took.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(250);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 const CHUNK_ATTEMPTS: usize = 3;
-/// The reply to the last chunk also waits for the snapshot to be decoded and saved.
+/// The reply to the last chunk also waits for the Raft snapshot to be decoded and saved, so its timeout
+/// allows for this rate.
 const INSTALLED_BYTES_PER_SECOND: usize = 10 << 20;
-/// Of this many failing calls, the last is not sent directly.
+/// While calls to a voter keep failing, one in this many goes through another voter.
 const ROUTES_IN_TURN: usize = 4;
-/// How long word of a commit waits for new entries to travel with. Nobody is waiting for that word,
-/// and alone it would double the calls that a write takes.
+/// How long the news of a commit waits for new entries that it can travel with. Nobody is waiting for that
+/// news, and sending it alone would double the number of calls for each write.
 const NOTICE_DELAY: Duration = Duration::from_millis(30);
 
 pub struct Peers(pub Arc<Voter>);
@@ -73,7 +75,8 @@ impl Peer {
         reply.map_err(|_| unreachable("no reply"))
     }
 
-    /// While calls fail, some go through another voter. A way that works is kept for a while.
+    /// Returns the relay for the next call, or `None` to call directly. A relay that works is kept for a
+    /// while before the direct route is tried again.
     fn choose_route(&mut self) -> Option<NodeId> {
         if self.failures % ROUTES_IN_TURN != ROUTES_IN_TURN - 1 {
             return None;
@@ -115,8 +118,8 @@ impl Peer {
     }
 }
 
-/// A request without entries is dropped if the next comes soon, which then says all that it did. A
-/// heartbeat is the only request of its stream, and so doesn't wait.
+/// Returns the next request to send. One without entries is dropped if another follows soon, since that one
+/// also says what has been committed. A heartbeat is the only request of its stream, and so is never delayed.
 async fn next_worth_sending<S>(mut requests: S) -> Option<(AppendEntriesRequest<Types>, S)>
 where
     S: Stream<Item = AppendEntriesRequest<Types>> + Unpin,

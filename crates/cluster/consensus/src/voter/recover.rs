@@ -1,4 +1,5 @@
-//! Both ends of [`crate::recovery`], with a network and a disk.
+//! Carries out [`crate::recovery`] over the network and on the disk, both for the node that recovers and for
+//! the nodes that answer it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,15 +22,18 @@ use crate::recovery::{
 use crate::store::{DISK_RETRY, JournalRecord};
 use crate::types::{Entry, LogId, NOBODY, Vote, members};
 
-/// A survey writes nothing; the other rounds wait for a few syncs of a slow disk.
+/// A survey writes nothing, so it can have a short timeout. The other rounds must allow for a few syncs of a
+/// slow disk.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
-/// Answers beyond a quorum make up for more old disks than are promised, so they get a moment.
+/// Once a quorum has answered, the other nodes get this long. Their answers protect against more old disks
+/// than are promised.
 const GRACE: Duration = Duration::from_millis(50);
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
 
 impl Voter {
-    /// Sets the floor, and returns the best placed candidate; `None` if this node is no member.
+    /// Runs a recovery to its end and sets the target. Returns the voter that is best placed to campaign, or
+    /// `None` if this node turns out not to be a member.
     pub(super) async fn recover(&self) -> Option<NodeId> {
         self.state.lock().recovering = Some("the other voters".into());
         let mut ask = RecoveryRequest::Survey;
@@ -53,8 +57,9 @@ impl Voter {
         best
     }
 
-    /// A voter that has lost its log knows only the seeds, and the votes may have moved away from
-    /// them. So while there is no leader, whoever has a log tells its members of each other.
+    /// While there is no leader, tells the members that this node's log names about each other.
+    ///
+    /// A voter that has lost its log knows only the seeds, and the votes may have moved away from them.
     pub async fn keep_introducing(self: Arc<Self>) {
         loop {
             sleep(CUT_OFF_AFTER).await;
@@ -67,6 +72,8 @@ impl Voter {
         }
     }
 
+    /// Sends one request to every known voter and to this node itself, and returns the next step with the
+    /// reports that led to it.
     async fn round(&self, ask: RecoveryRequest) -> (Option<RecoveryStep>, VoterReports) {
         let Context { me, config, .. } = &*self.context;
         let seeds = config.seeds.keys().copied().collect();
@@ -103,7 +110,8 @@ impl Voter {
         Some((node, reply))
     }
 
-    /// Some steps need every voter's answer, so one broken link would stop them for good.
+    /// Asks `node` directly, and through every other voter if that is slow or fails. Some steps need the
+    /// answer of every voter, so one broken link would otherwise stop them for good.
     async fn ask_by_any_route(
         &self,
         node: NodeId,
@@ -133,6 +141,7 @@ impl Voter {
         sleep(ROUND_PAUSE).await;
     }
 
+    /// Writes the log's first entry, which names the seeds as its voters.
     async fn found(&self) {
         let seeds = &self.context.config.seeds;
         let nodes = seeds.iter().map(|(&id, address)| (id, BasicNode::new(address)));
@@ -152,7 +161,8 @@ impl Voter {
         }
     }
 
-    /// The store marks every change of members but the last. This catches up with that one too.
+    /// Records the latest committed change of members in the bootstrap state. The store records a change only
+    /// when the next one arrives, so this takes care of the last.
     pub(super) async fn keep_recording_membership(&self) {
         let mut announcements = self.context.liveness.announcement.subscribe();
         loop {
@@ -166,12 +176,13 @@ impl Voter {
             {
                 tracing::debug!(%error, "can't write the mark");
             }
-            // A timer of its own would wake an idle voter once more for each advice.
+            // Waking with each announcement, and not on a separate timer, saves an idle voter a wake-up.
             _ = timeout(2 * ANNOUNCE_INTERVAL, announcements.changed()).await;
         }
     }
 
-    /// The voter with the best log: one that is surely running Raft, or else this one, if possible.
+    /// The voter with the best log. Among equals it prefers one that is surely running Raft, and then this
+    /// node.
     fn best_candidate(&self, reports: &VoterReports) -> Option<NodeId> {
         let rank = |&(&node, report): &(&NodeId, &VoterReport)| {
             let is_voter = report.configs.iter().any(|voters| voters.contains(&node));
@@ -180,7 +191,7 @@ impl Voter {
         reports.iter().max_by_key(rank).map(|(&node, _)| node)
     }
 
-    /// Waits for no reply. `node` may be this one.
+    /// Sends a request without waiting for the reply. `node` may be this node itself.
     pub(super) fn tell(self: &Arc<Self>, node: NodeId, request: RaftRequest) {
         let voter = self.clone();
         tokio::spawn(async move {
@@ -192,12 +203,14 @@ impl Voter {
         });
     }
 
+    /// Does what a recovering node asks, and reports once that is durable.
     pub async fn answer(&self, ask: RecoveryRequest) -> Option<RecoveryReply> {
         match ask {
             RecoveryRequest::Survey if self.store.bootstrap_state().get().is_some() => {
                 return Some(self.report());
             }
-            // Founders go on once all have the first entry, so it must be on this disk when they hear of it.
+            // The founders go on as soon as all report the first entry, so it must be durable before this
+            // node reports it.
             RecoveryRequest::Survey => {}
             _ if self.store.failure().is_some() => return None,
             RecoveryRequest::Reserve(era) if self.store.read(|image| image.reserved < era) => {
@@ -211,7 +224,7 @@ impl Voter {
         Some(reply)
     }
 
-    /// Raises the vote to the era's first term. The report shows whether that worked.
+    /// Raises this node's vote to the first term of `era`. The report that follows shows whether that worked.
     async fn fence(&self, era: Era) -> Option<()> {
         let _changing = self.changing.lock().await;
         let vote = Vote::new(era.first_term(), NOBODY);
@@ -222,8 +235,9 @@ impl Voter {
             self.store.write([JournalRecord::Vote(vote)]);
             return Some(());
         };
-        // openraft has no call for this. But it grants its vote, even under a leader's lease, to a
-        // candidate with an unbeatable log whom that leader has chosen as its successor.
+        // openraft has no call that raises the vote. But it grants its vote, even during a leader's lease, to
+        // a candidate that has an unbeatable log and that the leader has chosen as its successor. So this
+        // poses as such a candidate.
         let leadership_transfer_from = Some(raft.with_raft_state(|state| *state.vote_ref()).await.ok()?);
         let last_log_id = Some(LogId::new(vote.leader_id, 0));
         raft.vote(VoteRequest { vote, last_log_id, leadership_transfer_from }).await.ok().map(drop)

@@ -38,7 +38,8 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
     (Voter::open(Arc::new(context)).await.unwrap(), disk)
 }
 
-/// It runs Raft on a log of one entry, by which it leads, and has learnt that another voter's goes up to entry 7.
+/// A voter that runs Raft on a log of one entry, and was the leader according to its saved vote. Its recovery
+/// has found that another voter's log goes up to entry 7.
 async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
     let me = NodeId(1);
     let (voter, disk) = new_voter().await;

@@ -1,7 +1,7 @@
 //! Finds out whether the leader is far slower to answer than the other voters, as when it is short of cores.
 //!
-//! Such a leader passes every single call of a challenge. But each read is several of its answers in
-//! a row, and every search waits for a read.
+//! Such a leader may answer every single call of a challenge in time. But a read needs several of its answers
+//! in a row, and every search waits for a read.
 
 use std::time::Duration;
 
@@ -14,16 +14,18 @@ use super::challenge::CALL_TIMEOUT;
 use crate::liveness::Leader;
 use crate::message::{LogRequest, RaftRequest};
 
-/// The median of these counts, so that one stall doesn't.
+/// Each voter is called this many times and the median counts, so that a single stall is ignored.
 const CALLS: usize = 3;
-/// The leader is sluggish if it takes this many times as long as the slowest other voter, and this much on top.
+/// The leader is sluggish if it takes longer than this many times the slowest other voter, plus the margin.
 const SLUGGISH_FACTOR: u32 = 2;
 const SLUGGISH_MARGIN: Duration = Duration::from_millis(10);
 const REST: Duration = Duration::from_millis(100);
 const VERDICT_LASTS: Duration = Duration::from_millis(500);
-/// It may be leading that makes a node slow. Then this bounds how often the leader changes.
+/// It may be the work of leading that makes a node slow. So after one leader was found sluggish, its
+/// successor is left alone for this long.
 const SUCCESSOR_GRACE: Duration = Duration::from_secs(15);
 
+/// A leader that was found sluggish, and when.
 #[derive(Clone, Copy)]
 pub(super) struct SlowLeader {
     sluggish: Leader,
@@ -31,7 +33,7 @@ pub(super) struct SlowLeader {
 }
 
 impl Voter {
-    /// Runs only while reads are late.
+    /// Times the leader whenever some read is late, and otherwise does nothing.
     pub(super) async fn keep_timing_leader(&self) {
         loop {
             self.read_is_late.notified().await;
@@ -54,7 +56,8 @@ impl Voter {
             .is_some_and(|it| it.sluggish == leader && it.at.elapsed() < VERDICT_LASTS)
     }
 
-    /// `None` if there is nothing to compare. A leader that misses a call is left to the challenge.
+    /// Compares the leader with the other voters. Returns `None` if none of them answered, or if the leader
+    /// missed a call, which the challenge itself will notice.
     async fn is_far_slower(&self, leader: NodeId) -> Option<bool> {
         let voters: Vec<NodeId> = self.context.liveness.announcement()?.membership.voter_ids().collect();
         let others = voters.into_iter().filter(|&voter| voter != leader && voter != self.context.me);

@@ -60,7 +60,8 @@ async fn a_voter_that_is_cut_off_or_slow_holds_up_reads_only_briefly_even_if_it_
     }
 }
 
-/// A slow leader goes on writing to their logs, so the best of them may change while they choose.
+/// A slow leader goes on sending entries to the voters, so which of them has the best log may change while
+/// they choose a successor.
 #[tokio::test(start_paused = true)]
 async fn busy_voters_replace_a_slow_leader_at_their_first_try() {
     for (voters, seed) in [3, 5].into_iter().flat_map(|voters| (0..40).map(move |it| (voters, it))) {
@@ -105,7 +106,7 @@ async fn a_leader_that_is_no_slower_than_the_others_stays() {
     }
 }
 
-/// Each read is late there, so the voters are polled all the time, and no election follows.
+/// Every read is late in such a cluster, so the voters are polled all the time, although no election follows.
 #[tokio::test(start_paused = true)]
 async fn challenges_do_not_go_on_slowing_commits_where_all_nodes_are_far_apart() {
     let cluster = settled(3, 4, 0).await;
@@ -147,7 +148,8 @@ async fn nodes_that_reach_only_one_voter_join_read_commit_and_stay_ready() {
     }
 }
 
-/// With three voters and one child for each parent, nodes from the sixth on follow others than voters.
+/// With three voters and one child for each parent, the sixth node and all later ones follow a node that is
+/// not a voter.
 #[tokio::test(start_paused = true)]
 async fn steady_commits_cost_nodes_deep_in_the_tree_no_more_calls_and_a_lone_one_reaches_them_at_once() {
     let cluster = settled(3, 8, 0).await;

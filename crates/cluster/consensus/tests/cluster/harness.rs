@@ -1,4 +1,5 @@
-//! Logs on one paused runtime. A crashed node's tasks go on, but reach neither disk nor peer.
+//! A test cluster of logs on one runtime with simulated time. The tasks of a crashed node keep running, but
+//! can reach neither its disk nor its peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ struct NetworkState {
     /// Each running node, and which start of it that is.
     running: BTreeMap<NodeId, (u64, Arc<Log>)>,
     cut_off: BTreeSet<NodeId>,
-    /// It answers calls, but its own are lost.
+    /// A node that answers calls, but whose own calls are lost.
     muted: Option<NodeId>,
     /// Pairs that can't reach each other, the lower first.
     broken: BTreeSet<(NodeId, NodeId)>,
@@ -96,7 +97,7 @@ pub struct Cluster {
     pub versions: VersionRange,
     pub disks: BTreeMap<u32, MemoryDisk>,
     pub bootstrap_disk: BTreeMap<u32, MemoryDisk>,
-    /// Counts starts, and seeds each.
+    /// Counts the starts of nodes, and gives each its seed.
     draw: u64,
 }
 
@@ -138,7 +139,7 @@ impl Cluster {
         self.network_state.lock().running.insert(id, (self.draw, log));
     }
 
-    /// With a loss of power.
+    /// Stops the node as a power loss would, so its unsynced writes may be lost.
     pub fn crash(&mut self, node: u32) {
         self.network_state.lock().running.remove(&NodeId(node));
         for disks in [&mut self.disks, &mut self.bootstrap_disk] {
@@ -152,7 +153,7 @@ impl Cluster {
         self.start(node);
     }
 
-    /// From the rest, but not from each other.
+    /// Cuts these nodes off from the rest, but not from each other.
     pub fn cut_off(&self, nodes: &[u32]) {
         self.network_state.lock().cut_off = nodes.iter().copied().map(NodeId).collect();
     }

@@ -216,8 +216,8 @@ async fn former_voters_do_not_revive_their_old_group() {
     assert!(cluster.log(1).cluster_state().collection("kept").is_ok());
 }
 
-/// 1. Node 3 lags while node 2 is replaced, and the others are slow to write their marks.
-/// 2. Node 1 gets an old disk and node 2 an empty one, so none of the founders knows of node 4.
+/// 1. Node 3 lags while node 2 is replaced, and the others are slow to write their bootstrap state.
+/// 2. Node 1 gets an old disk and node 2 an empty one, so none of the founders' logs knows of node 4.
 #[tokio::test(start_paused = true)]
 async fn a_change_of_voters_is_not_forgotten_before_it_is_recorded() {
     let mut cluster = Cluster::ready(3, 4, 0).await;
@@ -271,7 +271,8 @@ async fn founding_waits_until_every_seed_has_saved_the_first_entry() {
     cluster.expect_collections(0).await;
 }
 
-/// Node 4 follows a commit that both of its voters then lose, and the third is forced on without it.
+/// Node 4 receives a commit that two voters then lose. The operator forces a recovery from the third voter,
+/// which never had it.
 async fn forced_past_node_4() -> Cluster {
     let mut cluster = Cluster::ready(3, 4, 0).await;
     cluster.crash(3);

@@ -1,4 +1,4 @@
-//! A node that returns on a link which takes far longer for what it missed than any one call may.
+//! A node returns over a link so slow that fetching what it missed takes far longer than any single call may.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use crate::harness::Cluster;
 
 const BYTES_PER_SECOND: u32 = 1 << 20;
 
-/// Describes anew 200 nodes that never run. Each takes about 120 bytes, and 64 more for each of `digests`.
+/// A command that gives new descriptions to 200 nodes that never run. Each takes about 120 bytes, and 64 more
+/// for each of `digests`.
 fn large_command(number: u32, digests: u32) -> Command {
     let spec = |id: u32| {
         let digest = |place| Digest::of(&[number, id, place].map(u32::to_le_bytes).concat()).to_string();
@@ -32,7 +33,7 @@ async fn returns_after(absent: u32, settings: Settings, commands: impl IntoItera
     }
     cluster.slow_down(absent, BYTES_PER_SECOND);
     cluster.start(absent);
-    // The log goes on meanwhile, and by more than a feed usually keeps.
+    // The log keeps growing meanwhile, by more commands than a tail usually keeps.
     let began = Instant::now();
     for tick in 1.. {
         cluster.log(1).commit(Command::Tick(tick)).await.unwrap().unwrap();

@@ -25,7 +25,8 @@ const ALL_WIPED: Scope = Scope {
     rounds: &[0b001, 0b010, 0b100, 0b011, 0b101, 0b110, 0b111],
     ..ONE_OLD
 };
-/// One node's recovery is under way when another's disk goes back, and they hear node 4 only alone.
+/// One node is recovering when another's disk is replaced by an old copy. A round reaches either the first
+/// four nodes together, or node 4 alone.
 const FIVE: Scope = Scope {
     groups: &[0b11111],
     restarts: &[(0, Same), (1, Old)],

@@ -13,7 +13,7 @@ pub type Vote = (u64, u8);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Entry {
     pub vote: Vote,
-    /// Tells apart two leaders with one vote, whose entries Raft would confuse.
+    /// Tells apart two leaders that had the same vote, whose entries Raft would confuse.
     pub reign: usize,
     pub stage: Stage,
 }
@@ -54,16 +54,17 @@ impl Store {
 pub enum Role {
     Recovering(RecoveryRequest, VoterReports),
     Follower,
-    /// With those who have granted their votes.
+    /// Holds the nodes that have granted their votes.
     Candidate(Nodes),
-    /// With those who have acknowledged its last entry.
+    /// Holds the nodes that have acknowledged its last entry.
     Leader(Nodes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Node {
     pub store: Store,
-    /// The least that it can be. A real node also raises it on hearsay, which only refuses more.
+    /// The oldest value that the bootstrap state can have. A real node also raises it from announcements,
+    /// which can only make recoveries refuse more.
     pub committed_membership: Tip,
     pub role: Role,
     pub target: Option<RecoveryTarget>,

@@ -1,10 +1,11 @@
-//! The bounds of one search, and who votes at each stage of it.
+//! The bounds of one model check, and who votes at each stage of it.
 
 use std::collections::BTreeSet;
 
 use tideline_model::NodeId;
 
-/// A rule is taken out by making the nodes around the production code lie or shirk.
+/// The rules of recovery. To show that one is needed, the modelled nodes misreport or skip a step, so the
+/// production code needs no switches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     AllowForOldDisks,

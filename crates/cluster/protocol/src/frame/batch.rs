@@ -1,7 +1,7 @@
-//! The last frames of many shards of one attempt, as one.
+//! Packs the last replies of many shards of one attempt into one frame.
 //!
-//! It only saves bytes and work. The coordinator unpacks it into the same replies that it stands for,
-//! so to the protocol it is those frames arriving together, or being lost together.
+//! This only saves bytes and work. The coordinator unpacks the frame into exactly the replies that it stands
+//! for, so to the protocol they are frames that arrive together or are lost together.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,12 +9,12 @@ use tideline_model::{RankKey, ShardId, Statistics};
 
 use crate::{AttemptId, Ending, Frame, Reply, ScoringBasis};
 
-/// A few frames cost little, and batching them would save next to nothing.
+/// Fewer replies than this are sent as separate frames, since batching them would save next to nothing.
 const LEAST_BATCHED: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReplyBatch {
-    /// Of shards that ended alike, each with all its hits.
+    /// The endings of shards that have the same basis and floor, each with all of its hits.
     Endings {
         basis: ScoringBasis,
         floor: Option<RankKey>,
@@ -23,13 +23,14 @@ pub enum ReplyBatch {
     Answers(Vec<(ShardId, Bytes)>),
 }
 
-/// A tuple, since names would take more bytes than the values: the shard, its hits, its count, and of its
-/// share of the statistics the documents, the tokens, `related` and `holding`.
+/// One shard's ending: the shard, its hits, its count, and then the `documents`, `tokens`, `related` and
+/// `holding` of its share of the statistics. It is a tuple because field names would take more bytes than the
+/// values.
 type ShardEnding = (ShardId, Vec<RankKey>, Option<u64>, u64, u64, u64, Vec<u64>);
 
 impl ReplyBatch {
-    /// Frames for the replies, in their order. A batch holds at most `page` replies, and as many hits.
-    /// Only answers that are known to be small should be passed.
+    /// Turns replies into frames, keeping their order. A batch holds at most `page` replies, and at most as
+    /// many hits. The size of an answer is not looked at, so callers should pass only small ones.
     pub fn pack(attempt: AttemptId, replies: Vec<Reply>, page: usize) -> Vec<Frame> {
         if replies.len() < LEAST_BATCHED {
             return replies.into_iter().map(|reply| Frame::Reply(attempt, reply)).collect();
@@ -54,6 +55,7 @@ impl ReplyBatch {
         frames
     }
 
+    /// Hands each of the packed replies to `take`, in their original order.
     pub fn unpack(self, attempt: AttemptId, mut take: impl FnMut(Reply)) {
         match self {
             ReplyBatch::Answers(answers) => {
@@ -76,7 +78,7 @@ impl ReplyBatch {
         }
     }
 
-    /// `None` if the reply fits no batch.
+    /// Returns an empty batch that `reply` fits, or `None` if it must travel alone.
     fn empty_for(attempt: AttemptId, reply: &Reply) -> Option<Self> {
         let batch = match reply {
             Reply::Ended(.., Ending { basis, floor, .. }) => {
@@ -87,7 +89,7 @@ impl ReplyBatch {
         batch.fits(attempt, reply).then_some(batch)
     }
 
-    /// Whether the reply would be unpacked as it is.
+    /// Whether `reply` can join this batch, which it can only if unpacking would give it back unchanged.
     fn fits(&self, attempt: AttemptId, reply: &Reply) -> bool {
         match (self, reply) {
             (ReplyBatch::Answers(_), Reply::Answer(..)) => true,

@@ -1,5 +1,4 @@
-//! What coordinators and shards say to each other. Each frame is encoded on its own, so one that
-//! doesn't decode, such as a cutoff of NaN, is lost alone.
+//! What a coordinator and the nodes that it asks say to each other: orders one way, and replies the other.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
@@ -8,40 +7,42 @@ use tideline_model::{
     ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
-/// Never used twice, not even by a coordinator that restarts with an empty disk.
+/// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId {
-    /// Drawn at random when the coordinator starts.
+    /// A random number that the coordinator draws when it starts.
     #[serde(rename = "life")]
     pub boot_id: u64,
     pub number: u64,
 }
 
-/// One request to one node, for one or more of its shards.
+/// Identifies one request to one node, for one or more of its shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct AttemptId {
     pub round: RoundId,
     pub number: u32,
 }
 
-/// Without tags, since it is in every frame. It can gain no field.
+/// It is in every frame, so it is encoded as a tuple, without field names. That means that it can never gain
+/// a field.
 impl Serialize for AttemptId {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         ((self.round.boot_id, self.round.number), self.number).serialize(output)
     }
 }
 
-/// From the coordinator. Each one also renews the attempt's lease.
+/// A message from the coordinator. Every order also renews the attempt's lease.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Order {
     Ask(NodeRequest),
-    /// Advice: what ranks after this key is unlikely to be served.
+    /// Advises that hits which rank after this key are unlikely to be served.
     Cutoff(RankKey),
     /// Asks for [`Reply::Running`].
     Probe,
     Cancel,
 }
 
+/// Asks a node to carry out a task on some of its shards, at one snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeRequest {
     pub lineage: Lineage,
@@ -52,89 +53,98 @@ pub struct NodeRequest {
     /// A [`Task`], encoded once for all nodes.
     pub task: Bytes,
     pub pruning: Pruning,
-    /// Progress is wanted even if no cutoff could save anything.
+    /// Someone is watching the search, so progress should be reported even if no cutoff could save anything.
     pub is_watched: bool,
     #[serde(rename = "parts")]
     pub shard_requests: Vec<ShardRequest>,
     pub client: Requester,
 }
 
-/// Whose request an attempt serves, and how urgent it is. This bears on scheduling alone.
+/// Whose request an attempt serves, and how urgent it is. This affects only scheduling.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Requester {
-    /// Hashes of their names.
+    /// A hash of the API key's name.
     pub key: u64,
+    /// A hash of the user's name.
     pub user: u64,
     pub weight: u32,
-    /// Since the request reached the coordinator.
+    /// The time since the request reached the coordinator.
     pub age_us: u64,
-    /// Until its deadline, or 0 if it has none.
+    /// The time until the request's deadline, or 0 if it has none.
     pub time_left_us: u64,
 }
 
+/// What each shard of a request is to do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Task {
     /// Answered with the shard's [`Statistics`].
     Statistics(TextQuery),
+    /// Answered with the shard's best hits, and an [`Ending`].
     Scan(ShardQuery),
-    /// For a node that is asked for every shard: it scores with the sum of their shares, in place of
-    /// the query's statistics.
+    /// A scan for a node that is asked for every shard. It sums their statistics itself, which saves the
+    /// coordinator a round.
     ScanWhole(ShardQuery),
-    /// Answered with an `Option<Document>` for each of the first one or more of the part's ids.
+    /// Answered with an `Option<Document>` for each of the requested ids. A shard may answer for only the
+    /// first few, but for at least one.
     Fetch(Include),
     /// Answered with the number of the shard's last write and the collection's hash chain after it.
     Chain,
-    /// A scan, without cutoffs, of what purges have left. Answered in one frame.
+    /// A scan without cutoffs of the documents that purges have left in a snapshot. It is answered in one
+    /// frame.
     Salvage(ShardQuery),
     /// Answered with the shard's [`Statistics`], and with whether a document that passes the filter
     /// holds each term.
     StatisticsWithin(TextQuery, Filter),
-    /// Answered, for each of the part's ids, with the stretches of snapshots that showed a version of it.
+    /// Answered, for each requested id, with the ranges of snapshots in which a version of it was visible.
     Lifetimes,
     /// Answered with the shard's share of one partition of a term report, or a request for a finer one.
     Terms(Box<ShardTerms>),
     /// Answered with a [`Tally`](tideline_model::Tally) for each of the query's columns.
     Tally(TallyQuery),
-    /// Answered with a `Presence` for each of the part's ids, as judged by the filter if there is one.
+    /// Answered with a `Presence` for each requested id, which also says whether it passes the filter if
+    /// there is one.
     Presence(Option<Filter>),
-    /// Answered with how many changes to the shard the write that has the snapshot's number made.
+    /// Answered with the number of changes to the shard in the write whose number is the request's snapshot.
     WriteSize,
 }
 
-/// One shard's part in a round.
+/// What a request says about one particular shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardRequest {
     pub shard: ShardId,
     /// The write that a replica must have applied before it answers.
     pub needs: Snapshot,
-    /// The documents to fetch, if that is the task.
+    /// The documents that the task is about, if it is a fetch or a look-up.
     pub ids: Vec<DocId>,
 }
 
 /// What a scan may withhold.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Pruning {
-    /// It follows cutoffs, and keeps only its quota for its part of the collection's `shards`.
+    /// The scan follows every cutoff that it is sent. It also keeps only its quota of hits, which depends on
+    /// its share of the collection's `shards`.
     Advised { cutoff: Option<RankKey>, shards: u32 },
-    /// It follows this cutoff alone. The coordinator holds k hits at or before it.
+    /// The scan follows this cutoff and no other. The coordinator already holds k hits at or before it, so it
+    /// is safe.
     Proven(Option<RankKey>),
 }
 
-/// From a node that was asked.
+/// A message from a node that was asked.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
-    /// For all shards of the attempt, under the name of the first. It is only ever used for advice.
+    /// The progress of all the attempt's shards together, under the name of the first. It is only ever used
+    /// to choose cutoffs.
     Progress(ShardId, ScanProgress),
-    /// Exact candidates, if they are too many for the ending's frame.
+    /// A page of hits with exact scores. It is sent only if there are too many for the frame with the ending.
     Hits(ShardId, Vec<RankKey>, ScoringBasis),
-    /// The last page of hits travels with the ending, so a short scan is one frame.
+    /// The last page of hits, and the ending. They travel together so that a short scan needs only one frame.
     Ended(ShardId, Vec<RankKey>, Ending),
     /// The encoded answer to a task other than a scan.
     Answer(ShardId, Bytes),
     Refused(ShardId, Error),
-    /// The shards of this attempt that have yet to send their last frame.
+    /// The answer to a probe: the attempt's shards that have not sent their last frame yet.
     Running(Vec<ShardId>),
-    /// It comes just before the attempt's last frame. No answer depends on it.
+    /// The attempt's timings, sent just before its last frame. No answer depends on them.
     Spent(Spent),
 }
 
@@ -152,9 +162,9 @@ pub struct Spent {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ScanProgress {
     pub shards: u32,
-    /// Of [`Self::STEPS`].
+    /// How much of the scan is done, out of [`Self::STEPS`].
     pub steps: u8,
-    /// The best so far, descending.
+    /// The best scores so far, highest first.
     pub scores: Vec<Score>,
 }
 
@@ -162,26 +172,28 @@ impl ScanProgress {
     pub const STEPS: u8 = 32;
 }
 
-/// What a shard's hits depend on besides the query and its own documents.
+/// What a shard's hits depend on, besides the query and its own documents. Hits can be compared only if they
+/// have the same basis.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ScoringBasis {
     pub snapshot: Snapshot,
-    /// Of the corpus-wide statistics, which include the fingerprint of the values of `related`.
+    /// The digest of the corpus-wide statistics that were used, which include the fingerprint of the values
+    /// of `related`.
     pub digest: Digest,
 }
 
-/// What a shard vouches for when its scan is over.
+/// What a shard guarantees about its scan, once that is over. The proof rests on this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ending {
     pub attempt: AttemptId,
     pub basis: ScoringBasis,
     /// The shard's own share of the statistics.
     pub share: Statistics,
-    /// Every candidate at or before this key was sent. `None`: every candidate was.
+    /// Every candidate that ranks at or before this key was sent. `None` means that all candidates were sent.
     pub floor: Option<RankKey>,
     /// How many candidates rank at or before the floor.
     pub hits: u32,
-    /// All matches, if they were asked for.
+    /// The number of matching documents, if it was asked for.
     pub count: Option<u64>,
 }
 

@@ -17,16 +17,16 @@ use crate::{AttemptId, Multicast, Order, Reply, ReplyBatch};
 pub enum Frame {
     Order(AttemptId, Order),
     Reply(AttemptId, Reply),
-    /// The rest of the bytes are an order or a reply that travels through a relay. The relay reads no
-    /// further, and sends the same bytes on.
+    /// The header of a frame that travels through a relay. The bytes after it are the order or the reply. The
+    /// relay reads no further, and sends the same bytes on.
     Relayed {
         from: NodeId,
         to: NodeId,
     },
-    /// To a relay, which passes each of the orders on.
+    /// Sent to a relay, which passes each of the orders on to its node.
     Spread(Multicast),
-    /// From a relay: its link to this node broke.
+    /// From a relay: its connection to this node has broken.
     Unreachable(NodeId),
-    /// Several replies.
+    /// The last replies of many shards of one attempt.
     Batch(AttemptId, ReplyBatch),
 }

@@ -1,21 +1,24 @@
+//! Sends the same order to several nodes behind one relay as a single frame.
+
 use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 
 use crate::{AttemptId, NodeRequest, Order, RoundId, ShardRequest};
 
-/// Orders of one round to several nodes that differ only in their parts. What they share, such as a
-/// query's vector, is in it once.
+/// Orders of one round, to several nodes, that differ only in the shards that they name. What they have in
+/// common, such as a query's vector, is sent only once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Multicast {
     round: RoundId,
-    /// Without parts.
+    /// The common order. If it is a request, its list of shards is empty.
     pub order: Order,
-    /// Each node, the number of its attempt, and its parts.
+    /// Each node, the number of its attempt, and its shards.
     recipients: Vec<(NodeId, u32, Vec<ShardRequest>)>,
 }
 
 impl Multicast {
-    /// Adds the order to the last of `multicasts`, or begins another if it is unlike that one's.
+    /// Adds the order to the last of `multicasts` if it matches that one's, and otherwise begins a new
+    /// multicast.
     pub fn add(multicasts: &mut Vec<Multicast>, node: NodeId, attempt: AttemptId, mut order: Order) {
         let shard_requests = if let Order::Ask(ask) = &mut order {
             std::mem::take(&mut ask.shard_requests)

@@ -1,3 +1,6 @@
+//! Random searches over a seeded channel that loses, repeats, reorders and forges frames. Each must give the
+//! exact answer or a named error.
+
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
@@ -11,7 +14,7 @@ use crate::world::{Corpus, Packet, ROUND, World, key};
 const SEEDS: u64 = 1500;
 const MAX_STEPS: u32 = 1_000_000;
 
-/// The chance of each evil, for a frame.
+/// The probability of each kind of fault, for each frame.
 #[derive(Clone, Copy, Default)]
 struct FaultRates {
     loss: f64,
@@ -21,7 +24,8 @@ struct FaultRates {
     restart: f64,
 }
 
-/// Few distinct scores, so that ties are common; now and then every winner is on one shard.
+/// Makes a random corpus. It often has few distinct scores, so that ties are common, and half of the time all
+/// its winners are on one shard.
 fn corpus(rng: &mut ChaCha8Rng) -> Corpus {
     let scores = *[1, 3, 1000].choose(rng).unwrap();
     let size = if rng.random_ratio(1, 40) { 3000 } else { 40 };
@@ -99,7 +103,8 @@ fn run(
     panic!("the search hangs");
 }
 
-/// The replies that the same nodes gave to another search: the one before, or one of an earlier life.
+/// Returns the frames of another search on the same nodes: either the previous search, or one from before the
+/// coordinator restarted.
 fn foreign_frames(like: &Corpus, rng: &mut ChaCha8Rng) -> Vec<Packet> {
     let other = Arc::new(Corpus { nodes: like.nodes, replicas: like.replicas, ..corpus(rng) });
     let round = if rng.random() { RoundId { boot_id: 6, ..ROUND } } else { RoundId { number: 2, ..ROUND } };

@@ -1,5 +1,5 @@
-//! The protocol's state machines against a sorted list: under a seeded hostile channel, in a few
-//! told stories, and in a model check.
+//! Tests the protocol's state machines against a sorted list: over a seeded hostile channel, in particular
+//! scenarios, and in a model check.
 
 mod endings;
 mod hostile;

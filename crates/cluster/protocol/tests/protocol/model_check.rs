@@ -1,7 +1,7 @@
 //! Every order of events in a search of two shards, with every choice of one fault, or of two.
 //!
-//! The proof has no switches. A rule is taken out by blinding it: each reply is rewritten, as it
-//! reaches the coordinator, to say whatever that one rule wants to hear.
+//! The proof has no switches for turning a rule off. To show that a rule is needed, each reply is instead
+//! rewritten as it reaches the coordinator, so that it always passes that one rule.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -41,7 +41,7 @@ enum Fault {
     Forge(NodeId, f32),
     /// A request's quota is one hit, as if the hash had put all winners on that node.
     ShrinkQuota(usize),
-    /// An ending from the coordinator's earlier life, with the same attempt number.
+    /// An ending from before the coordinator restarted, with the same attempt number.
     ForeignEnding,
     Restart(NodeId),
     /// Time passes while frames are in flight.

@@ -1,3 +1,5 @@
+//! Particular sequences of events, each with the outcome that it must have.
+
 use std::sync::Arc;
 
 use tideline_model::{Error, ErrorCode, NodeId, ShardId, Snapshot};

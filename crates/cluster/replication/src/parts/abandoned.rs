@@ -1,9 +1,12 @@
-//! Parts whose commit never came: those of refused and repeated writes, and of coordinators that died.
+//! Frees the parts whose commit never came: those of refused and repeated writes, and of coordinators that
+//! died.
 //!
-//! Their holder may drop them only once the cluster state would refuse the commit. Left alone that takes
-//! many positions of the log, and the log stands still when writes do. So the holder asks the log to
-//! expire them. That also expires every write in flight that began earlier, whose coordinator must then
-//! store it again. The clock therefore decides only how much work is wasted, and never what is safe.
+//! A node may delete such a part only once the cluster state would refuse its commit. Left alone, that takes
+//! many positions of the log, and the log stands still when nothing is written. So the node asks the log to
+//! expire the part early.
+//!
+//! That also expires every write in flight that began earlier, whose coordinator then has to store it again.
+//! The clock therefore decides only how much work is wasted, and never what is safe.
 
 use tideline_model::Snapshot;
 use tideline_state::{ClusterState, ShardRef};
@@ -11,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::Settings;
 
-/// The disk counts as short when uncommitted parts take one in this many of the bytes left for writes.
+/// The disk counts as short when the uncommitted parts, times this, exceed the space that is left for writes.
 const SHORT_DISK_RATIO: u64 = 4;
 
 /// A stored part that no commit names so far.
@@ -20,14 +23,15 @@ pub(crate) struct Uncommitted {
     pub shard: ShardRef,
     pub expires: Snapshot,
     pub bytes: u64,
-    /// When its coordinator will have stopped waiting for calls of its size.
+    /// The time by which its coordinator will have stopped waiting for a call of this size.
     pub overdue_at: Instant,
 }
 
-/// The expiry that the log should be asked to bring forward, if any.
+/// Returns the position to propose in a `Command::Expire`, if some part has waited long enough.
 ///
-/// An overdue part normally gets a long grace, which outlasts the slowest write anywhere. It gets none if the
-/// disk is short, or if it is older than a purge of its shard and so may hold what was purged.
+/// An overdue part normally gets a long grace period, which outlasts the slowest write anywhere in the
+/// cluster. It gets none if the disk is short, or if it is older than a purge of its shard and so may hold
+/// purged documents.
 pub(crate) fn worth_expiring(
     parts: &[Uncommitted],
     cluster_state: &ClusterState,

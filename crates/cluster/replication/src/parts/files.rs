@@ -1,4 +1,5 @@
-//! The log of parts on disk: numbered files under `parts/`, each a run of records.
+//! The node's write-ahead log of parts. It consists of numbered files under `parts/`, each a sequence of
+//! these records:
 //!
 //! | bytes | little-endian |
 //! |---|---|
@@ -9,8 +10,10 @@
 //! | 4 | CRC-32 of the above |
 //! | length | the part |
 //!
-//! A file is never appended to after a restart or a failure, so a torn record can only be its last.
-//! Leases are not stored: what an earlier start promised ends when this one registers.
+//! A file is never appended to after a restart or a failure, so only its last record can be torn.
+//!
+//! Leases are not stored. Once this start of the node has registered, no commit can count on what an earlier
+//! start confirmed, so every part that was found on disk is either committed or free to go.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,19 +31,21 @@ use super::{Lease, Part, Uncommitted};
 const FOLDER: &str = "parts";
 const MAGIC: &[u8; 4] = b"TLP1";
 const HEADER_BYTES: usize = 56;
-/// A full file is rewritten once less than one in this many of its bytes are needed.
+/// A full file is rewritten once less than one in this many of its bytes are still needed.
 const SPARSE: u64 = 4;
 
 pub(super) struct PartFiles {
     disk: Arc<dyn Disk>,
     file_bytes: u64,
-    /// Moving parts frees a file only afterwards, so it must leave this much of the disk free.
+    /// Moving parts out of a file takes space before it frees any, so it is done only if this much of the
+    /// disk stays free.
     min_free_bytes: u64,
-    /// Held throughout an append or a collection. Readers never take it.
+    /// Held throughout an append or a garbage collection. Readers never take it.
     tail: Mutex<Tail>,
     catalog: Mutex<Catalog>,
 }
 
+/// The file that is being appended to.
 struct Tail {
     number: u64,
     /// `None` if the next append begins a new file.
@@ -48,11 +53,12 @@ struct Tail {
     length: u64,
 }
 
+/// Where each part is, and how long it must be kept.
 #[derive(Default)]
 struct Catalog {
     entries: BTreeMap<Digest, Entry>,
     file_lengths: BTreeMap<u64, u64>,
-    /// The cluster state's `discarded_at` when the files were last known to hold no purged content.
+    /// The cluster state's `discarded_at` when the files were last known to hold no purged documents.
     swept_at: Snapshot,
 }
 
@@ -89,7 +95,7 @@ impl PartFiles {
         self.append_to(&mut self.tail.lock(), parts, overdue_at)
     }
 
-    /// As far as the last collection could tell.
+    /// The parts that no commit named when the last garbage collection ran.
     pub fn uncommitted(&self) -> Vec<Uncommitted> {
         let describe = |&Entry { shard, length, lease, overdue_at, .. }: &Entry| match lease {
             Lease::Until(expires) => Some(Uncommitted { shard, expires, bytes: length as u64, overdue_at }),
@@ -98,14 +104,14 @@ impl PartFiles {
         self.catalog.lock().entries.values().filter_map(describe).collect()
     }
 
-    /// `None` if the part is absent or damaged.
+    /// Returns the part, or `None` if it is absent or damaged.
     pub fn read(&self, name: Digest) -> io::Result<Option<Part>> {
         let entry = || self.catalog.lock().entries.get(&name).copied();
         let Some(first) = entry() else { return Ok(None) };
         if let Some(part) = self.read_entry(name, first)? {
             return Ok(Some(part));
         }
-        // A collection may have moved it meanwhile.
+        // A garbage collection may have moved the part to another file while it was being read.
         entry().filter(|now| *now != first).map_or(Ok(None), |moved| self.read_entry(name, moved))
     }
 
@@ -115,8 +121,10 @@ impl PartFiles {
         }
     }
 
-    /// Forgets the parts whose leases are over and frees their files. The cluster state must hold this
-    /// start's registration, or a commit could still count on a part that an earlier start stored.
+    /// Garbage collection: forgets the parts whose leases are over, and frees their files.
+    ///
+    /// `cluster_state` must include the registration of this start. Otherwise a commit could still count on a
+    /// part that an earlier start stored.
     pub fn collect(&self, cluster_state: &ClusterState) -> io::Result<()> {
         let tail = &mut *self.tail.lock();
         let needed_bytes = self.catalog.lock().review(cluster_state);
@@ -141,7 +149,8 @@ impl PartFiles {
         sparse.map_or(Ok(()), |number| self.vacate(tail, number))
     }
 
-    /// Removes these files now, after moving what is needed of them to a new one.
+    /// Deletes these files now, because they may hold purged documents. The parts in them that are still
+    /// needed are first moved to a new file.
     fn sweep(&self, tail: &mut Tail, files: &[u64]) -> io::Result<()> {
         tail.file.take_if(|_| files.contains(&tail.number));
         let mut outcome = Ok(());
@@ -151,7 +160,8 @@ impl PartFiles {
         outcome
     }
 
-    /// Copies a file's needed parts to the tail, so that the next collection frees it.
+    /// Copies the parts of a file that are still needed to the end of the log, so that the file can be
+    /// deleted.
     fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
@@ -176,7 +186,8 @@ impl PartFiles {
     }
 
     fn append_to(&self, tail: &mut Tail, parts: &[(Part, Lease)], overdue_at: Instant) -> io::Result<()> {
-        // Put back only on success: after a failure nothing is known of the file's end.
+        // The file is put back only if the append succeeds. After a failure nothing is known about its end,
+        // so the next append begins a new one.
         let mut file = match tail.file.take().filter(|_| tail.length < self.file_bytes) {
             Some(file) => file,
             None => self.begin_file(tail)?,
@@ -193,7 +204,8 @@ impl PartFiles {
             ));
             records.extend_from_slice(&part.bytes);
         }
-        // Counted first, so that a sweep knows of what a failed append leaves behind.
+        // The length is recorded before the append, so that a sweep knows about whatever a failed append
+        // leaves behind.
         self.catalog.lock().file_lengths.insert(tail.number, tail.length + records.len() as u64);
         file.append(&records)?;
         file.sync()?;
@@ -203,7 +215,7 @@ impl PartFiles {
         for (name, entry) in entries {
             let old = catalog.entries.get(&name).copied().unwrap_or(entry);
             let lease = old.lease.extended(entry.lease);
-            // A part that is only moved, or delivered twice, gets no more time.
+            // A part that is merely moved, or delivered twice, keeps its old deadline.
             let overdue_at = if lease == old.lease { old.overdue_at } else { overdue_at };
             catalog.entries.insert(name, Entry { lease, overdue_at, ..entry });
         }
@@ -219,7 +231,8 @@ impl PartFiles {
         Ok(file)
     }
 
-    /// `None` if the part is surely lost. After an error it may well be there.
+    /// Returns `None` only if the part is surely not there or is damaged. After an error it may well be
+    /// intact.
     fn read_entry(&self, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
         match self.disk.read_at(&path_of(entry.file), entry.offset, entry.length) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -229,12 +242,14 @@ impl PartFiles {
 }
 
 impl Catalog {
-    /// Returns how many bytes are still needed in each file that has any.
+    /// Drops the entries whose leases are over. Returns how many bytes are still needed in each file that has
+    /// any.
     fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
         let mut needed_bytes = BTreeMap::new();
         self.entries.retain(|&name, entry| {
             let Some(lease) = entry.lease.reviewed(entry.shard, name, cluster_state) else {
-                // It may have arrived after the sweep that was meant for it.
+                // The part may have arrived after the sweep that should have erased it, so another sweep is
+                // due.
                 if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
                     self.swept_at = Snapshot(0);
                 }
@@ -262,7 +277,8 @@ fn header(part: &Part) -> Vec<u8> {
     header
 }
 
-/// The shard, name and length of the whole record that `bytes` begin with, if they do.
+/// Returns the shard, name and length of the record at the start of `bytes`, or `None` if no complete record
+/// starts there.
 fn parse_header(bytes: &[u8]) -> Option<(ShardRef, Digest, usize)> {
     let (covered, mut checksum) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
     let mut fields = covered.strip_prefix(MAGIC)?;
@@ -273,7 +289,8 @@ fn parse_header(bytes: &[u8]) -> Option<(ShardRef, Digest, usize)> {
     is_sound.then_some((shard, Digest(fields.try_into().ok()?), length))
 }
 
-/// A file's records. Damage costs only the records that it touches.
+/// Finds a file's records. After damage it searches byte by byte for the next header, so only the damaged
+/// records are lost.
 fn scan(file: u64, content: &[u8]) -> Vec<(Digest, Entry)> {
     let mut entries = Vec::new();
     let mut at = 0;

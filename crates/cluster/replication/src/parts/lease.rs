@@ -1,22 +1,26 @@
+//! The rule that says when a stored part may be deleted.
+
 use tideline_model::{Digest, Snapshot};
 use tideline_state::{ClusterState, ShardRef};
 
-/// How long a node owes it to the cluster to keep a part.
+/// How long a node is obliged to keep a part. A greater lease is a longer one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lease {
-    /// A commit may count on it until [`ClusterState::has_expired`] holds for this.
+    /// No commit of the part is known. One may still count on it until [`ClusterState::has_expired`] holds
+    /// for this position.
     Until(Snapshot),
-    /// It belongs to this write, and is kept until the cluster state has trimmed that.
+    /// The part belongs to the write with this number, and is kept until that write has been trimmed.
     Committed(Snapshot),
 }
 
 impl Lease {
-    /// The lease of a part that is stored again, or is found to be committed.
+    /// The lease of a part that is stored again, or that turns out to be committed. A lease only ever grows.
     pub fn extended(self, other: Lease) -> Lease {
         self.max(other)
     }
 
-    /// For a lease that is over: whether its part may hold what has been purged or dropped.
+    /// For a lease that is over, whether its part may hold documents that have been purged or dropped. Its
+    /// bytes must then be erased promptly.
     pub fn may_hold_discarded(self, shard_ref: ShardRef, cluster_state: &ClusterState) -> bool {
         match self {
             // A client may have sent an old write again, even after the purge.
@@ -29,8 +33,10 @@ impl Lease {
         }
     }
 
-    /// What remains of the lease, or `None` if the part may go. An old cluster state only keeps it longer:
-    /// one that has reached the expiry holds every commit that could count on the part.
+    /// Returns the lease as it stands under `cluster_state`, or `None` if the part may be deleted.
+    ///
+    /// An out-of-date state can only keep a part longer. A state that has reached the expiry also holds every
+    /// commit that could ever count on the part.
     pub fn reviewed(self, shard_ref: ShardRef, part: Digest, cluster_state: &ClusterState) -> Option<Lease> {
         let Some(shard) = cluster_state.shard(shard_ref) else {
             let was_dropped = cluster_state.position().0 >= shard_ref.collection.0;

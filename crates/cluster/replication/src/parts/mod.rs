@@ -1,4 +1,7 @@
-//! Parts: how they are made, how a node keeps them, and for how long.
+//! Parts: how a write is split into them, how a node stores them, and for how long.
+//!
+//! A *part* is one shard's share of a write, encoded. It is named by the hash of its bytes, so any node can
+//! check a part wherever it came from.
 
 mod abandoned;
 mod files;
@@ -20,25 +23,26 @@ pub use lease::Lease;
 
 pub(crate) use store::PartStore;
 
-/// One shard's share of a write.
+/// One shard's share of a write, as it is sent and stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub shard: ShardRef,
     /// The hash of `bytes`.
     pub name: Digest,
-    /// Its stored [`Content`].
+    /// The encoded [`Content`].
     pub bytes: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Content {
-    /// Drawn for each request, so no two commits share a part, and one that has been committed and trimmed can be
-    /// collected at once.
+    /// A random number for each request. It ensures that no two commits share a part, so a part can be
+    /// deleted as soon as its write is trimmed.
     salt: u128,
     shares: Vec<StoredChanges>,
 }
 
-/// A [`ShardChanges`] with each edit only once.
+/// The stored form of [`ShardChanges`], in which an edit that many patches have in common is written only
+/// once.
 #[derive(Serialize, Deserialize)]
 struct StoredChanges {
     restores: Option<ChainLink>,
@@ -64,22 +68,25 @@ impl Stored for Content {
     type V1 = v1::data::Part;
 }
 
-/// A shard's changes from one write. A part has one, unless it restores a run of old writes.
+/// One write's changes to one shard. A part normally holds one of these, but a part of a restore holds one
+/// for each archived write.
 pub(crate) struct ShardChanges {
-    /// An old write's number, and the collection's chain after it. The log gives a new one's.
+    /// For a restored write, its original number and the collection's hash chain after it. A new write gets
+    /// both from the log.
     pub restores: Option<ChainLink>,
     pub changes: Vec<Change>,
 }
 
-/// A write, divided among the shards that it touches.
+/// A write, divided into parts for the shards that it touches.
 #[derive(Default)]
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
-    /// These two are as in the write's [`tideline_state::Commit`].
+    /// This and `fingerprint` are explained in [`tideline_state::Commit`].
     pub patched: Option<AttributeBits>,
     pub fingerprint: Option<Digest>,
-    /// In the shards' order, each with the digest of its changes and their ids.
+    /// The parts in the order of their shards, each with the digest of its changes and a summary of their
+    /// ids.
     pub parts: Vec<(Part, (Digest, IdBits))>,
 }
 
@@ -104,7 +111,7 @@ impl Split {
     }
 }
 
-/// `None` if the write does anything but patch.
+/// Returns the attributes that the write patches, or `None` if it does anything but patch.
 fn patched_attributes(write: &Write) -> Option<AttributeBits> {
     let mut names = BTreeSet::new();
     for change in &write.changes {

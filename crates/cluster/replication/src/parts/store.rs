@@ -1,3 +1,6 @@
+//! The async front of the log of parts. It runs the disk IO on blocking threads, and lets concurrent appends
+//! share a sync.
+
 use std::io;
 use std::sync::Arc;
 
@@ -12,10 +15,10 @@ use super::{Lease, Part, Uncommitted};
 use crate::settings::Settings;
 use crate::space::require_free_space;
 
-/// Requests that wait for the disk, and so the most that share one sync.
+/// How many requests may wait for the disk, which is also the most that share one sync.
 const QUEUE_LENGTH: usize = 1024;
 
-/// A node's parts. Whatever arrives during one sync shares the next.
+/// A node's stored parts. All requests that arrive during one sync share the next.
 pub(crate) struct PartStore {
     env: Env,
     files: Arc<PartFiles>,
@@ -39,7 +42,8 @@ impl PartStore {
         Ok(Self { env, files, queue })
     }
 
-    /// Returns once the parts are synced. Fails with `disk_full`.
+    /// Stores the parts, and returns once they are synced. Fails with `disk_full` if they would cut into the
+    /// disk's reserve.
     pub async fn put(&self, parts: Vec<Part>, lease: Lease) -> Result<()> {
         let (synced, outcome) = oneshot::channel();
         let _ = self.queue.send(Append { parts, lease, synced }).await;
@@ -48,7 +52,8 @@ impl PartStore {
             .unwrap_or_else(|_| Err(Error::disk("storing parts", &io::ErrorKind::Interrupted.into())))
     }
 
-    /// `None` if the part is absent, damaged or unreadable. It fails if the node is only short of descriptors or memory.
+    /// Returns the part, or `None` if it is absent, damaged or unreadable. If the node is only short of file
+    /// descriptors or memory this fails instead, so that the part is not taken for lost.
     pub async fn get(&self, name: Digest) -> Result<Option<Part>> {
         let files = self.files.clone();
         self.env.blocking(move || files.read(name)).await.or_else(|cause| {
@@ -58,7 +63,8 @@ impl PartStore {
         })
     }
 
-    /// Lets the part go as soon as its write is trimmed, which may be long before it would expire.
+    /// Records that the part belongs to write `number`. It can then be deleted as soon as that write is
+    /// trimmed, which may be long before it would expire.
     pub fn note_commit(&self, name: Digest, number: Snapshot) {
         self.files.extend(name, Lease::Committed(number));
     }

@@ -1,9 +1,10 @@
-//! Gathers small writes, so that they share a segment.
+//! Applies small writes in batches, so that they share a segment.
 //!
-//! A segment for each write, and the merges that then keep their number down, cost several times as
-//! much as indexing the documents once. So a replica puts off applying committed writes for as long
-//! as nobody reads them. Most replicas are read rarely, since searches prefer one replica of a shard.
-//! The writes are safe meanwhile: their parts are on disk, and the cluster state names them.
+//! Making a segment for each write, and then merging them to keep their number down, costs several times as
+//! much as indexing the documents once. So a replica puts off applying committed writes for as long as nobody
+//! reads them. Most replicas are rarely read, since searches prefer one replica of each shard.
+//!
+//! The writes are safe in the meantime, because their parts are on disk and the cluster state names them.
 
 use tideline_index::{CommittedWrite, ShardStore as Index};
 use tideline_model::{Result, Schema};
@@ -16,7 +17,8 @@ use crate::Settings;
 use crate::indexing::{ReadyChanges, ReadyPart};
 
 impl Replica {
-    /// Returns once the writes that the cluster state names should be applied, which may be at once.
+    /// Returns when the pending writes should be applied: when something needs them, when there are enough,
+    /// or when they have waited long enough.
     pub(super) async fn wait_for_batch(&self, settings: &Settings) {
         let mut goals = self.goal.subscribe();
         let mut wanted = self.wanted.subscribe();
@@ -36,7 +38,7 @@ impl Replica {
         }
     }
 
-    /// Whether there are a few new writes, and nothing waits for them: no reader, purge or move.
+    /// Whether there are only a few pending writes, and no search, purge or move is waiting for them.
     fn may_put_off_writes(&self, limit: Backlog) -> bool {
         let Some(goal) = self.goal() else { return false };
         let wanted = *self.wanted.borrow();
@@ -62,7 +64,8 @@ impl ApplyBatch {
         self.parts.push((write, part));
     }
 
-    /// A part that is indexed already gains nothing from waiting for more.
+    /// Whether the batch should be applied now. It should if it is large, or if its last part is already
+    /// indexed and so gains nothing from waiting for more.
     pub fn is_complete(&self, limit: Backlog) -> bool {
         let size = Backlog { writes: self.parts.len() as u64, bytes: self.bytes };
         size.exceeds(limit)
@@ -73,7 +76,8 @@ impl ApplyBatch {
         self.parts.iter().map(|(write, _)| *write).collect()
     }
 
-    /// Returns the memory that was reserved for the writes, to be held until the index is charged for them.
+    /// Applies the writes in order. It returns the memory that was reserved for them, which the caller holds
+    /// until the index itself has been charged.
     pub fn apply_to(self, index: &Index, schema: &Schema) -> Result<Vec<Charge>> {
         let mut reserved = Vec::new();
         let mut small = Vec::new();

@@ -1,4 +1,5 @@
-//! Replacing a replica's files with a peer's checkpoint.
+//! Replaces a replica's files with a copy of a peer's checkpoint. That is needed when the files are damaged,
+//! or when the writes that they lack have been trimmed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,26 +18,33 @@ use crate::messages::{Request, Supply};
 use crate::peers::first_to_supply;
 use crate::space::require_free_space;
 
-/// How often one chunk is asked for before the copy starts over, keeping what it has.
+/// How often a chunk is asked for before the copy fails. The next attempt keeps the bytes that were already
+/// fetched.
 const CHUNK_ATTEMPTS: usize = 3;
-/// With the pauses between attempts, this is about five seconds.
+/// How many attempts must fail for lack of space before outdated files are deleted. With the pauses between
+/// them, that takes about five seconds.
 const FAILURES_BEFORE_DISCARDING: u32 = 8;
-/// So that the peer's disk, the network and this disk all work at the same time.
+/// This many chunks are requested at once, so that the peer's disk, the network and this disk all work at the
+/// same time.
 const CHUNKS_AHEAD: usize = 3;
 
 impl ReplicaDriver {
-    /// Installs a peer's checkpoint that goes at least `through` a write. The old files stay until
-    /// the new are all here and checked, unless [`Self::reserve_space`] can do no better.
-    /// Fails with `corrupt_data` only if no peer has one.
+    /// Installs a peer's checkpoint that includes the write `through`. It fails with `corrupt_data` only if
+    /// no peer has one.
+    ///
+    /// The old files stay until all the new ones are here and checked, unless [`Self::reserve_space`] finds
+    /// no other way to make room.
     pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
         let node = self.node.clone();
         self.supplier = None;
-        // A copy that proved wrong is replaced from another peer. One that is merely behind is topped up
-        // from the same, whose files it has: starting over each time, it might never catch up.
+        // If the last copy proved wrong, another peer is asked. If it is merely behind, the same peer is
+        // asked, since most of its files are already here. A replica that started over each time might never
+        // catch up.
         let is_damaged = self.replica.state.borrow().is_damaged;
         self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
         let _permit = node.work_limits.copies.acquire().await.expect("the semaphore is never closed");
-        // How much memory a peer's files will take is not known before they are here.
+        // How much memory the peer's files will need is not known until they are here, so this only checks
+        // that the node has some to spare.
         drop(
             node.env
                 .memory
@@ -75,7 +83,7 @@ impl ReplicaDriver {
     }
 
     async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, FileListing)> {
-        // The peer may have to write a checkpoint first.
+        // The timeout is that of a large call, because the peer may have to write a checkpoint first.
         let shard = self.replica.shard_ref;
         let bytes = self.node.settings.checkpoint_after.bytes / 8;
         let ask = |peer| async move {
@@ -90,7 +98,8 @@ impl ReplicaDriver {
         }
     }
 
-    /// Reserves the disk for a whole copy. One that has to wait keeps no half-copied file in the others' way.
+    /// Reserves disk space for the whole copy. If there is not enough, any half-copied files are deleted, so
+    /// that they don't block the other copies while this one waits.
     async fn reserve_space(&self, goal: &Goal, listing: &FileListing) -> Result<Charge> {
         let env = &self.node.env;
         let space = self.node.space.clone();
@@ -112,12 +121,14 @@ impl ReplicaDriver {
         reserved
     }
 
-    /// Whether the copy fits only in their place, and they are of no use to anyone. The cluster state trims a write only
-    /// when a majority have it in their checkpoints, so files that end before it count towards no majority.
-    /// Damaged files are never given up like this, since they may be all that is left.
+    /// Whether the copy fits only if the old files are deleted first, and those are of no use to anyone.
+    ///
+    /// A write is trimmed only when a majority have it in their checkpoints. Files that end before a trimmed
+    /// write are not part of that majority, so nothing depends on them. Damaged files are never given up in
+    /// this way, since they may be all that is left.
     async fn must_discard_old_files(&self, goal: &Goal, listing: &FileListing) -> Result<bool> {
         let outdated = self.replica.index().filter(|index| index.applied() < goal.shard.trimmed.number);
-        // Another job that ends, or parts that are collected, may yet free enough.
+        // It waits first, since another job that ends, or a garbage collection of parts, may yet free enough.
         let has_waited = self.failures >= FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
         let Some(index) = outdated.filter(|_| has_waited) else { return Ok(false) };
         let old_bytes = index.export().listing().bytes();
@@ -126,6 +137,7 @@ impl ReplicaDriver {
         Ok(old_bytes > 0 && listing.bytes() <= usable_bytes + old_bytes)
     }
 
+    /// Fetches the listed files chunk by chunk, and installs them once all have passed their checks.
     async fn import(&self, from: NodeId, listing: FileListing, mut space: Charge) -> Result<()> {
         let env = &self.node.env;
         let folder = self.replica.folder();
@@ -139,7 +151,8 @@ impl ReplicaDriver {
                 return Err(Error::new(ErrorCode::NotFound, "the replica is no longer wanted"));
             }
             self.replica.set_phase(ReplicaPhase::Copying { from, copied_bytes, total_bytes });
-            // A peer whose chunks are of another size, or a file that failed its check, breaks the run.
+            // The chunks that were requested ahead are useless if the peer's chunks have another size, or if
+            // a file failed its check and starts again.
             if ahead.front().is_some_and(|(place, _)| *place != (file, offset)) {
                 ahead.clear();
             }
@@ -154,7 +167,7 @@ impl ReplicaDriver {
                 .map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))??;
             let chunk_bytes = chunk.len() as u64;
             copied_bytes += chunk_bytes;
-            // Writes don't heed reservations, so they may have taken the room meanwhile.
+            // Writes ignore reservations, so they may have taken the space in the meantime.
             let disk = env.disk.clone();
             let needed_bytes = self.node.settings.reserve_bytes + chunk_bytes;
             let append = move || {
@@ -174,7 +187,7 @@ impl Replication {
         shard: ShardRef,
         (file, offset): (Digest, u64),
     ) -> Result<Bytes> {
-        // Chunks share a connection, so each may have to wait for the others.
+        // The chunks share a connection, so the timeout of each allows for all that are requested at once.
         let bytes = self.settings.chunk_bytes * CHUNKS_AHEAD as u64;
         for _ in 0..CHUNK_ATTEMPTS {
             let request = Request::Chunk { shard, file, offset };

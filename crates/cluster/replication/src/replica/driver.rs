@@ -1,4 +1,5 @@
-//! A replica's life. One task compares it with the cluster state again and again, and closes the gap:
+//! The task that drives one replica. It compares the replica with the cluster state again and again, and
+//! closes the gap:
 //!
 //! ```text
 //! open and check files --> replay parts --> compare with the chain --> serve and replay
@@ -22,30 +23,34 @@ use crate::Replication;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// How often a part is sought, while some peer is silent, before a whole copy is tried instead.
+/// How often a missing part is searched for, while some peer doesn't answer, before a whole copy is tried
+/// instead.
 const FAILURES_BEFORE_COPY: u32 = 5;
 
 pub(super) struct ReplicaDriver {
     pub node: Arc<Replication>,
     pub replica: Arc<Replica>,
-    /// The peer that last had a part. It is asked first.
+    /// The peer that supplied the last missing part. It is asked first for the next.
     pub supplier: Option<NodeId>,
-    /// Which peer is asked first. It starts out the same after a restart, and changes only when that
-    /// peer is no good, because a copy can resume only from the files that it began with.
+    /// Selects the peer to copy from. It starts out the same after a restart, and changes only when that peer
+    /// fails, because a copy can only resume from the peer whose files it began with.
     pub rotation: usize,
-    /// Whether its files came from that peer.
+    /// Whether the replica's files were copied from that peer.
     pub holds_copy: bool,
-    /// Attempts in a row that have failed.
+    /// How many attempts in a row have failed.
     pub failures: u32,
 }
 
+/// Whether the files must be checked against their checksums when they are opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Files {
     Unchecked,
-    /// An import reads each back from the disk and compares it with its digest, as a scrub would.
+    /// The files were just copied. An import reads each back from the disk and compares it with its digest,
+    /// so they need no second check.
     JustChecked,
 }
 
+/// Runs a replica and its maintenance tasks until the replica is deleted.
 pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
     let rotation = first_rotation(&node.log.cluster_state(), replica.shard_ref, node.me());
     let driver = ReplicaDriver {
@@ -67,7 +72,8 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
     node.has_retired.notify_one();
 }
 
-/// Deals a node's shards of one collection out to their other holders, so that its copies burden each alike.
+/// Chooses the peer that a replica copies from first. A node's shards of one collection are spread over their
+/// other holders, so that a node which has lost its disk burdens each peer alike.
 fn first_rotation(cluster_state: &ClusterState, shard_ref: ShardRef, me: NodeId) -> usize {
     let mut dealt = BTreeMap::<NodeId, usize>::new();
     let mut rotation = 0;
@@ -84,7 +90,7 @@ fn first_rotation(cluster_state: &ClusterState, shard_ref: ShardRef, me: NodeId)
 }
 
 impl ReplicaDriver {
-    /// Returns once the replica is deleted.
+    /// Reaches each new goal in turn. It returns once the replica has been deleted.
     async fn follow(mut self) {
         let mut goals = self.replica.goal.subscribe();
         loop {
@@ -105,6 +111,7 @@ impl ReplicaDriver {
         }
     }
 
+    /// Makes one attempt to bring the replica to `goal` and let it serve.
     async fn reach(&mut self, goal: &Goal) -> Result<()> {
         if self.replica.state.borrow().is_suspect {
             self.close().await;
@@ -113,7 +120,8 @@ impl ReplicaDriver {
             Some(index) if index.applied() >= goal.shard.trimmed.number => index,
             _ => {
                 let index = self.copy(goal, goal.shard.trimmed.number).await?;
-                // Once it serves, its peers stop keeping writes for it. So it aims at the newest goal first.
+                // Once the replica serves, its peers stop keeping extra writes for it. So if the goal has
+                // moved during the copy, it first catches up with the new one.
                 if self.replica.goal().is_some_and(|newest| !Arc::ptr_eq(&newest.shard, &goal.shard)) {
                     return Ok(());
                 }
@@ -128,14 +136,16 @@ impl ReplicaDriver {
             // A peer that was itself copied has the write in its checkpoint, and never saw the part.
             index = self.copy(goal, missing.number).await.map_err(|error| missing.qualify(error))?;
         }
-        // A copy may be ahead of this node's cluster state. The goal will move.
+        // A copy may be ahead of this node's cluster state. That is fine if the state merely lags, and the
+        // goal will then move.
         if index.applied() > goal.shard.last_write() && self.replica.phase() != ReplicaPhase::Serving {
             return self.rule_out_fork(&index).await;
         }
         self.serve(goal, index).await
     }
 
-    /// The index, with every byte of its files checked; `None` if they are damaged.
+    /// Opens the index if it isn't open yet, after checking every byte of its files. Returns `None` if they
+    /// are damaged.
     pub(super) async fn open(&self, goal: &Goal, files: Files) -> Result<Option<Arc<Index>>> {
         if self.replica.index().is_some() || self.replica.state.borrow().is_damaged {
             return Ok(self.replica.index());
@@ -159,7 +169,8 @@ impl ReplicaDriver {
         Ok(self.replica.index())
     }
 
-    /// Starts serving, if the content equals the cluster state's chain, and so that of every serving peer.
+    /// Starts serving if the replica's content matches the hash chain in the cluster state. Every serving
+    /// replica has passed this test, so they all have the same content.
     async fn serve(&self, goal: &Goal, index: Arc<Index>) -> Result<()> {
         let is_serving = self.replica.phase() == ReplicaPhase::Serving;
         if is_serving && self.replica.state.borrow().since == Some(goal.since) {
@@ -189,7 +200,8 @@ impl ReplicaDriver {
         Ok(())
     }
 
-    /// Content that is ahead even of a fresh cluster state came from some other history.
+    /// Marks the replica as damaged if it is ahead even of an up-to-date cluster state. Its content then
+    /// comes from a history that the log has lost.
     async fn rule_out_fork(&self, index: &Index) -> Result<()> {
         let cluster_state = self.node.log.read_index().await?;
         let last_write = cluster_state
@@ -203,6 +215,8 @@ impl ReplicaDriver {
         Err(Error { code: ErrorCode::ShardRejoining, ..error })
     }
 
+    /// Deletes the replica's files, once an up-to-date cluster state has confirmed that this node no longer
+    /// holds the shard.
     async fn retire(&self) -> Result<()> {
         let cluster_state = self.node.log.read_index().await?;
         let shard_ref = self.replica.shard_ref;
@@ -216,7 +230,7 @@ impl ReplicaDriver {
         removed.map_err(|error| Error::disk("deleting the replica", &error))
     }
 
-    /// Stops serving and lets go of the folder. Searches that have their views finish with them.
+    /// Stops serving and closes the index. Searches that already have a view finish with it.
     pub(super) async fn close(&self) {
         let mut index = None;
         self.replica.state.send_modify(|state| {
@@ -237,6 +251,7 @@ impl ReplicaDriver {
         self.replica.state.send_modify(|state| state.is_damaged = true);
     }
 
+    /// Reports a failed attempt, and waits longer after each one in a row.
     async fn pause_after(&mut self, error: Error) {
         let shard = self.replica.shard_ref;
         let is_lost = error.code == ErrorCode::CorruptData;
@@ -251,7 +266,7 @@ impl ReplicaDriver {
             }
             ReplicaPhase::Rejoining | ReplicaPhase::Serving => {}
         }
-        // A part is often a moment late on its way to a peer, so the first few misses are no news.
+        // A part often reaches a peer a moment late, so the first few misses are not reported as failures.
         let is_routine = error.code == ErrorCode::ShardUnavailable && self.failures < FAILURES_BEFORE_COPY;
         if is_routine {
             tracing::debug!(%shard, %error, "the replica is held up");
@@ -262,7 +277,7 @@ impl ReplicaDriver {
         self.failures = self.failures.saturating_add(1);
     }
 
-    /// The shard's other holders, the likeliest to answer first.
+    /// The shard's other holders, with the one that is likeliest to answer first.
     pub(super) fn peers(&self, goal: &Goal) -> Vec<NodeId> {
         let holders = goal.shard.holders().map(|holder| holder.node);
         let mut peers: Vec<NodeId> = holders.filter(|&node| node != self.replica.me).collect();

@@ -1,4 +1,7 @@
-//! Checkpoints, merges and the scrub. An idle replica has no timer.
+//! A replica's background work: checkpoints, merges, the erasure of purged documents, and the scrub that
+//! reads its files against their checksums.
+//!
+//! A node may hold tens of thousands of replicas, so an idle one runs no timer.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,9 +20,13 @@ use crate::space::require_free_space;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_MERGE_AFTER: Duration = Duration::from_secs(5);
+/// A bulk load is held back while a replica's unsaved writes are this many times the usual size of a
+/// checkpoint.
 const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
 
 impl Replication {
+    /// Writes a checkpoint whenever one is due, and at the latest `checkpoint_age` after the first unsaved
+    /// write.
     pub(super) async fn keep_checkpointing(self: Arc<Self>, replica: Arc<Replica>) {
         let mut states = replica.state.subscribe();
         let unsaved = || replica.index().filter(|index| index.applied() > index.durable());
@@ -40,7 +47,7 @@ impl Replication {
         }
     }
 
-    /// It is never refused for want of memory, since it frees more than it takes.
+    /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
         let (_memory, _alone) = match self.env.memory.reserve(index.unsaved_bytes(), Purpose::Maintenance) {
             Ok(memory) => (memory, None),
@@ -78,7 +85,7 @@ impl Replication {
         }
     }
 
-    /// Merges for as long as that is worthwhile.
+    /// Erases purged documents, and then merges segments for as long as that is worthwhile.
     async fn merge(&self, replica: &Replica) -> Result<()> {
         while let Some(index) = replica.serving_index() {
             replica.update_memory();
@@ -97,7 +104,8 @@ impl Replication {
         Ok(())
     }
 
-    /// It comes before any merge, and is tried until it succeeds.
+    /// Rewrites one segment without its purged documents. This comes before any merge, and is retried until
+    /// it succeeds.
     async fn erase(&self, replica: &Replica, index: Arc<Index>) {
         let space = self.space.clone();
         let erase = move || index.erase_once_within(|needs| space.reserve(needs));
@@ -115,7 +123,8 @@ impl Replication {
         sleep(RETRY_AFTER).await;
     }
 
-    /// Reads every replica's files against their checksums, slowly, again and again.
+    /// Slowly reads every replica's files against their checksums, again and again, so that damage is found
+    /// while peers still have good copies.
     pub(crate) async fn keep_scrubbing(self: Arc<Self>) {
         loop {
             sleep(self.settings.scrub_interval).await;
@@ -141,8 +150,10 @@ impl Replication {
 }
 
 impl Replica {
-    /// Holds a load back while it outruns the disk. If it were let in, applying would have to stop
-    /// later, when its writes are committed and every search waits for them. Returns the bytes still unsaved.
+    /// Holds a bulk load back while it is faster than the disk, and returns the bytes that are still unsaved.
+    ///
+    /// If the writes were let in, the replica would have to stop applying them later, when they are committed
+    /// and every search is waiting for them.
     pub(crate) async fn await_checkpoints(&self, settings: &Settings) -> u64 {
         let mut states = self.state.subscribe();
         let deadline = Instant::now() + settings.call_timeout;
@@ -154,13 +165,15 @@ impl Replica {
 
     fn is_checkpoint_due(&self, limit: Backlog) -> bool {
         let (Some(index), Some(goal)) = (self.index(), self.goal()) else { return false };
-        // Segments can be many times as large as their parts, such as those of bare ids.
+        // The size of the segments is checked too, because they can be many times as large as their parts,
+        // for example if the documents are bare ids.
         index.unsaved_bytes() > limit.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD / 2
             || is_checkpoint_due(&goal.shard, index.durable(), index.applied(), limit)
     }
 }
 
-/// Whether much is unsaved, or a move or a purge waits for it, or the cluster state no longer names it for a replay.
+/// A checkpoint is due if much is unsaved, if a move or a purge is waiting for it, or if an unsaved write has
+/// been trimmed and so could not be replayed after a crash.
 fn is_checkpoint_due(shard: &ShardState, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
     let since_checkpoint = shard.backlog_after(durable);
     let ahead = shard.backlog_after(applied);

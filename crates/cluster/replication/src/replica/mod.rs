@@ -1,4 +1,7 @@
-//! One replica of one shard, and the state that its tasks share with searches and peers.
+//! One replica of one shard, and the state that its tasks share with searches and with peers.
+//!
+//! `driver` runs the replica's main task, which uses `replay` to apply writes and `copy` to fetch a peer's
+//! files. `maintenance` writes checkpoints, merges segments and scrubs files.
 
 mod apply_batch;
 mod copy;
@@ -24,50 +27,55 @@ use crate::messages::Supply;
 use crate::{ReplicaPhase, ReplicaStatus, Replication};
 
 const FOLDER: &str = "shards";
-/// The memory of a replica's tasks and state, before it holds anything.
+/// The memory that a replica's tasks and state take before it holds any document.
 pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
-/// How long a search waits for a replica that has to get a part from its peers, and so can ask two of
-/// them. After that it is better off with one of the majority that stored the part.
+/// How long a search waits for a replica that has to fetch a part from its peers. That is long enough to ask
+/// two of them. After that the search is better off with one of the replicas that stored the part.
 const PART_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Replica {
     pub shard_ref: ShardRef,
     me: NodeId,
-    /// What the cluster state wants it to be; `None` if the cluster state has no such replica.
+    /// What the cluster state says the replica should hold, or `None` if this node should no longer have it.
     goal: watch::Sender<Option<Goal>>,
     state: watch::Sender<State>,
     /// The newest write that a reader has asked for.
     wanted: watch::Sender<Snapshot>,
-    /// Rung when the index may be worth merging, or have purged content to erase.
+    /// Signalled when the index may be worth merging, or may have purged documents to erase.
     pub grown: Notify,
-    /// What it keeps on the heap, in the node's account.
+    /// The replica's heap memory, as charged to the node's account.
     memory: Mutex<Charge>,
 }
 
+/// The shard as the cluster state describes it.
 #[derive(Clone)]
 struct Goal {
     schema: Arc<Schema>,
     shard: Arc<ShardState>,
+    /// The position that gave the shard to this node.
     since: Snapshot,
 }
 
 struct State {
     phase: ReplicaPhase,
-    /// `None` before it is opened, during a copy, and if it is damaged.
+    /// The open index. There is none before it has been opened, during a copy, or while the files are
+    /// damaged.
     index: Option<Arc<Index>>,
-    /// The files were found damaged, and stay as they are until a copy has replaced them.
+    /// The files were found damaged. They are left as they are until a copy has replaced them.
     is_damaged: bool,
-    /// A read has failed a checksum since the index was opened.
+    /// A read has failed a checksum since the index was opened, so the files must be checked again.
     is_suspect: bool,
-    /// The `since` of the last goal that it reached.
+    /// The `since` of the last goal that the replica reached.
     since: Option<Snapshot>,
     /// Why the last checkpoint failed, if it did.
     disk_error: Option<Error>,
-    /// The writes whose parts it has asked its peers for, so far in vain.
+    /// The writes whose parts the replica has asked its peers for, and has not received yet.
     sought: BTreeSet<Snapshot>,
 }
 
 impl Replica {
+    /// Creates the replica and starts its task. `is_new` says that its collection was created after this node
+    /// registered.
     pub fn start(
         node: Arc<Replication>,
         shard_ref: ShardRef,
@@ -99,7 +107,7 @@ impl Replica {
         replica
     }
 
-    /// Wakes the replica if `cluster_state` has changed its shard.
+    /// Takes the replica's goal from `cluster_state`, and wakes the replica if its shard has changed.
     pub fn update_goal(&self, cluster_state: &ClusterState) {
         let goal = cluster_state.collection_by_id(self.shard_ref.collection).ok().and_then(|collection| {
             let shard = collection.shard(self.shard_ref.shard)?;
@@ -117,7 +125,7 @@ impl Replica {
         });
     }
 
-    /// What [`Self::view`] gives if it need not wait and does not fail.
+    /// Like [`Self::view`], but returns `None` where that would wait or fail.
     pub fn view_at_once(&self, needs: Snapshot, at: Snapshot) -> Option<View> {
         let state = self.state.borrow();
         let index = state
@@ -127,7 +135,8 @@ impl Replica {
         Some(index.view(at))
     }
 
-    /// Waits until write `needs` is applied.
+    /// Returns a view at snapshot `at`, after waiting until write `needs` is applied. It fails if the replica
+    /// is not serving, or takes too long to fetch a missing part.
     pub async fn view(&self, needs: Snapshot, at: Snapshot) -> Result<View> {
         if *self.wanted.borrow() < needs {
             self.wanted.send_modify(|wanted| *wanted = needs.max(*wanted));
@@ -151,7 +160,7 @@ impl Replica {
         }
     }
 
-    /// The index, for a peer that wants a copy with at least this write.
+    /// Returns the index, for a peer that wants a copy which includes `write`.
     pub fn index_through(&self, write: Snapshot) -> Supply<Arc<Index>> {
         let state = self.state.borrow();
         match &state.index {
@@ -162,6 +171,7 @@ impl Replica {
         }
     }
 
+    /// Stops serving, and has the replica's task check the files again.
     pub fn suspect(&self) {
         self.state.send_if_modified(|state| {
             let was_serving = state.phase == ReplicaPhase::Serving;
@@ -174,7 +184,9 @@ impl Replica {
         self.goal.send_modify(|_| {});
     }
 
-    /// A rejoining replica is behind through no fault of the writers, and may still store their parts.
+    /// Whether a serving replica has more than `limit` left to apply, so that it should refuse new writes. A
+    /// rejoining replica never lags in this sense: the writers are not the reason why it is behind, and it
+    /// can still store their parts.
     pub fn lags_by(&self, limit: Backlog) -> bool {
         self.phase() == ReplicaPhase::Serving && self.status().lag.exceeds(limit)
     }
@@ -185,7 +197,8 @@ impl Replica {
         self.state.borrow().disk_error.clone().unwrap_or_else(overloaded)
     }
 
-    /// Only a replica that has proven its content may be counted on.
+    /// What to report to the log about this replica's checkpoint. Only a serving replica reports, since only
+    /// its content has been verified.
     pub fn progress(&self) -> Option<CheckpointProgress> {
         let state = self.state.borrow();
         let index = state.index.as_ref().filter(|_| state.phase == ReplicaPhase::Serving)?;
@@ -207,7 +220,8 @@ impl Replica {
         ReplicaStatus { shard: self.shard_ref, phase: self.phase(), applied, durable, lag }
     }
 
-    /// Follows each change to its segments.
+    /// Brings the charge for the replica's memory up to date. It must be called after each change to the
+    /// segments.
     fn update_memory(&self) {
         let mut memory = self.memory.lock();
         memory.resize(EMPTY_REPLICA_BYTES + self.index().map_or(0, |index| index.heap_bytes()));
@@ -245,7 +259,7 @@ impl State {
     }
 }
 
-/// The replicas that have folders.
+/// Lists the replicas that have a folder on this disk.
 pub(crate) fn on_disk(disk: &dyn Disk) -> io::Result<Vec<ShardRef>> {
     let parse = |name: &String| {
         let (collection, shard) = name.split_once('-')?;

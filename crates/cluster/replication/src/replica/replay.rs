@@ -1,4 +1,5 @@
-//! Applying the writes that the cluster state names, in order.
+//! Applies a shard's pending writes in order. The part of each comes from the cache, from this node's disk,
+//! or from a peer.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,20 +18,22 @@ use crate::parts::{Lease, Part};
 use crate::peers::first_to_supply;
 use crate::settings::COPIES_AT_ONCE;
 
-/// Parts that are fetched and indexed at once.
+/// How many parts are fetched and indexed at once.
 const READ_AHEAD: usize = 8;
-/// A replica stops applying when it holds this many checkpoints' worth of unsaved writes.
+/// When its unsaved writes are this many times the usual size of a checkpoint, a replica writes one before it
+/// applies more.
 const MAX_UNSAVED_CHECKPOINTS: u64 = 8;
 
 /// A write whose part could not be found.
 pub(super) struct Missing {
     pub number: Snapshot,
-    /// Every holder has said that it doesn't have it.
+    /// Whether every other holder has said that it doesn't have the part, as opposed to not answering.
     pub everywhere: bool,
 }
 
 impl Missing {
-    /// A write is lost only if no peer has its part either.
+    /// Corrects the error of a copy that found no checkpoint with this write. The write counts as lost only
+    /// if no peer has its part either.
     pub fn qualify(&self, error: Error) -> Error {
         match error.code {
             ErrorCode::CorruptData if !self.everywhere => {
@@ -42,7 +45,8 @@ impl Missing {
 }
 
 impl ReplicaDriver {
-    /// Applies the goal's writes as far as their parts can be found.
+    /// Applies the goal's writes as far as their parts can be found. Returns the first write whose part was
+    /// not.
     pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
         let writes: Vec<PendingWrite> = goal.shard.pending_after(index.applied()).copied().collect();
         let this = &*self;
@@ -70,16 +74,18 @@ impl ReplicaDriver {
         Ok(missing)
     }
 
-    /// Fetches and indexes the first writes `after` a checkpoint that is being copied, so that the
-    /// replay need not wait for a peer's answer to each. It never returns, and may be dropped at any time.
-    /// What fails here is tried again by the replay, which reports it.
+    /// Fetches and indexes the first writes that come `after` a checkpoint which is being copied, so that the
+    /// replay after the copy need not wait for a peer each time.
+    ///
+    /// It never returns, and may be dropped at any time. Errors are ignored, because the replay tries again
+    /// and reports them.
     pub(super) async fn prefetch(&self, goal: &Goal, after: Snapshot) -> Infallible {
         let fetch = |write: PendingWrite| async move {
             if let Ok(Supply::Here((_, ready))) = self.find(goal, write).await {
                 _ = self.node.prepared.fill(write.part, write.bytes, async { Ok(ready) }).await;
             }
         };
-        // More would not fit the cache, and would take room on the disk that the copy may need.
+        // More than this would not fit in the cache, and would take disk space that the copy may need.
         let room = self.node.settings.memory_bytes / COPIES_AT_ONCE as u64;
         let mut bytes = 0;
         let fits = |write: &PendingWrite| {
@@ -112,7 +118,8 @@ impl ReplicaDriver {
         Ok(())
     }
 
-    /// The write's part, ready to be applied, and the peer that it came from if it wasn't here.
+    /// Returns the write's part, ready to be applied. If it had to be fetched, this also returns the peer
+    /// that supplied it.
     async fn find(&self, goal: &Goal, write: PendingWrite) -> Result<Supply<(Option<NodeId>, ReadyPart)>> {
         if let Some(prepared) = self.node.prepared.take(write.part).await {
             return Ok(Supply::Here((None, prepared)));
@@ -127,7 +134,8 @@ impl ReplicaDriver {
         };
         let source = if from.is_some() { Source::Peer } else { Source::Disk };
         let decoded = self.node.decode_part(goal.schema.clone(), part.clone(), source, write.bytes).await?;
-        // It restores this node's share of the write's copies. A full disk is no reason not to serve.
+        // Storing the part makes this node one of the write's copies again. If the disk is full, the replica
+        // can still apply the write and serve.
         if source == Source::Peer
             && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
         {
@@ -137,6 +145,8 @@ impl ReplicaDriver {
         Ok(Supply::Here((from, self.node.make_ready(decoded, is_small).await?)))
     }
 
+    /// Asks the peers for a part. Meanwhile the write is listed as sought, so that waiting searches can go to
+    /// another replica.
     async fn seek(&self, goal: &Goal, write: PendingWrite) -> Supply<(NodeId, Part)> {
         let state = &self.replica.state;
         let number = write.link.number;

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, sample, until};
 
-/// No test gets that far, so parts never expire by position.
+/// No test commits that many commands, so parts never expire merely because the log has grown.
 fn with_lasting_parts() -> Settings {
     Settings { part_lifetime: 50_000, ..Settings::small() }
 }
@@ -128,7 +128,7 @@ fn has_failed(cluster: &Cluster, node: u32, task: &'static str, code: ErrorCode)
 /// Node 3 misses a purge, and returns with so many percent of its data's size free beyond the reserve.
 async fn rejoin_with_free_percent(percent: u64) -> Cluster {
     let mut cluster = with_bulky_shards().await;
-    // A copy, since a power loss could bring collected parts back.
+    // The disk is copied instead of losing power, since a power loss could bring deleted parts back.
     let disk = cluster.node(3).disk.copy();
     cluster.kill(3);
     disk.set_capacity(Some(disk.used_bytes() * (100 + percent) / 100 + RESERVE_BYTES));

@@ -19,7 +19,7 @@ use tideline_transport::{Network, NoReply, Service};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-/// Replicas go to nodes 1, 2 and 3. This one is a spare, and coordinates.
+/// Replicas go to nodes 1, 2 and 3. This node holds none at first, and coordinates the writes.
 pub const SPARE: u32 = 4;
 pub const VOTER: u32 = 5;
 
@@ -34,7 +34,8 @@ pub struct Process {
 #[derive(Default)]
 struct NetworkState {
     processes: Mutex<BTreeMap<u32, Arc<Process>>>,
-    /// Calls from, to and of these wait, and arrive once they are released.
+    /// Calls with one of these senders, receivers and services are held back, and arrive once they are
+    /// released.
     held: watch::Sender<BTreeSet<(u32, u32, Service)>>,
     copied_bytes: AtomicU64,
     /// How many calls each node has made to each service.
@@ -147,7 +148,8 @@ impl Cluster {
             .insert(node, Arc::new(Process { log, replication, disk, env, is_dead }));
     }
 
-    /// Cuts the node's power, and returns what is left on its disk. Its tasks run on, unheard.
+    /// Cuts the node's power, and returns what is left on its disk. Its tasks keep running, but no other node
+    /// hears from them.
     pub fn kill(&self, node: u32) -> MemoryDisk {
         let process = self.network_state.processes.lock().remove(&node).unwrap();
         process.is_dead.store(true, Relaxed);
@@ -193,7 +195,7 @@ impl Cluster {
             .await;
     }
 
-    /// Until every write is in checkpoints only.
+    /// Waits until all parts have been deleted, so that every write exists only in checkpoints.
     pub async fn await_collection_of_parts(&self) {
         let is_empty = |process: &Arc<Process>| process.replication.status().part_bytes == 0;
         until("all parts are collected", || self.network_state.processes.lock().values().all(is_empty)).await;
@@ -234,7 +236,7 @@ impl Cluster {
         }
     }
 
-    /// Some 20 writes a second, up to `count`. Says whether `stops` ended them.
+    /// Makes about 20 writes a second, up to `count` of them. Returns whether `stops` ended them early.
     pub async fn write_steadily(&mut self, count: usize, stops: impl Fn(&Self) -> bool) -> bool {
         for _ in 0..count {
             self.write(1).await;
@@ -246,14 +248,14 @@ impl Cluster {
         false
     }
 
-    /// As a search of the newest snapshot would ask.
+    /// Asks for a view as a search of the newest snapshot would.
     pub async fn view(&self, node: u32, shard: u32) -> Result<View> {
         let cases = self.collection("cases");
         let needs = cases.shards[shard as usize].last_write();
         self.node(node).replication.view(self.shard(shard), needs, cases.last_write, NodeId(node)).await
     }
 
-    /// Each live replica holds exactly the acknowledged writes.
+    /// Asserts that each live replica holds exactly the acknowledged writes.
     pub async fn check(&self) {
         self.await_ready().await;
         for (key, shard) in self.collection("cases").shards_with_refs() {
@@ -286,7 +288,8 @@ pub fn sample(seed: usize) -> Write {
     Write { changes: (0..12).map(upsert).map(Change::Upsert).chain([Change::Delete(id(40))]).collect() }
 }
 
-/// The limit is in the runtime's paused time, so the machine's speed has no say.
+/// Waits until `is_so` holds. The time limit is in simulated time, so the speed of the machine doesn't
+/// matter.
 pub async fn until(what: &str, is_so: impl Fn() -> bool) {
     let waiting = async {
         while !is_so() {

@@ -1,3 +1,5 @@
+//! Replicas that come back with an empty, old or damaged disk.
+
 use std::time::Duration;
 
 use tideline_model::ErrorCode;

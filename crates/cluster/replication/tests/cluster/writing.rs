@@ -1,3 +1,5 @@
+//! Writes while replicas are slow, restart, move or lose their disks.
+
 use std::time::Duration;
 
 use tideline_model::{Digest, ErrorCode, NodeId, Result, Snapshot, Write};

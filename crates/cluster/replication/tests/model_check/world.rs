@@ -1,5 +1,5 @@
-//! The modelled cluster. A rule of the cluster state is taken out by having commands lie their way past
-//! it, so that the production code needs no switches.
+//! The modelled cluster. To show that a rule of the cluster state is needed, commands are falsified so that
+//! they pass it. The production code therefore needs no switches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -277,7 +277,8 @@ impl World {
         }));
         (self.cluster_state.position() > before.position()).then_some(())?;
         self.committed.push((self.cluster_state.position(), write));
-        // Forget what can't matter any more. A duplicate is best off if it names every node.
+        // Forgetting who really stored the write saves states. A duplicate commit is likeliest to be accepted
+        // if it names every node, so that is the case to check.
         self.attempts
             .insert(write, (expires, NODES.map(|node| (node, before.incarnation(node).unwrap())).into()));
         if scenario.failures > 0 {

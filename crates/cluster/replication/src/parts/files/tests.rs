@@ -1,3 +1,5 @@
+//! The log of parts under damage, failing disks and power losses.
+
 use bytes::Bytes;
 use tideline_runtime::{DiskFault, MemoryDisk};
 
@@ -8,7 +10,8 @@ use super::*;
 const PART_BYTES: usize = 100;
 const RECORD_BYTES: u64 = (HEADER_BYTES + PART_BYTES) as u64;
 
-/// The empty cluster state has not heard of collection 1, so it keeps those parts; collection 0 is gone.
+/// An empty cluster state keeps the parts of collection 1, which it has not heard of yet, and treats
+/// collection 0 as dropped.
 fn part(fill: u8, collection: u64) -> (Part, Lease) {
     let bytes = Bytes::from(vec![fill; PART_BYTES]);
     let shard = ShardRef { collection: CollectionId(collection), shard: ShardId(0) };
