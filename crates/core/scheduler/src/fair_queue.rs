@@ -34,6 +34,12 @@ pub(crate) struct Place {
     is_long: bool,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    of_account_ns: u64,
+    of_length_ns: u64,
+}
+
 type Items<T> = BTreeMap<Place, (Account, T)>;
 
 pub(crate) struct FairQueue<T> {
@@ -57,7 +63,7 @@ impl<T> FairQueue<T> {
         let place = Place { since, number: self.pushed, is_long: length == Length::Long };
         self.pushed += 1;
         self.len += 1;
-        self.update(account, place.is_long, Duration::ZERO, |items| items.insert(place, (account, item)));
+        self.update(account, place.is_long, Cost::default(), |items| items.insert(place, (account, item)));
         place
     }
 
@@ -73,12 +79,23 @@ impl<T> FairQueue<T> {
     }
 
     pub fn remove(&mut self, account: Account, place: Place) -> Option<T> {
-        let (_, item) = self.update(account, place.is_long, Duration::ZERO, |items| items.remove(&place))?;
+        let (_, item) = self.update(account, place.is_long, Cost::default(), |items| items.remove(&place))?;
         self.len -= 1;
         Some(item)
     }
 
     pub fn charge(&mut self, account: Account, length: Length, cost: Duration) {
+        self.charge_turn(account, length, cost, cost);
+    }
+
+    /// Charges the key and the user `cost`, which is the request's part in all turns since its last, and
+    /// charges its length the time of this `turn` alone.
+    ///
+    /// The two differ when turns serve several requests. A user's long scans get most of their work done in
+    /// the turns of the short ones. Were their length charged for that, it could stay over its share for as
+    /// long as short ones keep coming, and scans that are all but done would not get the turn that ends them.
+    pub fn charge_turn(&mut self, account: Account, length: Length, cost: Duration, turn: Duration) {
+        let cost = Cost { of_account_ns: cost.as_nanos() as u64, of_length_ns: turn.as_nanos() as u64 };
         self.update(account, length == Length::Long, cost, |_| ());
     }
 
@@ -86,14 +103,13 @@ impl<T> FairQueue<T> {
         &mut self,
         account: Account,
         is_long: bool,
-        cost: Duration,
+        cost: Cost,
         change: impl FnOnce(&mut Items<T>) -> R,
     ) -> R {
-        let cost_ns = cost.as_nanos() as u64;
         let key_weight = account.weight.max(1).into();
-        self.keys.update(account.key, key_weight, cost_ns, |users| {
-            users.update(account.user, 1, cost_ns, |lengths| {
-                lengths.update(is_long.into(), 1, cost_ns, change)
+        self.keys.update(account.key, key_weight, cost.of_account_ns, |users| {
+            users.update(account.user, 1, cost.of_account_ns, |lengths| {
+                lengths.update(is_long.into(), 1, cost.of_length_ns, change)
             })
         })
     }
@@ -258,6 +274,16 @@ mod tests {
         queue.push(account(0, 2, 1), Length::Short, began + MS, "later");
         queue.push(account(0, 1, 1), Length::Short, began, "earlier");
         assert_eq!(queue.pop(), Some("earlier"));
+    }
+
+    #[test]
+    fn a_long_request_gets_its_turn_however_much_the_short_ones_have_done_for_it() {
+        let (mut queue, began) = (FairQueue::default(), Instant::now());
+        let user = account(0, 1, 1);
+        queue.push(user, Length::Short, began + MS, "short");
+        queue.push(user, Length::Long, began, "long");
+        queue.charge_turn(user, Length::Long, 1_000 * MS, MS);
+        assert_eq!(queue.pop(), Some("long"));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
-use crate::turn::{Turn, Work};
+use crate::turn::{EndedTurn, Turn, Work};
 use crate::{Phase, RequestContext, charged};
 
 /// A backlog is thus made of batches, which it fills, and cheap requests get past it.
@@ -185,8 +185,8 @@ impl State {
         self.queue.charge(context.account, length_of(context), context.take_uncharged());
     }
 
-    fn settle(&mut self, (context, next): (Arc<RequestContext>, Option<(Lane, Work)>)) {
-        self.charge(&context);
+    fn settle(&mut self, EndedTurn { context, cpu, next }: EndedTurn) {
+        self.queue.charge_turn(context.account, length_of(&context), context.take_uncharged(), cpu);
         if let Some((lane, work)) = next {
             self.push(context, lane, work);
         }

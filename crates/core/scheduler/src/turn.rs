@@ -15,7 +15,17 @@ pub(crate) type Work = Box<dyn FnOnce(&mut Turn) + Send>;
 pub struct Turn {
     context: Arc<RequestContext>,
     clock: Clock,
+    /// The CPU time counted so far, for whichever requests.
+    cpu: Duration,
     next: Option<(Lane, Work)>,
+}
+
+/// What the scheduler has to do for a turn that is over.
+pub(crate) struct EndedTurn {
+    pub context: Arc<RequestContext>,
+    /// All of the turn's CPU time, including what it spent for other requests.
+    pub cpu: Duration,
+    pub next: Option<(Lane, Work)>,
 }
 
 enum Clock {
@@ -34,12 +44,13 @@ impl Turn {
         Self {
             context,
             clock: Clock::Real { began: now, lapped_at: now, cpu_at_lap: thread_cpu() },
+            cpu: Duration::ZERO,
             next: None,
         }
     }
 
     pub(crate) fn simulated(context: Arc<RequestContext>, cost: Duration) -> Self {
-        Self { context, clock: Clock::Simulated(cost), next: None }
+        Self { context, clock: Clock::Simulated(cost), cpu: Duration::ZERO, next: None }
     }
 
     /// Whether work that can stop should do so now, and [continue](Self::continue_with) in a later turn.
@@ -59,6 +70,7 @@ impl Turn {
     /// Splits the time since the turn began, or since the last call, equally among these requests.
     pub fn share_among<'a>(&mut self, requests: impl ExactSizeIterator<Item = &'a RequestContext>) {
         let (elapsed, cpu) = self.clock.lap();
+        self.cpu += cpu;
         let count = requests.len() as u32;
         for request in requests {
             request.add(Phase::Work, elapsed / count);
@@ -66,10 +78,10 @@ impl Turn {
         }
     }
 
-    /// Gives the rest of the time to the turn's own request, and returns that with its next work.
-    pub(crate) fn end(mut self) -> (Arc<RequestContext>, Option<(Lane, Work)>) {
+    /// Gives the rest of the time to the turn's own request.
+    pub(crate) fn end(mut self) -> EndedTurn {
         self.count_time();
-        (self.context, self.next)
+        EndedTurn { context: self.context, cpu: self.cpu, next: self.next }
     }
 
     /// Call before handing over a result, so that whoever takes it sees all of the request's time.
