@@ -88,6 +88,22 @@ impl DocSet {
         if mask == 0 { 0 } else { mask & self.unmasked_word(index) }
     }
 
+    /// Clears the bits of all ordinals that are no members. `words` are numbered from `first`, as in [`Self::word`].
+    pub fn keep_members(&self, first: u32, words: &mut [u64]) {
+        let end = first + words.len() as u32;
+        // The words between the two that hold the bounds need no mask.
+        let inner_start = (self.bounds.start / WORD_BITS + 1).clamp(first, end);
+        let inner_end = (self.bounds.end / WORD_BITS).clamp(inner_start, end);
+        for index in (first..inner_start).chain(inner_end..end) {
+            words[(index - first) as usize] &= self.word(index);
+        }
+        if let Some(bits) = self.bits.as_ref().filter(|_| inner_start < inner_end) {
+            let members = bits.covering(&(inner_start * WORD_BITS..inner_end * WORD_BITS));
+            let inner = &mut words[(inner_start - first) as usize..];
+            inner.iter_mut().zip(members).for_each(|(word, members)| *word &= members);
+        }
+    }
+
     #[inline]
     fn unmasked_word(&self, index: u32) -> u64 {
         self.bits.as_ref().map_or(u64::MAX, |bits| bits.words[(index - bits.first_word) as usize])

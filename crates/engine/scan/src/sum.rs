@@ -1,17 +1,20 @@
 //! Scans a slice by the weighted sum of its text and vector scores.
 //!
-//! Every document's vector is bounded. A window's best bound then says how much text a document
-//! needs there, and the postings skip those that cannot have it. The sum never falls as either
-//! side rises, since the weights are positive and rounding is monotone, so bounds carry through it.
+//! The sum never falls as either side rises, since the weights are positive and rounding is monotone. So
+//! bounds on the two sides give bounds on the sum.
 //!
-//! A sweep by prefixes needs a threshold for the vector score, which depends on a text score that is not known yet. So it
-//! assumes an *ordinary* text score, one that few documents exceed. All that it shows of the rows that it
-//! drops is that they lie below that threshold. Those of them whose text turns out to be better are swept again.
+//! With whole codes, the sweep bounds every document's vector. The best bound in a window of documents then
+//! says how much text a document needs there, and the postings skip those that cannot have it.
+//!
+//! A sweep by prefixes needs a threshold for the vector score, which depends on a text score that is not known
+//! yet. So it assumes an *ordinary* text score, one that few documents exceed. The few documents that it
+//! keeps have their text looked up. Of the others we know only that they lie below that threshold, so any
+//! whose text turns out to be better than ordinary are swept again.
 
 use std::ops::Range;
 
 use tideline_model::{Score, score};
-use tideline_postings::{Scored, Scorer, least_units};
+use tideline_postings::{DocSet, Scored, Scorer, least_units};
 use tideline_vectors::{Request, UpperBounds};
 
 use crate::shortlist::{Shortlist, nth_highest};
@@ -20,14 +23,14 @@ use crate::sweep::SweepQuery;
 /// A window with more would have a higher best bound, and so skip less.
 const WINDOW_DOCUMENTS: u32 = 4096;
 /// The ordinary text score is raised if more than one document in so many must be swept again.
-const DOCUMENTS_PER_SECOND_SWEEP: u32 = 128;
+const DOCUMENTS_PER_SECOND_SWEEP: u32 = 512;
 
 /// What a sweep has shown of the vector scores of a slice.
 pub enum VectorBounds {
     /// By ordinal from the slice's first. Minus infinity where there is no wanted vector, and past the end.
     All(Vec<f32>),
     /// Some ordinals with their bounds. Any other vector scores `dropped` at most, which is not negative.
-    Some { shown: Vec<(u32, f32)>, dropped: f32 },
+    Some { kept: Vec<(u32, f32)>, dropped: f32 },
 }
 
 impl VectorBounds {
@@ -36,7 +39,7 @@ impl VectorBounds {
         let needed =
             query.block.is_pruned().then(|| vector_needed(query, query.job.ordinary_text(), threshold));
         match needed.flatten() {
-            Some(needed) => Self::Some { shown: Vec::new(), dropped: needed.next_down() },
+            Some(needed) => Self::Some { kept: Vec::new(), dropped: needed.next_down() },
             None => Self::All(Vec::with_capacity(query.slice.passing.bounds().len())),
         }
     }
@@ -53,46 +56,36 @@ impl VectorBounds {
         let threshold = self.threshold();
         match self {
             Self::All(all) => uppers.copy_to(all, query.slice.passing.bounds().start - query.base),
-            Self::Some { shown, .. } => {
-                uppers.reaching(threshold, |row, upper| shown.push((query.base + row, upper)))
+            Self::Some { kept, .. } => {
+                uppers.reaching(threshold, |row, upper| kept.push((query.base + row, upper)))
             }
         }
     }
 }
 
+/// Scores the text of a slice whose vectors have been swept, and shortlists the documents that may win.
 pub fn scan(mut scorer: Scorer, bounds: VectorBounds, query: &SweepQuery, shortlist: &mut Shortlist) {
-    let Range { start: first, end } = query.slice.passing.bounds();
-    let length = (end - first).div_ceil(query.slice.documents.div_ceil(WINDOW_DOCUMENTS));
-    let windows = (first..end).step_by(length as usize).map(|start| start..end.min(start + length));
     match bounds {
         VectorBounds::All(mut uppers) => {
+            let Range { start: first, end } = query.slice.passing.bounds();
+            let length = (end - first).div_ceil(query.slice.documents.div_ceil(WINDOW_DOCUMENTS));
+            let windows = (first..end).step_by(length as usize).map(|start| start..end.min(start + length));
             uppers.resize((end - first) as usize, f32::NEG_INFINITY);
             for (window, uppers) in windows.zip(uppers.chunks(length as usize)) {
-                scan_all(&mut scorer, window, uppers, query, shortlist);
+                scan_window(&mut scorer, window, uppers, query, shortlist);
             }
         }
-        VectorBounds::Some { mut shown, dropped } => {
-            shown.sort_unstable_by_key(|&(ordinal, _)| ordinal);
-            let mut undecided = Vec::new();
-            for window in windows {
-                let [start, end] =
-                    [window.start, window.end].map(|edge| shown.partition_point(|it| it.0 < edge));
-                undecided.extend(scan_some(
-                    &mut scorer,
-                    window,
-                    &shown[start..end],
-                    dropped,
-                    query,
-                    shortlist,
-                ));
-            }
+        VectorBounds::Some { mut kept, dropped } => {
+            kept.sort_unstable_by_key(|&(ordinal, _)| ordinal);
+            scan_kept(&mut scorer, &kept, query, shortlist);
+            let undecided = scan_dropped(&mut scorer, &kept, dropped, query, shortlist);
             sweep_again(undecided, query, shortlist);
         }
     }
 }
 
 /// `uppers` are by ordinal from the window's first.
-fn scan_all(
+fn scan_window(
     scorer: &mut Scorer,
     window: Range<u32>,
     uppers: &[f32],
@@ -128,32 +121,40 @@ fn scan_all(
     }
 }
 
-/// Returns the documents that the sweep dropped and whose text may still save them, each with its text score.
-fn scan_some(
-    scorer: &mut Scorer,
-    window: Range<u32>,
-    shown: &[(u32, f32)],
-    dropped: f32,
-    query: &SweepQuery,
-    shortlist: &mut Shortlist,
-) -> Vec<(u32, Score)> {
-    let ceiling = shown.iter().map(|&(_, upper)| upper).fold(dropped, f32::max);
+/// Looks up the text of the few documents that the sweep kept. They ascend.
+///
+/// They need less text than the others, or none. Scoring the whole slice down to their need would read
+/// most of its postings, also those of stop words.
+fn scan_kept(scorer: &mut Scorer, kept: &[(u32, f32)], query: &SweepQuery, shortlist: &mut Shortlist) {
+    let Some(ceiling) = kept.iter().map(|&(_, upper)| upper).reduce(f32::max) else { return };
     let needed = text_needed(query, ceiling, shortlist.threshold());
-    let texts = scorer.reaching(&query.slice.passing, window, least_units(needed));
-    for &(ordinal, upper) in shown {
-        // As above, one that the scorer leaves out falls short or has no text.
+    let documents: DocSet = kept.iter().map(|&(ordinal, _)| ordinal).collect();
+    let texts = scorer.reaching(&documents, documents.bounds(), least_units(needed));
+    for &(ordinal, upper) in kept {
+        // A document that the scorer leaves out falls short, unless no text is needed: then it has none.
         match texts.binary_search_by_key(&ordinal, |text| text.ordinal) {
             Ok(place) => query.consider(ordinal, score::text(texts[place].units), upper, shortlist),
             Err(_) if needed == Score::ZERO => query.consider(ordinal, Score::ZERO, upper, shortlist),
             Err(_) => {}
         }
     }
-    let saving = least_units(text_needed(query, dropped, shortlist.threshold()));
+}
+
+/// Returns the documents that the sweep dropped and whose text may still save them, each with its text score.
+fn scan_dropped(
+    scorer: &mut Scorer,
+    kept: &[(u32, f32)],
+    dropped: f32,
+    query: &SweepQuery,
+    shortlist: &mut Shortlist,
+) -> Vec<(u32, Score)> {
+    let needed = least_units(text_needed(query, dropped, shortlist.threshold()));
+    let passing = &query.slice.passing;
     let mut undecided = Vec::new();
-    for &Scored { ordinal, units } in texts.iter().filter(|text| text.units >= saving) {
+    for &Scored { ordinal, units } in scorer.reaching(passing, passing.bounds(), needed) {
         if !query.block.has_vector(ordinal - query.base) {
             query.consider(ordinal, score::text(units), 0.0, shortlist);
-        } else if shown.binary_search_by_key(&ordinal, |it| it.0).is_err() {
+        } else if kept.binary_search_by_key(&ordinal, |it| it.0).is_err() {
             undecided.push((ordinal, score::text(units)));
         }
     }

@@ -70,8 +70,8 @@ impl<'a> SweepQuery<'a> {
         let bounds = slice.passing.bounds();
         let base = bounds.start - bounds.start % BLOCK_ROWS;
         let block = segment.codes().expect("the plan checked the dimensions").block(base / BLOCK_ROWS);
-        let words = (base / 64..bounds.end.div_ceil(64)).zip(block.presence());
-        let wanted = words.map(|(word, present)| slice.passing.word(word) & present).collect();
+        let mut wanted = block.presence()[..(bounds.end - base).div_ceil(64) as usize].to_vec();
+        slice.passing.keep_members(base / 64, &mut wanted);
         Self {
             isa,
             slice,

@@ -42,4 +42,15 @@ let before = (set.clone(), twin.clone());
             assert_eq!(members(&before.0), before.1, "a clone is not affected");
         }
     }
+
+    #[test]
+    fn keeping_members_masks_each_word(seed: u64) {
+        let rng = &mut seeded(seed);
+        let set = random_set(rng, 0..END).within(random_range(rng, 0..END));
+        let indexes = random_range(rng, 0..END / 64 + 2);
+        let before: Vec<u64> = indexes.clone().map(|_| rng.random()).collect();
+        let mut after = before.clone();
+        set.keep_members(indexes.start, &mut after);
+        assert!(indexes.zip(before).map(|(index, word)| word & set.word(index)).eq(after));
+    }
 }
