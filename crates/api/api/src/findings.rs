@@ -1,40 +1,12 @@
-//! The JSON answers of `explain` and the term report, and the digests by which their receipts cover
-//! them.
+//! The findings of `explain` and the term report, and the digests by which receipts cover them.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Snapshot};
+use tideline_model::Digest;
 use utoipa::ToSchema;
 
-use crate::{Attribute, Receipt, SearchResponse};
-
-/// The answer to a rerun, which has the same shape as the original answer.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(untagged)]
-pub enum RerunResponse {
-    Search(SearchResponse),
-    Explain(ExplainResponse),
-    Terms(TermsResponse),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ExplainResponse {
-    #[schema(value_type = u64)]
-    pub snapshot: Snapshot,
-    #[serde(flatten)]
-    pub explanation: Explanation,
-    pub receipt: Receipt,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct TermsResponse {
-    #[schema(value_type = u64)]
-    pub snapshot: Snapshot,
-    #[serde(flatten)]
-    pub figures: TermFigures,
-    pub receipt: Receipt,
-}
+use crate::Attribute;
 
 /// The part of a report's answer that the digest in its receipt covers.
 #[derive(Clone, Debug, PartialEq)]
@@ -139,35 +111,6 @@ impl Findings {
                 Findings::Explain(it) => it.expansions.values().map(Vec::len).sum(),
                 Findings::Terms(it) => it.terms.len() * (4 + it.split.as_ref().map_or(0, Vec::len)),
             }
-    }
-
-    pub fn into_response(self, receipt: Receipt) -> RerunResponse {
-        let snapshot = receipt.snapshot;
-        match self {
-            Findings::Explain(explanation) => {
-                RerunResponse::Explain(ExplainResponse { snapshot, explanation, receipt })
-            }
-            Findings::Terms(figures) => RerunResponse::Terms(TermsResponse { snapshot, figures, receipt }),
-        }
-    }
-}
-
-impl RerunResponse {
-    pub fn receipt(&self) -> &Receipt {
-        match self {
-            Self::Search(response) => &response.receipt,
-            Self::Explain(response) => &response.receipt,
-            Self::Terms(response) => &response.receipt,
-        }
-    }
-
-    /// The findings of a report, or `None` if this is the answer to a search.
-    pub fn findings(&self) -> Option<Findings> {
-        match self {
-            Self::Search(_) => None,
-            Self::Explain(response) => Some(Findings::Explain(response.explanation.clone())),
-            Self::Terms(response) => Some(Findings::Terms(response.figures.clone())),
-        }
     }
 }
 

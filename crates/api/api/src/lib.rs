@@ -7,6 +7,7 @@
 //! Responses allow them, so that an old client can talk to a newer node.
 
 mod answer;
+mod attribute;
 mod cluster;
 mod collection;
 mod document;
@@ -20,6 +21,8 @@ mod key;
 mod patch;
 mod receipt;
 mod report;
+mod report_response;
+mod score_bits;
 mod search;
 mod secret;
 mod sort;
@@ -27,19 +30,17 @@ mod sort;
 mod tests;
 mod vector;
 
-pub use answer::{Highlight, HitBody, ScoreBits, SearchResponse};
+pub use answer::{Highlight, HitBody, SearchResponse};
+pub use attribute::Attribute;
 pub use cluster::{
     ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
 };
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
-pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
+pub use document::{DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody, RelatedBody};
-pub use findings::{
-    CountsBody, ExplainResponse, Explanation, Findings, GroupBody, Reading, RerunResponse, TermBody,
-    TermFigures, TermsResponse, TokenBody,
-};
+pub use findings::{CountsBody, Explanation, Findings, GroupBody, Reading, TermBody, TermFigures, TokenBody};
 pub use history::{
     ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgePreview, PurgeRequest, RestoreRequest, Seal,
     SnapshotRange,
@@ -47,8 +48,10 @@ pub use history::{
 pub use json::{UniqueMap, check_label, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
-pub use receipt::{Receipt, ReceiptKind, RerunRequest, SignerBody, SignerList, StatisticsBody};
-pub use report::{ExplainRequest, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
+pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};
+pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
+pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
+pub use score_bits::ScoreBits;
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;
 pub use sort::{BucketBody, FacetBody, SortBody};

@@ -17,6 +17,7 @@ use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
 use crate::json::object;
+use crate::report::ReceiptKind;
 use crate::{FilterBody, Findings, ReportRequest, SearchRequest, parse};
 
 const VERSION: u32 = 1;
@@ -66,25 +67,6 @@ pub struct Receipt {
     pub signature: String,
 }
 object!(Receipt);
-
-/// Which kind of report a receipt is for. Such a receipt has no hits, count or statistics, and its
-/// digest is that of the report's figures.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ReceiptKind {
-    Explain,
-    Terms,
-}
-
-impl ReceiptKind {
-    /// The kind's name in JSON, which is also the last segment of its route.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Explain => "explain",
-            Self::Terms => "terms",
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]

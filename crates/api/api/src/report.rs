@@ -11,8 +11,8 @@ use utoipa::ToSchema;
 
 use crate::json::object;
 use crate::{
-    Attribute, CountsBody, Explanation, FilterBody, Findings, GroupBody, Reading, ReceiptKind, TermBody,
-    TermFigures, TokenBody, parse,
+    Attribute, CountsBody, Explanation, FilterBody, Findings, GroupBody, Reading, TermBody, TermFigures,
+    TokenBody, parse,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -277,5 +277,24 @@ impl ReportRequest {
         let approximate =
             expression.expandables().iter().filter(is_approximate).map(ToString::to_string).collect();
         Reading { expression: expression.to_string(), approximate }
+    }
+}
+
+/// Which kind of report a receipt is for. Such a receipt has no hits, count or statistics, and its
+/// digest is that of the report's figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReceiptKind {
+    Explain,
+    Terms,
+}
+
+impl ReceiptKind {
+    /// The kind's name in JSON, which is also the last segment of its route.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Explain => "explain",
+            Self::Terms => "terms",
+        }
     }
 }

@@ -9,7 +9,7 @@ use tideline_model::{
 };
 use utoipa::ToSchema;
 
-use crate::document::converted;
+use crate::attribute::converted;
 use crate::json::{UniqueMap, check_label, object};
 use crate::sort::present;
 use crate::{Attribute, FacetBody, FilterBody, ScoreBits, SortBody, Vector};

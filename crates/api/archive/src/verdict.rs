@@ -5,8 +5,6 @@ use std::fmt::{self, Display, Formatter};
 use tideline_api::{Findings, Receipt, Seal};
 use tideline_model::RankKey;
 
-use crate::verify::DocumentCounts;
-
 pub struct Verdict {
     pub(crate) receipt: Receipt,
     pub(crate) seal: Seal,
@@ -129,4 +127,13 @@ What was checked
         }
         Ok(())
     }
+}
+
+/// How many of a snapshot's documents are present in the archive, and how many have been purged.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DocumentCounts {
+    pub present: u64,
+    pub purged: u64,
+    /// Documents that were purged from outside the search's scope.
+    pub purged_elsewhere: u64,
 }

@@ -18,7 +18,7 @@ use tideline_reference::{
 
 use crate::format::ArchiveManifest;
 use crate::replay::{Replay, ReplayedVersion};
-use crate::verdict::VerifiedAnswer;
+use crate::verdict::{DocumentCounts, VerifiedAnswer};
 use crate::{Archive, Verdict};
 
 /// Reads the documents of a receipt's snapshot and scope from an archive.
@@ -28,15 +28,6 @@ struct SnapshotReader<'a> {
     receipt: &'a Receipt,
     scope: Option<Scope>,
     readings: u32,
-}
-
-/// How many of a snapshot's documents are present in the archive, and how many have been purged.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct DocumentCounts {
-    pub present: u64,
-    pub purged: u64,
-    /// Documents that were purged from outside the search's scope.
-    pub purged_elsewhere: u64,
 }
 
 /// Fails unless the archive proves the receipt right. If `trusted` is given, both the receipt and

@@ -8,16 +8,12 @@
 //!   may also come from elsewhere.
 //! - [`check`] compares the record with the brute-force reference and the documented rules.
 
-mod audit;
-mod backups;
-mod burst;
-mod caller;
 mod check;
-mod client;
 mod disk;
 mod faults;
 mod load;
 pub mod record;
+mod recording_client;
 mod upgrade;
 mod watch;
 

@@ -7,8 +7,8 @@ use tideline_api::{ClusterBody, LocalReplica, ReplicaState};
 use tideline_client::Client;
 use tokio::time::sleep;
 
-use crate::caller::RecordingClient;
 use crate::record::{NodeObservation, RecordEntry};
+use crate::recording_client::RecordingClient;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::sorting;
+use crate::rank::sorting;
 
 /// [`Counts::finder`] compares this many heads at a time, without a branch between them.
 const HEADS_AT_ONCE: usize = 8;

@@ -1,10 +1,11 @@
 //! Documents, the writes that change them, and the digests of both.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocId, ErasedScope, Patch, PatchGroup, Salt, Snapshot, Value};
+use crate::{Digest, DocId, Edit, ErasedScope, Patch, Salt, Scope, Snapshot, Value};
 
 /// One version of a document: its id, and the text, vector and attributes by which it is found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -208,5 +209,45 @@ impl Write {
     /// shards.
     pub fn digest(&self) -> Digest {
         Digest::of_set(self.changes.iter().map(Change::digest))
+    }
+}
+
+/// Patches that share an edit. In this form the edit is stored and sent only once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PatchGroup {
+    pub edit: Arc<Edit>,
+    pub patches: Vec<(DocId, Salt)>,
+}
+
+impl PatchGroup {
+    /// Takes the patches out of `changes`, and returns a group for each distinct edit.
+    pub fn extract(changes: &mut Vec<Change>) -> Vec<Self> {
+        let mut groups = BTreeMap::<Digest, Self>::new();
+        for change in changes.extract_if(.., |change| change.patch().is_some()) {
+            if let Change::Patch(Patch { id, salt, edit }) = change {
+                let group = groups.entry(edit.digest()).or_insert_with(|| Self { edit, patches: Vec::new() });
+                group.patches.push((id, salt));
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    pub fn into_changes(self) -> impl Iterator<Item = Change> {
+        let patch = move |(id, salt)| Change::Patch(Patch { id, salt, edit: self.edit.clone() });
+        self.patches.into_iter().map(patch)
+    }
+}
+
+impl Scope {
+    pub fn contains(&self, document: &Document) -> bool {
+        document.attributes.get(&self.attribute) == Some(&self.value)
+    }
+}
+
+impl ErasedScope {
+    /// The scope of a document that is being erased. A collection without `cluster_by` has no
+    /// scopes, so nothing is recorded for it.
+    pub fn of(document: &Document, cluster_by: Option<&str>) -> Self {
+        cluster_by.map_or(Self::Unknown, |name| Self::Known(document.attributes.get(name).cloned()))
     }
 }

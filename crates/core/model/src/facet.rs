@@ -6,9 +6,7 @@ use std::collections::BTreeMap;
 use chrono::{Datelike, Days, Months};
 use serde::{Deserialize, Serialize};
 
-use crate::validate::within_limits;
-use crate::validate_filter::unfit;
-use crate::{AttributeKind, Date, Digest, Result, Schema, Value};
+use crate::{Date, Digest, Value};
 
 /// How the matching documents are counted by one attribute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,20 +96,6 @@ impl Details {
 fn digest_of(fields: impl Iterator<Item = Vec<u8>>) -> Vec<u8> {
     let fields: Vec<Vec<u8>> = fields.collect();
     Digest::of_fields(fields.iter().map(Vec::as_slice)).0.to_vec()
-}
-
-impl Schema {
-    pub(crate) fn check_facet(&self, name: &str, facet: Facet) -> Result<()> {
-        match (facet, self.kind_of(name)?) {
-            (Facet::Per(_), AttributeKind::Date) => Ok(()),
-            (_, kind @ AttributeKind::Text) => Err(unfit(name, kind, "have no facets")),
-            (Facet::Per(_), kind) => Err(unfit(name, kind, "are counted with `top`, not `per`")),
-            (Facet::Top(_), kind @ AttributeKind::Date) => {
-                Err(unfit(name, kind, "are counted with `per`, not `top`"))
-            }
-            (Facet::Top(top), _) => within_limits(&format!("`top` of {name:?}"), top, 1, Facet::MAX_TOP),
-        }
-    }
 }
 
 #[cfg(test)]

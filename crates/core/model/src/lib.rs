@@ -22,49 +22,45 @@ mod nesting;
 mod patch;
 mod query;
 mod rank;
-mod related;
 mod report;
 mod schema;
 mod scope;
 pub mod score;
 mod shard_query;
 mod sort;
-mod sorting;
-mod stated;
+mod statistics;
 mod tally;
 mod validate;
-mod validate_filter;
 mod value;
 mod version;
 
 pub use counts::{Counts, partition_point};
 pub use date::Date;
 pub use digest::Digest;
-pub use document::{Change, Document, HistoryPage, Presence, Write};
+pub use document::{Change, Document, HistoryPage, PatchGroup, Presence, Write};
 pub use error::{Error, ErrorCode, Result};
 pub use expression::{Match, Pattern, Position, Syntax, TokenTest, looks_like_expression};
 pub use facet::{Bucket, Details, Facet, Period};
-pub use filter::Filter;
+pub use filter::{Filter, Related};
 pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
 pub use highlight::highlights;
 pub use ids::{CollectionId, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use like::Like;
-pub use patch::{Edit, Operation, Patch, PatchByFilter, PatchGroup, Salt};
+pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{
-    Answer, CutoffChange, Hit, Include, Profile, Query, QueryTerm, Ranking, RankingKind, Rrf, Search,
-    TextQuery, Weights,
+    Answer, CutoffChange, Hit, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking, RankingKind, Rrf,
+    Search, TextQuery, Weights,
 };
 pub use rank::{RankKey, Score};
-pub use related::Related;
 pub use report::{
     Expandable, Expansion, FamilySet, Figures, GroupCounts, Partition, Report, ReportResult, SegmentFamilies,
     ShardTerms, Split, Subject, TermCounts, TermReport, TermShare, TermTable,
 };
 pub use schema::{AttributeKind, Metric, Schema};
 pub use scope::{ErasedScope, Scope};
-pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
+pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery};
 pub use sort::{Sort, SortKey};
-pub use stated::StatedStatistics;
+pub use statistics::{StatedStatistics, Statistics};
 pub use tally::{Matching, Tally, TallyColumn, TallyQuery, TallySelection, TallySource};
 pub use value::Value;
 pub use version::{Version, VersionRange};

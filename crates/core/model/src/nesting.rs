@@ -6,7 +6,8 @@ use std::cell::Cell;
 
 use serde::de::{Deserialize, Deserializer, Error};
 
-use crate::{Filter, Match};
+/// The depth of the deepest filter with the deepest expression inside it.
+pub(crate) const MAX_NESTING: usize = 64;
 
 thread_local! {
     static DEPTH: Cell<usize> = const { Cell::new(0) };
@@ -14,7 +15,7 @@ thread_local! {
 
 pub(crate) fn nested<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<T, D::Error> {
     let depth = DEPTH.get();
-    if depth > Filter::MAX_DEPTH + Match::MAX_DEPTH {
+    if depth > MAX_NESTING {
         return Err(D::Error::custom("nested too deep"));
     }
     DEPTH.set(depth + 1);
@@ -25,7 +26,7 @@ pub(crate) fn nested<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use crate::{Filter, Match};
 
     #[test]
     fn all_that_can_be_validated_decodes_and_a_bottomless_filter_does_not() {

@@ -9,9 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::validate::within_limits;
-use crate::validate_filter::unfit;
-use crate::{AttributeKind, Change, Digest, DocId, Error, Result, Schema, Search, Value};
+use crate::{Digest, DocId, Value};
 
 /// An edit of the version of `id` that is current at the write's number. If there is no such
 /// version, it does nothing.
@@ -21,26 +19,6 @@ pub struct Patch {
     pub salt: Salt,
     /// What to change. All the patches that come from one patch by filter share it.
     pub edit: Arc<Edit>,
-}
-
-/// One edit of every document that passes a filter. It is turned into a write of ordinary patches
-/// before it is committed, so that the history replays in the same way even after a purge has
-/// changed what the filter would find.
-#[derive(Clone, Debug, PartialEq)]
-pub struct PatchByFilter {
-    /// The search that lists the documents to patch. Its `k` is ignored.
-    pub listing: Search,
-    pub edit: Arc<Edit>,
-    /// The digest of the request as it was sent. It distinguishes a retry from a different patch
-    /// that reuses the idempotency key.
-    pub request: Digest,
-}
-
-/// Patches that share an edit. In this form the edit is stored and sent only once.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PatchGroup {
-    pub edit: Arc<Edit>,
-    pub patches: Vec<(DocId, Salt)>,
 }
 
 /// Random bytes that go into a patch's digest. A purge erases them along with the edit, so that
@@ -84,25 +62,6 @@ impl Patch {
     /// an erased patch can keep this digest and its id and still prove which document it changed.
     pub fn content_digest(&self) -> Digest {
         Digest::of_fields([&self.salt.0[..], &self.edit.digest().0])
-    }
-}
-
-impl PatchGroup {
-    /// Takes the patches out of `changes`, and returns a group for each distinct edit.
-    pub fn extract(changes: &mut Vec<Change>) -> Vec<Self> {
-        let mut groups = BTreeMap::<Digest, Self>::new();
-        for change in changes.extract_if(.., |change| change.patch().is_some()) {
-            if let Change::Patch(Patch { id, salt, edit }) = change {
-                let group = groups.entry(edit.digest()).or_insert_with(|| Self { edit, patches: Vec::new() });
-                group.patches.push((id, salt));
-            }
-        }
-        groups.into_values().collect()
-    }
-
-    pub fn into_changes(self) -> impl Iterator<Item = Change> {
-        let patch = move |(id, salt)| Change::Patch(Patch { id, salt, edit: self.edit.clone() });
-        self.patches.into_iter().map(patch)
     }
 }
 
@@ -223,73 +182,5 @@ fn amend(list: &mut Vec<String>, held: &mut BTreeSet<String>, remove: &[String],
         if list.len() < Value::MAX_KEYWORDS && held.insert(word.clone()) {
             list.push(word.clone());
         }
-    }
-}
-
-impl Schema {
-    /// Checks an edit and gives its values their types. An error's message begins with the field at
-    /// fault, such as `set`.
-    pub fn validate_edit(&self, edit: &Edit) -> Result<Edit> {
-        let validate = |(name, operation): (&str, &Arc<Operation>)| {
-            let field = match &**operation {
-                Operation::Set(_) => "set",
-                Operation::Unset => "unset",
-                Operation::Amend { add, .. } if add.is_empty() => "remove",
-                Operation::Amend { .. } => "add",
-            };
-            let validated = self.validate_operation(name, operation).map_err(|error| error.within(field))?;
-            Ok((name.to_owned(), validated))
-        };
-        edit.operations().map(validate).collect::<Result<_>>().map(Edit::new)
-    }
-
-    fn validate_operation(&self, name: &str, operation: &Operation) -> Result<Operation> {
-        let kind = self.kind_of(name)?;
-        if kind == AttributeKind::Text {
-            return Err(unfit(name, kind, "can't be patched; upsert the document"));
-        }
-        if self.cluster_by.as_deref() == Some(name) {
-            let why = format!(
-                "{name:?} is the collection's cluster_by, which can't be patched; upsert the document"
-            );
-            return Err(Error::invalid(why));
-        }
-        match operation {
-            Operation::Set(value) => {
-                Ok(self.validate_value(name, value.clone())?.map_or(Operation::Unset, Operation::Set))
-            }
-            Operation::Unset => Ok(Operation::Unset),
-            Operation::Amend { .. } if kind != AttributeKind::Keywords => {
-                Err(unfit(name, kind, "can only be set or unset"))
-            }
-            Operation::Amend { remove, add } => {
-                let longest = remove.len().max(add.len());
-                within_limits(&format!("the length of {name:?}"), longest, 0, Value::MAX_KEYWORDS)?;
-                Ok(operation.clone())
-            }
-        }
-    }
-}
-
-/// Validates the edits of a write's patches. Consecutive patches that share an edit have it
-/// validated once, and still share it afterwards.
-pub(crate) struct EditValidator<'a> {
-    schema: &'a Schema,
-    /// The most recent edit, before and after validation.
-    last: Option<(Arc<Edit>, Arc<Edit>)>,
-}
-
-impl<'a> EditValidator<'a> {
-    pub fn new(schema: &'a Schema) -> Self {
-        Self { schema, last: None }
-    }
-
-    pub fn validate(&mut self, edit: &mut Arc<Edit>) -> Result<()> {
-        let last = match self.last.take().filter(|(given, _)| Arc::ptr_eq(given, edit) || given == edit) {
-            Some(last) => last,
-            None => (edit.clone(), Arc::new(self.schema.validate_edit(edit)?)),
-        };
-        *edit = self.last.insert(last).1.clone();
-        Ok(())
     }
 }

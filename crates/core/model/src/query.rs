@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Details, Digest, Document, Facet, Filter, RankKey, Scope, Snapshot, Sort, StatedStatistics, Value,
+    Details, Digest, Document, Edit, Facet, Filter, RankKey, Scope, Snapshot, Sort, StatedStatistics, Value,
     analyzer,
 };
 
@@ -237,4 +238,17 @@ pub enum RankingKind {
     Text,
     Vector,
     Sum,
+}
+
+/// One edit of every document that passes a filter. It is turned into a write of ordinary patches
+/// before it is committed, so that the history replays in the same way even after a purge has
+/// changed what the filter would find.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PatchByFilter {
+    /// The search that lists the documents to patch. Its `k` is ignored.
+    pub listing: Search,
+    pub edit: Arc<Edit>,
+    /// The digest of the request as it was sent. It distinguishes a retry from a different patch
+    /// that reuses the idempotency key.
+    pub request: Digest,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorCode, Filter, Result};
+use crate::{Error, ErrorCode, Result};
 
 /// What a collection's documents look like. Attributes can be added later, but nothing else can
 /// change.
@@ -44,13 +44,12 @@ impl Schema {
         schema.check().map(|()| schema)
     }
 
-    /// Refuses `_id` as the name of a new attribute, because filters use that name for the id.
-    /// Collections that are older than such filters may still have it.
-    pub fn check_new_name(name: &str) -> Result<()> {
-        match name == Filter::ID_SPELLING {
-            true => Err(Error::invalid(format!("attributes: {name:?} names the document's id"))),
-            false => Ok(()),
-        }
+    /// The attribute whose values are the collection's scopes, and its type.
+    pub fn scoped_by(&self) -> Option<(&str, AttributeKind)> {
+        let name = self.cluster_by.as_deref()?;
+        let kind = *self.attributes.get(name)?;
+        matches!(kind, AttributeKind::Keyword | AttributeKind::Integer | AttributeKind::Boolean)
+            .then_some((name, kind))
     }
 }
 

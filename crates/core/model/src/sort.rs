@@ -20,11 +20,9 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::validate::within_limits;
-use crate::validate_filter::unfit;
-use crate::{AttributeKind, DocId, Error, RankKey, Result, Schema, Score, Value};
+use crate::{DocId, Error, RankKey, Result, Score, Value};
 
-const SAMPLE_BYTES: usize = 32;
+pub(crate) const SAMPLE_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sort {
@@ -117,33 +115,6 @@ impl Sort {
 
 fn malformed() -> Error {
     Error::new(crate::ErrorCode::Incomplete, "a node sent a malformed key of a sorted search")
-}
-
-impl Schema {
-    /// Checks a sort. `after` is the sort value in the search's `after`, which is returned with its
-    /// proper type.
-    pub(crate) fn validate_sort(&self, sort: &Sort, after: Option<Value>) -> Result<Option<Value>> {
-        let attribute = match sort {
-            Sort::By { attribute, .. } => attribute,
-            Sort::Sample(seed) => return validate_sample(seed, after),
-        };
-        let kind = self.kind_of(attribute).map_err(|error| error.within("sort.by"))?;
-        if matches!(kind, AttributeKind::Keywords | AttributeKind::Text) {
-            return Err(unfit(attribute, kind, "have no order").within("sort.by"));
-        }
-        let Some(after) = after else { return Ok(None) };
-        self.validate_value(attribute, after).map_err(|error| error.within("after.sort"))
-    }
-}
-
-fn validate_sample(seed: &str, after: Option<Value>) -> Result<Option<Value>> {
-    within_limits("sort.sample: its length in bytes", seed.len(), 0, Sort::MAX_SEED_BYTES)?;
-    let is_digit = |byte: u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
-    match &after {
-        Some(Value::Keyword(hex)) if hex.len() == 2 * SAMPLE_BYTES && hex.bytes().all(is_digit) => Ok(after),
-        Some(_) => Err(Error::invalid("after.sort: in a sample it is a hit's 64 lower-case hex digits")),
-        None => Ok(None),
-    }
 }
 
 #[cfg(test)]

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::validate::within_limits;
-use crate::{AttributeKind, Date, Error, ErrorCode, Result, Schema};
+use crate::{AttributeKind, Date, Error, ErrorCode};
 
 /// The value of an attribute. JSON can't distinguish a keyword from a date or a text, so every
 /// string arrives as a `Keyword`, and [`Schema::validate_value`] then gives it the type of its
@@ -130,32 +129,6 @@ impl Error {
             format!("the values to return take over {mib} MiB; make `{field}` smaller"),
         )
     }
-}
-
-impl Schema {
-    /// Checks a value and gives it the type of the attribute `name`. An empty list counts as no
-    /// value, and gives `None`.
-    pub fn validate_value(&self, name: &str, value: Value) -> Result<Option<Value>> {
-        let value = match (self.kind_of(name)?, value) {
-            (AttributeKind::Date, Value::Keyword(text)) => {
-                Value::Date(Date::parse(&text).map_err(|error| error.within(format_args!("{name:?}")))?)
-            }
-            (AttributeKind::Text, Value::Keyword(text)) => Value::Text(text),
-            (declared, value) if declared != value.kind() => return Err(mismatch(name, declared, &value)),
-            (_, value) => value,
-        };
-        if let Value::Keywords(words) = &value {
-            within_limits(&format!("the length of {name:?}"), words.len(), 0, Value::MAX_KEYWORDS)?;
-            if words.is_empty() {
-                return Ok(None);
-            }
-        }
-        Ok(Some(value))
-    }
-}
-
-pub(crate) fn mismatch(name: &str, declared: AttributeKind, given: &Value) -> Error {
-    Error::invalid(format!("{name:?} holds {}, not {}", declared.plural(), given.kind().plural()))
 }
 
 impl AttributeKind {

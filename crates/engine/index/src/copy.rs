@@ -6,8 +6,8 @@ use bytes::Bytes;
 use tideline_model::{Digest, Error, ErrorCode, Result};
 use tideline_runtime::{Disk, File};
 
+use crate::file_check::FileCheck;
 use crate::folder::{FileListing, Folder, PART, SEGMENT, SegmentFile, unwritable};
-use crate::scrub::FileCheck;
 
 /// An incoming file is synced and read back in steps of this size. Doing it all at the end would
 /// leave the network idle meanwhile.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tideline_model::{Change, Document, Schema};
 
-use crate::patched::logged_bytes;
 use crate::segment::Segment;
+use crate::segment::patched::logged_bytes;
 
 /// The memory for one change's id, digest and entries in the rows, while those are sorted and
 /// built.

@@ -7,7 +7,7 @@ use tideline_model::{Counts, Filter, Like, Result, Value};
 use tideline_postings::{DocSet, DocSetBuilder, Pacer};
 
 use crate::SegmentView;
-use crate::segment::Column;
+use crate::segment::{Column, places_within};
 use crate::values::Layer;
 
 /// The effort of testing one keyword against a pattern, in the units of [`Pacer::spend`].
@@ -113,28 +113,6 @@ impl AttributeFilter<'_> {
         let places = places_within(lower, upper, rows.by_id.len(), count_below);
         rows.by_id[places].iter().copied().filter(|&ordinal| within.contains(ordinal)).collect()
     }
-}
-
-/// The indexes of a sorted list of `length` items that lie between two bounds.
-/// `count_below(value, false)` must return how many items are less than `value`, and
-/// `count_below(value, true)` how many are at most `value`.
-pub(crate) fn places_within(
-    lower: &Bound<Value>,
-    upper: &Bound<Value>,
-    length: usize,
-    count_below: impl Fn(&Value, bool) -> usize,
-) -> Range<usize> {
-    let start = match lower {
-        Bound::Included(value) => count_below(value, false),
-        Bound::Excluded(value) => count_below(value, true),
-        Bound::Unbounded => 0,
-    };
-    let end = match upper {
-        Bound::Included(value) => count_below(value, true),
-        Bound::Excluded(value) => count_below(value, false),
-        Bound::Unbounded => length,
-    };
-    start..end.max(start)
 }
 
 async fn filter_in_steps<T>(

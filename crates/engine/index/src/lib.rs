@@ -27,18 +27,14 @@
 //! or becomes unreadable while it is mapped kills the process, and is reported at the next open or
 //! read. Faults in the memory itself are left to the hardware.
 
-mod bases;
 mod copy;
 mod cost;
+mod file_check;
 mod filter;
 mod folder;
-mod history;
-mod patched;
 mod policy;
 mod purge;
 mod report;
-mod rewrite;
-mod scrub;
 mod segment;
 mod selection;
 mod settings;
@@ -48,7 +44,6 @@ mod tally;
 mod values;
 mod view;
 
-pub use bases::Bases;
 pub use copy::{CheckpointExport, CheckpointImport};
 pub use cost::{RewriteCost, memory_to_prepare};
 pub use folder::{FileListing, SegmentFile};
@@ -56,6 +51,6 @@ pub use report::{TermCounter, TermHits};
 pub use segment::{CommittedWrite, PreparedWrite, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
-pub use shard::ShardStore;
+pub use shard::{Bases, ShardStore};
 pub use sorted::SortedPage;
 pub use view::{SegmentView, View};

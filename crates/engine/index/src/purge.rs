@@ -4,14 +4,11 @@
 //! leave the disk later, when their file is rewritten with only the id, number, digest and scope of
 //! each. The document's patches are erased in the same way.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use tideline_model::{Error, ErrorCode, Result, Scope, Snapshot};
 
 use crate::segment::{Rows, Segment, Tombstone};
-use crate::{RewriteCost, ShardStore};
 
 /// Locates one change: the number of its write, the index of its segment, and its ordinal there.
 pub(crate) type ChangeRef = (Snapshot, u32, u32);
@@ -55,7 +52,10 @@ pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snaps
 
 /// The id and the number of each purge that is numbered above `after`. For the newest snapshot,
 /// this reads no rows at all.
-fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> impl Iterator<Item = (&str, Snapshot)> {
+pub(crate) fn purges_after(
+    segments: &[Arc<Segment>],
+    after: Snapshot,
+) -> impl Iterator<Item = (&str, Snapshot)> {
     let later = segments.iter().map(|segment| &segment.rows).filter(move |rows| rows.last_number > after);
     let purges = later.flat_map(|rows| {
         let ordinals = rows.tombstones.iter().filter(|(_, tombstone)| **tombstone == Tombstone::Purge);
@@ -87,48 +87,4 @@ pub(crate) fn missing_at(
 /// have no right to know.
 pub(crate) fn refusal(snapshot: Snapshot) -> Error {
     Error::new(ErrorCode::SnapshotPurged, format!("a document of snapshot {snapshot} has been purged"))
-}
-
-impl ShardStore {
-    /// The last write up to which the shard is saved and every purge has been carried out on disk.
-    pub fn erased_through(&self) -> Snapshot {
-        let state = self.state();
-        let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
-        let unerased = purges_after(&state.segments, erased).map(|(_, number)| Snapshot(number.0 - 1));
-        unerased.fold(state.durable, Snapshot::min)
-    }
-
-    /// Takes one step towards erasing all that saved purges cover. It rewrites one file or, if none
-    /// needs that, advances [`Self::erased_through`] to [`Self::durable`].
-    ///
-    /// Content is erased only once its purge is saved. A copy of the files therefore never lacks
-    /// content without also holding the purge that explains it.
-    pub fn erase_once(&self) -> Result<()> {
-        self.erase_once_within(|_| Ok(()))
-    }
-
-    /// Like [`Self::erase_once`], but before a rewrite it calls `reserve` with the cost, and keeps
-    /// the result until the rewrite ends.
-    pub fn erase_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<()> {
-        let state = self.state();
-        let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
-        let mut purged = BTreeMap::<u32, Vec<u32>>::new();
-        for (id, purge) in purges_after(&state.segments, erased).filter(|purge| purge.1 <= state.durable) {
-            for (_, place, ordinal) in changes_to(&state.segments, id).filter(|change| change.0 < purge) {
-                if state.segments[place as usize].rows.has_content(ordinal) {
-                    purged.entry(place).or_default().push(ordinal);
-                }
-            }
-        }
-        if let Some((place, mut ordinals)) = purged.pop_first() {
-            ordinals.sort_unstable();
-            ordinals.dedup();
-            let segment = &state.segments[place as usize];
-            let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
-            return self.rewrite_without(segment, &ordinals);
-        }
-        self.remove_orphans()?;
-        self.erased_through.fetch_max(state.durable.0, Ordering::Relaxed);
-        Ok(())
-    }
 }

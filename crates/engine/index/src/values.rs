@@ -8,8 +8,8 @@ use tideline_model::Result;
 use tideline_postings::DocSet;
 
 use crate::SegmentView;
-use crate::patched::PatchedColumns;
 use crate::segment::Column;
+use crate::segment::patched::PatchedColumns;
 
 /// Some of a segment's documents, and a column that has their values at the view's snapshot. What
 /// the column says about any other document must be ignored.

@@ -14,8 +14,8 @@ use tideline_postings::{DocSet, Postings, Term, look_up, look_up_some_for_lists}
 use tideline_vectors::Codes;
 
 use crate::Settings;
-use crate::history::Visible;
 use crate::purge::{self, ChangeRef};
+use crate::segment::removals::Visible;
 use crate::segment::{Clusters, Readers, Segment};
 
 /// A shard at one snapshot. It keeps the segments that it was made from alive, so later writes and

@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use tideline_model::analyzer;
 
 use crate::dictionary::term_key;
-use crate::list_writer::UnpackedPostings;
+use crate::list::UnpackedPostings;
 use crate::postings::{Writer, append_attribute};
 
 /// Builds the index of some texts. Each text's ordinal is its position among them. Pass `""` for a

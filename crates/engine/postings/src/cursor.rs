@@ -6,9 +6,9 @@ use std::ops::Range;
 use tideline_kernels::Isa;
 use tideline_model::score::{Bm25, UNITS_PER_POINT};
 
+use crate::DocSet;
 use crate::lengths::Lengths;
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
-use crate::{DocSet, Scored};
 
 /// If a window spans more blocks than this, it is bounded by the blocks' groups instead, which is
 /// looser but quicker.
@@ -248,4 +248,17 @@ proptest::proptest! {
         let value = f32::from_bits(bits);
         assert!(value >= 2f32.powi(63) || truncate(value) == value as u64);
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scored {
+    pub ordinal: u32,
+    /// The exact sum that [`score::text`](tideline_model::score::text) turns into the score.
+    pub units: u64,
+}
+
+impl Scored {
+    /// A flag in a candidate's units that stays set until the candidate is found in some list. Zero
+    /// can't serve for that, because a match may be worth 0 units.
+    pub(crate) const UNMATCHED: u64 = 1 << 63;
 }

@@ -1,10 +1,5 @@
 //! Finds the documents that hold a term, without scoring them.
-//!
-//! Decoding the lists of common terms would be nearly all the work of an AND. So the first time
-//! that a search needs such a term, its documents are cached as a bitset.
-
-use std::collections::BTreeMap;
-use std::sync::OnceLock;
+//! It uses the cached bitsets of common terms where it can.
 
 use tideline_model::{Result, TextQuery};
 
@@ -12,29 +7,6 @@ use crate::dictionary::TermEntry;
 use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
-
-/// A term is common if at least one document in this many holds it. Its bitset then takes at most
-/// this many bits for each of its postings.
-const DOCUMENTS_PER_COMMON_POSTING: usize = 16;
-
-/// The cached bitsets of the common terms, keyed by the offset of each term's list.
-#[derive(Default)]
-pub(crate) struct CommonTerms(BTreeMap<usize, OnceLock<DocSet>>);
-
-impl CommonTerms {
-    pub fn among(entries: &[TermEntry], documents: u32) -> Self {
-        let common = entries.iter().filter(|entry| is_common(entry, documents));
-        Self(common.map(|entry| (entry.list.start, OnceLock::new())).collect())
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.0.values().filter_map(OnceLock::get).map(|holders| holders.bounds().len() / 8).sum()
-    }
-}
-
-fn is_common(entry: &TermEntry, documents: u32) -> bool {
-    entry.postings * DOCUMENTS_PER_COMMON_POSTING >= documents as usize
-}
 
 impl Postings {
     /// The members of `within` that the query matches: those that hold any of its terms.
@@ -87,8 +59,7 @@ impl Postings {
 
     /// The cached set of the documents that hold the term, or `None` if the term is not common.
     pub(crate) fn common_holders(&self, entry: &TermEntry) -> Result<Option<&DocSet>> {
-        let kept = is_common(entry, self.documents()).then(|| self.common.0.get(&entry.list.start));
-        let Some(kept) = kept.flatten() else { return Ok(None) };
+        let Some(kept) = self.common.slot(entry, self.documents()) else { return Ok(None) };
         let list = self.list_of(entry)?;
         Ok(Some(kept.get_or_init(|| {
             let mut builder = DocSetBuilder::new(0..self.documents());

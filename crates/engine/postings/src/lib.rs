@@ -9,6 +9,7 @@
 
 mod build;
 mod check;
+mod common_terms;
 mod cursor;
 mod dictionary;
 mod doc_set;
@@ -31,9 +32,10 @@ mod term_table;
 mod tests;
 
 pub use build::{add_attribute, build};
+pub use cursor::Scored;
 pub use doc_set::{DocSet, DocSetBuilder};
 pub use matching::{Condition, Matcher};
-pub use max_score::{Scored, Scorer, WINDOW, least_units};
+pub use max_score::{Scorer, WINDOW, least_units};
 pub use merge::{DROPPED, merge};
 pub use postings::Postings;
 pub use steps::{Pacer, Steps, run_steps};

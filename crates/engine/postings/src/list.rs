@@ -20,7 +20,6 @@ use tideline_kernels::{LINE_BYTES, prefetch};
 use crate::DocSet;
 use crate::dictionary::TermEntry;
 use crate::frontier::Frontier;
-use crate::list_writer::UnpackedPostings;
 use crate::packing::{self, CHUNK};
 
 pub const BLOCK: usize = CHUNK;
@@ -262,5 +261,23 @@ impl<'a> DecodedBlock<'a> {
     /// The range that the block's positions occupy in the section of positions.
     pub fn positions(&self) -> Range<usize> {
         self.list.positions_of(self.index.unwrap_or(0))
+    }
+}
+
+/// One term's postings as plain integers.
+#[derive(Default)]
+pub struct UnpackedPostings {
+    /// These must be in ascending order by the time that they are written.
+    pub ordinals: Vec<u32>,
+    pub frequencies: Vec<u32>,
+    /// The positions of all postings, as gaps in the form in which they are stored.
+    pub gaps: Vec<u32>,
+}
+
+impl UnpackedPostings {
+    pub fn clear(&mut self) {
+        self.ordinals.clear();
+        self.frequencies.clear();
+        self.gaps.clear();
     }
 }

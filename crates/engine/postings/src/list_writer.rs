@@ -4,26 +4,10 @@ use std::ops::Range;
 
 use crate::dictionary::TermEntry;
 use crate::frontier::FrontierBuilder;
-use crate::list::{BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, table_entries};
+use crate::list::{
+    BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, UnpackedPostings, table_entries,
+};
 use crate::packing;
-
-/// One term's postings as plain integers.
-#[derive(Default)]
-pub struct UnpackedPostings {
-    /// These must be in ascending order by the time that they are written.
-    pub ordinals: Vec<u32>,
-    pub frequencies: Vec<u32>,
-    /// The positions of all postings, as gaps in the form in which they are stored.
-    pub gaps: Vec<u32>,
-}
-
-impl UnpackedPostings {
-    pub fn clear(&mut self) {
-        self.ordinals.clear();
-        self.frequencies.clear();
-        self.gaps.clear();
-    }
-}
 
 /// Appends posting lists to the section of lists, and their positions to the section of positions.
 #[derive(Default)]

@@ -16,7 +16,7 @@ use tideline_kernels::Isa;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{Result, Score, TextQuery};
 
-use crate::cursor::{Cursor, ScoreBuffers, TermScorer};
+use crate::cursor::{Cursor, ScoreBuffers, Scored, TermScorer};
 use crate::sums::Sums;
 use crate::{DocSet, Postings, Term, look_up};
 
@@ -36,19 +36,6 @@ thread_local! {
     /// Kept for reuse, because zeroing new sums would cost a rare word more than its postings do.
     /// They are all zero between uses.
     static SUMS: Cell<Sums> = Cell::default();
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Scored {
-    pub ordinal: u32,
-    /// The exact sum that [`score::text`] turns into the score.
-    pub units: u64,
-}
-
-impl Scored {
-    /// A flag in a candidate's units that stays set until the candidate is found in some list. Zero
-    /// can't serve for that, because a match may be worth 0 units.
-    pub(crate) const UNMATCHED: u64 = 1 << 63;
 }
 
 /// The fewest units that give at least this score. Many sums round to the same score, so this is

@@ -7,8 +7,7 @@ use tideline_model::Result;
 
 use crate::Postings;
 use crate::dictionary::{Records, TermEntry, TermKey, term_key};
-use crate::list::List;
-use crate::list_writer::UnpackedPostings;
+use crate::list::{List, UnpackedPostings};
 use crate::postings::{Writer, append_attribute};
 
 /// Sorting one posting by comparison costs about as much as a pass over this many words of a

@@ -22,11 +22,11 @@ use bytes::{Buf, Bytes};
 use tideline_model::{Error, Result};
 
 use crate::check::Sections;
+use crate::common_terms::CommonTerms;
 use crate::dictionary::{Dictionary, DictionaryWriter, TermEntry};
-use crate::holders::CommonTerms;
 use crate::lengths::Lengths;
-use crate::list::{DecodedBlock, List};
-use crate::list_writer::{ListWriter, UnpackedPostings};
+use crate::list::{DecodedBlock, List, UnpackedPostings};
+use crate::list_writer::ListWriter;
 use crate::pages::{PageBuffer, Pages};
 
 const MAGIC: &[u8] = b"TLP2";

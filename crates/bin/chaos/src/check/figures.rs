@@ -3,7 +3,7 @@
 use tideline_api::{Receipt, ReportRequest, RerunResponse};
 use tideline_model::Report;
 
-use super::writes::ExpectedCollection;
+use super::expected::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 

@@ -1,6 +1,7 @@
 //! Checks a record against the promises, in two passes. The first works out, from the replies to
 //! writes, what each snapshot must hold. The second checks every request and reply against that.
 
+mod expected;
 mod figures;
 mod overlaps;
 mod patches;
@@ -16,12 +17,14 @@ use std::path::Path;
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-pub use report::{Breach, CheckReport};
 use tideline_model::{ErrorCode, Search};
 
+use self::expected::ExpectedCollections;
 use self::overlaps::Overlaps;
-use self::writes::{ExpectedCollections, Writes};
+use self::writes::Writes;
 use crate::record::{self, ApiCall, ArchiveOutcome, ArchiveStep, Archiving, Exchange, RecordEntry};
+
+pub use report::{Breach, CheckReport};
 
 /// The result of one check: either nothing, or a breach with the evidence for it.
 type Verdict = std::result::Result<(), (Breach, String)>;

@@ -4,7 +4,7 @@
 use tideline_api::WriteRequest;
 use tideline_model::{DocId, Snapshot};
 
-use super::writes::ExpectedCollection;
+use super::expected::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 

@@ -7,16 +7,9 @@
 use tideline_api::{SearchRequest, SearchResponse};
 use tideline_model::{DocId, ErrorCode, Query, Scope, Snapshot};
 
-use super::writes::{ExpectedCollection, ExpectedCollections};
+use super::expected::{ExpectedCollection, ExpectedCollections};
 use super::{Breach, Verdict};
 use crate::record::{ApiCall, Exchange};
-
-#[derive(Clone, Copy)]
-pub struct Purge {
-    pub began_us: u64,
-    /// When the purge was acknowledged, or `u64::MAX` if it never was.
-    pub acknowledged_us: u64,
-}
 
 pub fn judge(exchange: &Exchange, truth: &ExpectedCollections) -> Verdict {
     if exchange.expected_error.is_some() {

@@ -5,7 +5,7 @@
 use tideline_api::{DocumentBody, HitBody, Receipt, SearchRequest, SearchResponse};
 use tideline_model::{Answer, DocId, Document, Hit, RankKey, Search, Snapshot, highlights};
 
-use super::writes::ExpectedCollection;
+use super::expected::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 

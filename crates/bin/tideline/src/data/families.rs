@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tideline_api::{FilterBody, RelatedBody};
 use tideline_model::Schema;
 
-use super::query::{all_of, condition};
+use super::condition::{all_of, condition};
 
 #[derive(clap::Args)]
 pub struct Families {

@@ -1,6 +1,7 @@
 //! The commands that put documents in and get results out.
 
 mod collection;
+mod condition;
 mod explain;
 mod export;
 mod families;

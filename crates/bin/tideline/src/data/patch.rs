@@ -7,8 +7,9 @@ use tideline_client::{PatchRequest, Secret};
 use tideline_model::{AttributeKind, Change, Edit, Operation, Patch, Schema, Value, Write};
 
 use super::Remote;
+use super::condition::attribute;
 use super::families::Families;
-use super::query::{FilterArguments, attribute};
+use super::query::FilterArguments;
 use crate::connection::ConnectionArguments;
 
 #[derive(clap::Args)]

@@ -1,21 +1,15 @@
 //! The flags that say which documents to find, and in which order.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tideline_api::{
-    Attribute, Bounds, FilterBody, Fusion, SearchRequest, SortBody, SyntaxBody, TextRole, UniqueMap, Vector,
-    nearest,
-};
-use tideline_model::{AttributeKind, DocId, Filter, Match, Schema, Snapshot, Syntax, looks_like_expression};
+use tideline_api::{FilterBody, Fusion, SearchRequest, SortBody, SyntaxBody, TextRole, Vector};
+use tideline_model::{DocId, Match, Schema, Snapshot, Syntax, looks_like_expression};
 
+use super::condition::{all_of, attribute, condition};
 use super::families::Families;
 use super::{Remote, term_list};
-
-/// The two-character operators come first, so that `>=` is not read as `>`.
-const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
 
 /// The flags that choose documents. A document must meet all of them.
 #[derive(clap::Args)]
@@ -210,54 +204,6 @@ fn lowercase_operator(text: &str) -> Option<&str> {
     text.split_whitespace().find(is_operator)
 }
 
-/// Joins filters with `and`. Returns `None` if there are none.
-pub(super) fn all_of(mut parts: Vec<FilterBody>) -> Option<FilterBody> {
-    if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() }
-}
-
 fn json<T: DeserializeOwned>(text: &str) -> Result<T> {
     Ok(tideline_api::parse(text.as_bytes())?)
-}
-
-pub(super) fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
-    let (name, rest) = text.split_at(text.find(['!', '=', '<', '>', '~']).unwrap_or(text.len()));
-    let operator = OPERATORS.into_iter().find(|operator| rest.starts_with(operator));
-    let operator = operator.context("expected NAME=VALUE, or one of != < <= > >= ~")?;
-    let name = name.trim();
-    let value = rest[operator.len()..].trim();
-    if operator == "~" {
-        return Ok(FilterBody::Like(entry(name, value.to_owned())));
-    }
-    let value = attribute(name, value, schema)?;
-    let mut bounds = Bounds::default();
-    match operator {
-        "=" => return Ok(FilterBody::Eq(entry(name, value))),
-        "!=" => return Ok(FilterBody::Not(Box::new(FilterBody::Eq(entry(name, value))))),
-        ">=" => bounds.gte = Some(value),
-        "<=" => bounds.lte = Some(value),
-        ">" => bounds.gt = Some(value),
-        _ => bounds.lt = Some(value),
-    }
-    Ok(FilterBody::Range(entry(name, bounds)))
-}
-
-pub(super) fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attribute> {
-    Ok(match schema.attributes.get(name) {
-        Some(AttributeKind::Integer) => Attribute::Integer(value.parse().context("expected an integer")?),
-        Some(AttributeKind::Boolean) => Attribute::Boolean(value.parse()?),
-        Some(_) => Attribute::Keyword(value.to_owned()),
-        None if name == Filter::ID_SPELLING => Attribute::Keyword(value.to_owned()),
-        None => return Err(unknown_attribute(name, schema)),
-    })
-}
-
-pub(super) fn unknown_attribute(name: &str, schema: &Schema) -> anyhow::Error {
-    match nearest(name, schema.attributes.keys().map(String::as_str)) {
-        Some(guess) => anyhow!("there is no attribute `{name}`; did you mean `{guess}`?"),
-        None => anyhow!("there is no attribute `{name}`"),
-    }
-}
-
-fn entry<V>(name: &str, value: V) -> UniqueMap<V> {
-    UniqueMap(BTreeMap::from([(name.to_owned(), value)]))
 }

@@ -11,9 +11,10 @@
 //! silently become a word of a phrase, so the operators of dtSearch and of similar tools are
 //! refused by name.
 
-use super::lexer::{Symbol, attribute_prefix, is_space};
+use super::characters::{is_space, is_word_character};
+use super::lexer::{Symbol, attribute_prefix};
 use super::parser::{Parsed, Parser, join};
-use super::words::{self, characters, is_word_character};
+use super::words::{self, characters};
 use super::{SyntaxError, abridged, too_deep};
 use crate::{Match, Pattern};
 

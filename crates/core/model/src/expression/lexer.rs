@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::SyntaxError;
-use super::words::{is_digit_like, is_letter, is_word_character};
+use super::characters::{is_digit_like, is_letter, is_space, is_word_character};
 use crate::Match;
 
 /// Curly quotes count too, because lawyers exchange search terms in word processors.
@@ -117,12 +117,6 @@ pub(super) fn attribute_prefix(text: &str) -> Option<&str> {
     let after = rest.strip_prefix(':')?;
     let is_between_digits = name.ends_with(is_digit_like) && after.starts_with(is_digit_like);
     (name.starts_with(|c| is_word_character(c) || c == '_') && !is_between_digits).then_some(name)
-}
-
-/// This is a fixed list, because `char::is_whitespace` changes with the toolchain's version of
-/// Unicode.
-pub(super) fn is_space(c: char) -> bool {
-    c.is_ascii_whitespace() || matches!(c, '\u{a0}' | '\u{2000}'..='\u{200a}' | '\u{202f}' | '\u{3000}')
 }
 
 /// Whether text that was given as words to rank by looks like a Boolean search instead: it has

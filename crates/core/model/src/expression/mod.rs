@@ -6,6 +6,7 @@
 //! wrong guess here would silently change what is produced to a court.
 //! `docs/reference/query-syntax.md` describes the syntax for users.
 
+mod characters;
 mod dtsearch;
 mod lexer;
 mod parser;
@@ -17,12 +18,13 @@ mod words;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-pub use lexer::looks_like_expression;
-pub use pattern::{Pattern, TokenTest};
 use serde::{Deserialize, Serialize};
 
 use crate::nesting::nested;
-use crate::{AttributeKind, Error, Filter, Result, Schema};
+use crate::{AttributeKind, Error, Result, Schema};
+
+pub use lexer::looks_like_expression;
+pub use pattern::{Pattern, TokenTest};
 
 /// A Boolean search of the text, with its words already analyzed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,6 +117,7 @@ impl Match {
     /// The limit on the depth of the tree, which bounds the stack of any code that walks it.
     pub const MAX_DEPTH: usize = 32;
     pub const MAX_BYTES: usize = 256 * 1024;
+    pub const MAX_WORDS: usize = 16_384;
     pub const MAX_DISTANCE: u32 = 1_000_000;
     /// The limit on a wildcard or a fuzzy word. Testing a token against one can take time in
     /// proportion to the product of their lengths.
@@ -122,7 +125,7 @@ impl Match {
     /// The limit on how many times words are evaluated in all. Each side of a `W/n` is evaluated
     /// once for each order, so a word under `n` of them is evaluated 2^n times. The limit allows a
     /// chain of 14, or a filter's largest number of words under two.
-    pub const MAX_READINGS: u64 = 4 * Filter::MAX_CLAUSES as u64;
+    pub const MAX_READINGS: u64 = 4 * Self::MAX_WORDS as u64;
 
     /// Parses an expression in the current syntax. An error gives the position of the problem, in
     /// characters from 1.
@@ -168,8 +171,8 @@ impl Match {
     /// returns the number of its words.
     fn check(&self) -> Result<usize> {
         let words = self.count_words(1, false)?;
-        if words > Filter::MAX_CLAUSES {
-            return Err(Error::invalid(format!("more than {} words", Filter::MAX_CLAUSES)));
+        if words > Self::MAX_WORDS {
+            return Err(Error::invalid(format!("more than {} words", Self::MAX_WORDS)));
         }
         if self.readings() > Self::MAX_READINGS {
             return Err(Error::invalid("W/n is nested too deep: each level doubles the work"));

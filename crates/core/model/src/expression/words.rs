@@ -1,9 +1,8 @@
 //! Turns a word or a quoted phrase into patterns. It refuses any character that the analyzer would
 //! drop although the author may have meant something by it.
 
-use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
-
-use super::lexer::{is_space, proximity};
+use super::characters::{is_digit_like, is_letter, is_space, is_word_character};
+use super::lexer::proximity;
 use super::pattern::WILDCARDS;
 use super::{SyntaxError, abridged};
 use crate::{Match, Pattern, analyzer};
@@ -214,20 +213,6 @@ impl Character {
             c => is_word_or_wildcard(c),
         }
     }
-}
-
-/// Whether `c` is a letter. A combining mark counts as part of the letter that it follows.
-pub(super) fn is_letter(c: char) -> bool {
-    matches!(c.general_category_group(), GeneralCategoryGroup::Letter | GeneralCategoryGroup::Mark)
-}
-
-pub(super) fn is_word_character(c: char) -> bool {
-    c.is_ascii_alphanumeric()
-        || !c.is_ascii() && (is_letter(c) || c.general_category_group() == GeneralCategoryGroup::Number)
-}
-
-pub(super) fn is_digit_like(c: char) -> bool {
-    c == '=' || analyzer::is_digit(c)
 }
 
 fn is_word_or_wildcard(c: char) -> bool {

@@ -7,11 +7,12 @@ mod terms;
 use std::collections::BTreeSet;
 use std::fmt;
 
-pub use families::{FamilySet, Partition, SegmentFamilies, ShardTerms, TermShare};
 use serde::{Deserialize, Serialize};
-pub use terms::{GroupCounts, Split, TermCounts, TermReport, TermTable};
 
-use crate::{Digest, Error, ErrorCode, Filter, Match, Pattern, Result, Schema, Scope, Snapshot};
+use crate::{Digest, Filter, Match, Pattern, Scope, Snapshot};
+
+pub use families::{FamilySet, Partition, SegmentFamilies, ShardTerms, TermShare};
+pub use terms::{GroupCounts, Split, TermCounts, TermReport, TermTable};
 
 /// A request for a report. Once it is validated and has a snapshot, there is exactly one right set
 /// of [`Figures`] for it.
@@ -102,27 +103,4 @@ impl Report {
     /// The limit on the patterns of one `explain`, each of which adds up to `MAX_TOKENS` tokens to
     /// the answer.
     pub const MAX_PATTERNS: usize = 2048;
-}
-
-impl Schema {
-    pub fn validate_report(&self, report: Report) -> Result<Report> {
-        let subject = match report.subject {
-            Subject::Expansions(expression) => {
-                expression.validate(self).map_err(|error| error.within("match"))?;
-                if expression.expandables().len() > Report::MAX_PATTERNS {
-                    let why =
-                        format!("match: up to {} patterns can be explained at once", Report::MAX_PATTERNS);
-                    return Err(Error::new(ErrorCode::TooLarge, why));
-                }
-                Subject::Expansions(expression)
-            }
-            Subject::Terms(terms) => Subject::Terms(self.validate_terms(terms)?),
-        };
-        let within = report.within.map(|filter| self.validate_filter(filter)).transpose();
-        let within = within.map_err(|error| error.within("within"))?;
-        if within.as_ref().is_some_and(|filter| !filter.all_related().is_empty()) {
-            return Err(Error::invalid("within: it can't hold `related`"));
-        }
-        Ok(Report { subject, within, scope: self.validate_scope(report.scope)?, ..report })
-    }
 }

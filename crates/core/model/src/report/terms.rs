@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttributeKind, Error, ErrorCode, Filter, Match, Period, Result, Schema, Value};
+use crate::{Error, ErrorCode, Filter, Match, Period, Result, Value};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermReport {
@@ -148,41 +148,5 @@ impl From<[u64; 3]> for TermCounts {
 impl From<TermCounts> for [u64; 3] {
     fn from(counts: TermCounts) -> Self {
         [counts.hits, counts.with_families, counts.unique_hits]
-    }
-}
-
-impl Schema {
-    pub(super) fn validate_terms(&self, report: TermReport) -> Result<TermReport> {
-        let words: usize =
-            TermReport::each_term(&report.terms, |term| term.validate(self))?.into_iter().sum();
-        if !(1..=Filter::MAX_CLAUSES).contains(&words) {
-            return Err(Error::invalid(format!(
-                "terms: together they must have 1 to {} words",
-                Filter::MAX_CLAUSES
-            )));
-        }
-        if let Some(name) = &report.family
-            && self.kind_of(name).map_err(|error| error.within("families"))? != AttributeKind::Keyword
-        {
-            return Err(Error::invalid(format!("families: {name:?} is not a `keyword`")));
-        }
-        if let Some(split) = &report.split {
-            self.check_split(split).map_err(|error| error.within("split"))?;
-        }
-        Ok(TermReport {
-            filter: report.filter.map(|filter| self.validate_filter(filter)).transpose()?,
-            ..report
-        })
-    }
-
-    fn check_split(&self, Split { by, per }: &Split) -> Result<()> {
-        match (self.kind_of(by)?, per) {
-            (AttributeKind::Text, _) => {
-                Err(Error::invalid(format!("{by:?} is a `text`, which has no values to split by")))
-            }
-            (AttributeKind::Date, None) => Err(Error::invalid("a `date` needs `per`: year, month or day")),
-            (AttributeKind::Date, Some(_)) | (_, None) => Ok(()),
-            (_, Some(_)) => Err(Error::invalid(format!("`per` is for a `date`, which {by:?} is not"))),
-        }
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Counts, Value, partition_point};
 use tideline_postings::DocSet;
 
-use crate::filter::places_within;
+use super::span;
 
 /// A binary search for one key takes about as long as stepping through this many keys in sequence.
 const STEPS_A_SEARCH: usize = 32;
@@ -178,7 +178,7 @@ impl Column {
 
     #[inline]
     pub fn key(&self, place: usize) -> &[u8] {
-        &self.keys[super::rows::span(&self.key_ends, place)]
+        &self.keys[span(&self.key_ends, place)]
     }
 
     /// The value at a place, or `None` if that is beyond the last.
@@ -236,4 +236,26 @@ impl DoubleEndedIterator for HeldValues<'_> {
         self.places.end = place;
         Some(place)
     }
+}
+
+/// The indexes of a sorted list of `length` items that lie between two bounds.
+/// `count_below(value, false)` must return how many items are less than `value`, and
+/// `count_below(value, true)` how many are at most `value`.
+pub(crate) fn places_within(
+    lower: &Bound<Value>,
+    upper: &Bound<Value>,
+    length: usize,
+    count_below: impl Fn(&Value, bool) -> usize,
+) -> Range<usize> {
+    let start = match lower {
+        Bound::Included(value) => count_below(value, false),
+        Bound::Excluded(value) => count_below(value, true),
+        Bound::Unbounded => 0,
+    };
+    let end = match upper {
+        Bound::Included(value) => count_below(value, true),
+        Bound::Excluded(value) => count_below(value, false),
+        Bound::Unbounded => length,
+    };
+    start..end.max(start)
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Date, Document, Error, Result, Value};
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::rows::span;
+use super::span;
 use crate::folder::verify;
 
 const ZSTD_LEVEL: i32 = 1;

@@ -11,19 +11,21 @@
 //!
 //! Each section is padded with zeros to a multiple of 64 bytes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use tideline_model::{Digest, Error, Result};
 use tideline_postings::Postings;
 use tideline_runtime::{Disk, File, aligned_bytes};
-use tideline_vectors::{Codes, Head};
+use tideline_vectors::{Basis, Codes, Head};
 
 use super::{Body, Rows, Segment};
-use crate::bases;
+use crate::file_check::READ_BYTES;
 use crate::folder::{Folder, SegmentFile, compare, unreadable, unwritable, verify};
-use crate::scrub::READ_BYTES;
 
 const MAGIC: &[u8] = b"TLSG";
 /// The version of the footer and of the list of sections. A change inside a section is announced by
@@ -214,7 +216,7 @@ impl Mapped {
         self.check(Section::Codes, &[&head, &blocks])?;
         let Some(dimensions) = rows.dimensions else { return Ok(None) };
         let mut head = Head::read(&head, dimensions)?;
-        head.basis = head.basis.map(bases::intern);
+        head.basis = head.basis.map(intern);
         Codes::new(head, blocks, dimensions, rows.documents()).map(Some)
     }
 
@@ -264,4 +266,16 @@ pub(super) fn aligned_copy(bytes: &[u8]) -> Bytes {
         Ok::<_, Infallible>(())
     });
     copy
+}
+
+/// Returns the copy of this basis that is already in memory, if there is one, so that files with
+/// the same basis share it.
+pub(crate) fn intern(basis: Arc<Basis>) -> Arc<Basis> {
+    static IN_MEMORY: Mutex<BTreeMap<Digest, Weak<Basis>>> = Mutex::new(BTreeMap::new());
+    let mut in_memory = IN_MEMORY.lock();
+    in_memory.retain(|_, basis| basis.strong_count() > 0);
+    let known = in_memory.get(&basis.digest()).and_then(Weak::upgrade);
+    let shared = known.filter(|known| known.dimensions() == basis.dimensions()).unwrap_or(basis);
+    in_memory.insert(shared.digest(), Arc::downgrade(&shared));
+    shared
 }

@@ -19,14 +19,7 @@ use super::column::Column;
 use super::content::Blobs;
 use super::file::{Section, Sink};
 use super::patch_rows::PatchRows;
-use super::{Rows, Segment, Tombstone, Vectors};
-
-/// Locates a change among a merge's inputs.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Source {
-    pub input: usize,
-    pub ordinal: u32,
-}
+use super::{Rows, Segment, Source, Tombstone, Vectors};
 
 pub(crate) struct Merge<'a> {
     schema: &'a Schema,

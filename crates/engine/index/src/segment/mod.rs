@@ -14,35 +14,38 @@ mod members;
 mod memory;
 mod merge;
 mod patch_rows;
+pub(crate) mod patched;
+pub(crate) mod removals;
 mod rows;
 mod vectors;
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use file::Section;
 use parking_lot::Mutex;
+use rows::IdTable;
 use tideline_kernels::Isa;
 use tideline_model::{Change, Document, ErasedScope, Error, Patch, Result};
 use tideline_postings::Postings;
 use tideline_runtime::Disk;
 use tideline_vectors::{Basis, Codes};
 
+use self::patched::PatchLog;
+use self::removals::Removals;
+use crate::folder::{SegmentFile, decode};
+
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
 pub(crate) use clusters::Clusters;
-pub(crate) use column::{Column, keys_of};
-pub(crate) use file::{FileSink, Mapped, MemorySink};
+pub(crate) use column::{Column, keys_of, places_within};
+pub(crate) use file::{FileSink, Mapped, MemorySink, intern};
 pub(crate) use members::MembershipBits;
-pub(crate) use merge::{Merge, Source, check_open};
+pub(crate) use merge::{Merge, check_open};
 pub(crate) use rows::{Rows, Tombstone};
 pub(crate) use vectors::Vectors;
-
-use crate::folder::{SegmentFile, decode};
-use crate::history::Removals;
-use crate::patched::PatchLog;
-use file::Section;
-use rows::IdTable;
 
 /// A lower bound on the disk space that one token of ordinary text takes.
 const LEAST_TOKEN_BYTES: u64 = 2;
@@ -279,4 +282,18 @@ impl Segment {
             None => error.within("segment in memory"),
         }
     }
+}
+
+/// Locates a change among a merge's inputs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Source {
+    pub input: usize,
+    pub ordinal: u32,
+}
+
+/// The range that one item occupies among items that are stored end to end, given where each one
+/// ends.
+#[inline]
+fn span(ends: &[usize], place: usize) -> Range<usize> {
+    place.checked_sub(1).map_or(0, |before| ends[before])..ends[place]
 }

@@ -1,7 +1,7 @@
 //! The content of the patches that a segment holds as changes. They are the segment's last rows.
 //!
 //! This is the stored form, which history, digests and copies use. Searches don't read it. They get
-//! the effect of patches from `crate::patched`, which keeps it beside the segments that hold the
+//! the effect of patches from `crate::segment::patched`, which keeps it beside the segments that hold the
 //! patched documents.
 
 use std::collections::BTreeMap;

@@ -17,6 +17,7 @@ use tideline_model::{Change, Digest, Edit, ErasedScope, Error, Result, Salt, Sco
 use super::column::Column;
 use super::content::Blobs;
 use super::patch_rows::PatchRows;
+use super::span;
 
 /// The rows are stored under the names of their fields. A new field needs a default that is right
 /// for older segments.
@@ -93,13 +94,6 @@ impl Stored for Rows {
 
 /// About how much memory one row takes, not counting its id.
 const BYTES_PER_ROW: usize = 64;
-
-/// The range that one item occupies among items that are stored end to end, given where each one
-/// ends.
-#[inline]
-pub(crate) fn span(ends: &[usize], place: usize) -> Range<usize> {
-    place.checked_sub(1).map_or(0, |before| ends[before])..ends[place]
-}
 
 #[inline]
 fn id_span(ends: &[usize], length: Option<usize>, ordinal: u32) -> Range<usize> {

@@ -14,7 +14,8 @@ use tideline_files::{Columns, Writer};
 use tideline_model::{AttributeKind, ErrorCode, Schema};
 
 use super::Remote;
-use super::query::{Plan, QueryArguments, unknown_attribute};
+use super::condition::unknown_attribute;
+use super::query::{Plan, QueryArguments};
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, progress_bar};
 

@@ -5,7 +5,7 @@ use tideline_api::{FilterBody, SearchRequest};
 use tideline_model::{AttributeKind, Schema};
 
 use crate::data::Remote;
-use crate::data::query::{all_of, condition};
+use crate::data::condition::{all_of, condition};
 
 /// The conditions that no relative should meet unless the user says so: whatever a `--where` excludes with `!=`,
 /// and being marked as privileged.

@@ -10,9 +10,9 @@ use tideline_model::{Include, Ranking, Search};
 use tokio::time::{Instant, sleep};
 
 use crate::Load;
-use crate::caller::RecordingClient;
 use crate::load::Collection;
 use crate::record::{ApiCall, RecordEntry};
+use crate::recording_client::RecordingClient;
 
 /// The time allowed for each stage. It only ends a run that is stuck, and is not a promise of
 /// speed.

@@ -1,6 +1,11 @@
 //! The load of a fault test. Actions start on a timer, whether or not earlier ones have finished.
 //! Each request goes to a random node, so dead, paused and rejoining nodes get their share.
 
+mod actions;
+mod audit;
+mod backups;
+mod burst;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,11 +22,10 @@ use tideline_corpus::{Adversary, Limits, SeededRng};
 use tideline_model::{Change, DocId, ErrorCode, Search, Snapshot, Write};
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::audit;
-use crate::burst::marker;
-use crate::caller::RecordingClient;
-use crate::client::{VirtualUser, listing_at};
+use self::actions::{VirtualUser, listing_at};
+use self::burst::marker;
 use crate::record::{ApiCall, RecordEntry};
+use crate::recording_client::RecordingClient;
 use crate::watch::watch;
 
 /// With this many actions in progress, new ones are skipped.

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tideline_corpus::SeededRng;
 use tideline_model::{Change, DocId, Document, ErrorCode, Patch, Value};
 
-use crate::client::VirtualUser;
+use super::actions::VirtualUser;
 
 const WRITES_OF_A_BURST: usize = 24;
 

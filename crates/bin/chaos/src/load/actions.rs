@@ -13,9 +13,9 @@ use tideline_model::{
 };
 use tokio::time::sleep;
 
-use crate::caller::RecordingClient;
 use crate::load::{Collection, DEEP_K};
 use crate::record::ApiCall;
+use crate::recording_client::RecordingClient;
 
 /// If a write's outcome is still unknown after this many attempts, the audit finds it out.
 const WRITE_TRIES: usize = 3;

@@ -96,7 +96,7 @@ impl ShardStore {
 
     /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge
     /// is using the file or has replaced it, and the caller then tries again.
-    pub(crate) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
+    pub(super) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let inputs = vec![segment.clone()];
@@ -111,7 +111,7 @@ impl ShardStore {
 
     /// Removes segment files that are in no manifest. A crash or a failed commit can leave such
     /// files, and no rewrite would ever erase their content.
-    pub(crate) fn remove_orphans(&self) -> Result<()> {
+    pub(super) fn remove_orphans(&self) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let _committing = self.committing.lock();
@@ -120,7 +120,7 @@ impl ShardStore {
 
     /// Merges small segments in memory for as long as the policy asks for it. The caller must hold
     /// the `changing` lock.
-    pub(crate) fn merge_recent(&self) -> Result<()> {
+    pub(super) fn merge_recent(&self) -> Result<()> {
         while !self.closed.load(Ordering::Relaxed) {
             let claim = self.claim(false, |sizes| policy::recent_to_merge(sizes, &self.settings));
             let inputs = &claim.segments;

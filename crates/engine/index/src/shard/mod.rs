@@ -1,6 +1,11 @@
 //! The store of one replica, and the locks that let its writes, merges and searches run at the same
 //! time.
 
+mod bases;
+mod erase;
+mod rewrite;
+mod scrub;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,11 +14,12 @@ use parking_lot::{Mutex, RwLock};
 use tideline_model::{Error, Result, Schema, Snapshot};
 use tideline_runtime::Disk;
 
+pub use self::bases::Bases;
+use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT};
-use crate::scrub::ScrubProgress;
-use crate::segment::{Rows, Segment, build_run};
+use crate::segment::{Rows, Segment, build_run, removals};
 use crate::view::Searchable;
-use crate::{Bases, CheckpointExport, CommittedWrite, PreparedWrite, Settings, View, history};
+use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
 
 /// The storage of one replica of one shard. It can be shared among threads.
 ///
@@ -123,7 +129,7 @@ impl ShardStore {
             return Ok(());
         }
         if let Some(new) = new {
-            history::supersede(&segments, &new.rows);
+            removals::supersede(&segments, &new.rows);
             segments = segments.iter().cloned().chain([Arc::new(new)]).collect();
         }
         *self.state.lock() = State::new(number, durable, segments);
@@ -208,7 +214,7 @@ fn load(folder: &Folder, listing: &FileListing, schema: &Schema) -> Result<Arc<[
     if !segments.iter().all(|segment| belongs(&segment.rows)) {
         return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
     }
-    history::link(&segments);
+    removals::link(&segments);
     for (segment, path) in segments.iter().zip(&paths) {
         segment.make_resident(&*folder.disk, path)?;
         segment.fold_patches(listing.durable)?;

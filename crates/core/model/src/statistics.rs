@@ -1,7 +1,38 @@
-//! The statistics that a receipt states. They let a text search be scored in the same way after a
-//! purge has removed some of the snapshot's documents.
+//! The statistics of a corpus that BM25 scores with, and the form in which a receipt states them.
+//! A receipt's copy lets a text search be scored in the same way after a purge has removed some of
+//! the snapshot's documents.
 
-use crate::Statistics;
+use serde::{Deserialize, Serialize};
+
+/// The statistics that BM25 needs at one snapshot, either for one shard or summed over all shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Statistics {
+    pub documents: u64,
+    pub tokens: u64,
+    /// The document frequency of each of the query's terms, in the query's order.
+    pub holding: Vec<u64>,
+    /// The [fingerprint](crate::Filter::related_fingerprint) of the values that the filter's `related`
+    /// clauses stand for. No score uses it. It is here because it too is summed over all shards,
+    /// and the proof checks it against their shares in the same way.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub related: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
+impl Statistics {
+    pub fn add(&mut self, share: &Statistics) {
+        self.documents += share.documents;
+        self.tokens += share.tokens;
+        self.related = self.related.wrapping_add(share.related);
+        self.holding.resize(self.holding.len().max(share.holding.len()), 0);
+        for (sum, holding) in self.holding.iter_mut().zip(&share.holding) {
+            *sum += holding;
+        }
+    }
+}
 
 /// A snapshot's [`Statistics`], without the numbers that the caller must not learn.
 ///

@@ -1,11 +1,13 @@
 //! Scores, and the one order of results that segments, shards, the coordinator and the reference
 //! all use.
 
+pub(crate) mod sorting;
+
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{DocId, sorting};
+use crate::DocId;
 
 /// A score: an f32 that is never NaN and never -0, so that equal scores have equal bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,11 +1,14 @@
 //! Filters, which choose the documents that a search may return.
 
+mod related;
+
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::related::Related;
 use crate::nesting::nested;
-use crate::{Match, Related, Value};
+use crate::{Match, Value};
 
 /// Which documents a search may return. A filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

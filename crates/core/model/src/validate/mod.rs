@@ -4,13 +4,17 @@
 //! Under the `cosine` metric, validation also scales vectors to unit length. Scaling a second time
 //! could change a bit of a score, so each write and each search must be validated exactly once.
 
+mod attributes;
+mod edit;
+mod filter;
+mod report;
+
 use std::collections::BTreeSet;
 
-use crate::patch::EditValidator;
-use crate::validate_filter::unfit;
+use self::edit::EditValidator;
 use crate::{
-    AttributeKind, Change, DocId, Document, Error, Metric, Query, Ranking, Result, Rrf, Schema, Search,
-    TextQuery, Weights, Write, score,
+    AttributeKind, Change, DocId, Document, Error, Filter, Metric, Query, Ranking, Result, Rrf, Schema,
+    Search, TextQuery, Value, Weights, Write, score,
 };
 
 impl Schema {
@@ -37,6 +41,15 @@ impl Schema {
             }
         }
         Ok(())
+    }
+
+    /// Refuses `_id` as the name of a new attribute, because filters use that name for the id.
+    /// Collections that are older than such filters may still have it.
+    pub fn check_new_name(name: &str) -> Result<()> {
+        match name == Filter::ID_SPELLING {
+            true => Err(Error::invalid(format!("attributes: {name:?} names the document's id"))),
+            false => Ok(()),
+        }
     }
 
     /// Checks a write, gives its attribute values their types, and scales its vectors under
@@ -187,7 +200,7 @@ impl Schema {
         Ok(())
     }
 
-    pub(crate) fn kind_of(&self, name: &str) -> Result<AttributeKind> {
+    fn kind_of(&self, name: &str) -> Result<AttributeKind> {
         self.attributes.get(name).copied().ok_or_else(|| {
             let name: String = name.chars().take(Self::MAX_NAME_BYTES).collect();
             let hint = match self.attributes.keys().min_by_key(|known| strsim::osa_distance(known, &name)) {
@@ -258,14 +271,17 @@ fn check_id<'a>(id: &'a DocId, seen: &mut BTreeSet<&'a DocId>) -> Result<()> {
     }
 }
 
-pub(crate) fn within_limits<N: PartialOrd + std::fmt::Display>(
-    what: &str,
-    value: N,
-    min: N,
-    max: N,
-) -> Result<()> {
+fn within_limits<N: PartialOrd + std::fmt::Display>(what: &str, value: N, min: N, max: N) -> Result<()> {
     if min <= value && value <= max {
         return Ok(());
     }
     Err(Error::invalid(format!("{what} must be {min} to {max}, not {value}")))
+}
+
+fn unfit(name: &str, kind: AttributeKind, why: &str) -> Error {
+    Error::invalid(format!("{name:?} holds {}, which {why}", kind.plural()))
+}
+
+fn mismatch(name: &str, declared: AttributeKind, given: &Value) -> Error {
+    Error::invalid(format!("{name:?} holds {}, not {}", declared.plural(), given.kind().plural()))
 }

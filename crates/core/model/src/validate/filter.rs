@@ -8,18 +8,21 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use crate::validate::within_limits;
-use crate::value::mismatch;
-use crate::{AttributeKind, Date, Error, Filter, Like, Related, Result, Schema, Value};
+use super::{mismatch, unfit, within_limits};
+use crate::nesting::MAX_NESTING;
+use crate::{AttributeKind, Date, Error, Filter, Like, Match, Related, Result, Schema, Value};
 
 impl Filter {
     pub const MAX_DEPTH: usize = 32;
     /// The limit on a filter's clauses. Each word of a `match` expression counts as one, and so
     /// does each whole day in an `in`.
-    pub const MAX_CLAUSES: usize = 16_384;
+    pub const MAX_CLAUSES: usize = Match::MAX_WORDS;
     /// The limit on the values of one `in`.
     pub const MAX_VALUES: usize = 1_000_000;
 }
+
+// Every filter that is valid must also be accepted by the decoder of a peer.
+const _: () = assert!(Filter::MAX_DEPTH + Match::MAX_DEPTH == MAX_NESTING);
 
 impl Schema {
     pub fn validate_filter(&self, filter: Filter) -> Result<Filter> {
@@ -190,10 +193,6 @@ fn span_of(name: &str, value: Value) -> Result<(Value, Value)> {
         }
         other => Err(mismatch(name, AttributeKind::Date, &other)),
     }
-}
-
-pub(crate) fn unfit(name: &str, kind: AttributeKind, why: &str) -> Error {
-    Error::invalid(format!("{name:?} holds {}, which {why}", kind.plural()))
 }
 
 fn under(step: &str, error: Error) -> Error {

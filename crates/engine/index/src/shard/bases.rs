@@ -7,8 +7,8 @@
 //! vectors, and share one copy of it in memory. These choices affect only speed, never an answer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tideline_kernels::Isa;
@@ -16,7 +16,7 @@ use tideline_model::{Digest, Result};
 use tideline_vectors::Basis;
 
 use crate::ShardStore;
-use crate::segment::{Segment, Source, Vectors};
+use crate::segment::{Segment, Source, Vectors, intern};
 
 /// How many vectors are sampled to compare bases, and how many to fit a new one.
 const TRIAL_VECTORS: usize = 256;
@@ -59,18 +59,6 @@ struct Candidate {
     cost: f32,
 }
 
-/// Returns the copy of this basis that is already in memory, if there is one, so that files with
-/// the same basis share it.
-pub(crate) fn intern(basis: Arc<Basis>) -> Arc<Basis> {
-    static IN_MEMORY: Mutex<BTreeMap<Digest, Weak<Basis>>> = Mutex::new(BTreeMap::new());
-    let mut in_memory = IN_MEMORY.lock();
-    in_memory.retain(|_, basis| basis.strong_count() > 0);
-    let known = in_memory.get(&basis.digest()).and_then(Weak::upgrade);
-    let shared = known.filter(|known| known.dimensions() == basis.dimensions()).unwrap_or(basis);
-    in_memory.insert(shared.digest(), Arc::downgrade(&shared));
-    shared
-}
-
 impl ShardStore {
     /// Makes this shard choose its bases together with the other shards that share `bases`. They
     /// must all belong to one collection.
@@ -80,14 +68,14 @@ impl ShardStore {
 
     /// The best of the existing bases for these vectors, or `None` if they are better left
     /// unrotated.
-    pub(crate) fn known_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
+    pub(super) fn known_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
         Ok(self.best_known(vectors)?.map(|best| best.basis))
     }
 
     /// Like [`Self::known_basis`], but fits a new basis if no existing one suits the vectors. A fit
     /// takes a second at 768 dimensions and twenty times as long at 2,048, so only merges call
     /// this, since no write waits for a merge.
-    pub(crate) fn known_or_fitted_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
+    pub(super) fn known_or_fitted_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
         let least = self.settings.min_vectors_for_basis;
         let in_shard: usize = self.state().segments.iter().map(|segment| segment.vector_count()).sum();
         let is_large = |dimensions: &usize| {
@@ -134,7 +122,7 @@ impl ShardStore {
     /// Finds a file of live documents that has no basis, but would get one if it were rewritten.
     /// Such a file may date from when the shard was small, from a change of embedding model, or
     /// from an older release. Each file is tried only once after each new basis.
-    pub(crate) fn file_to_rotate(&self) -> Result<Option<Arc<Segment>>> {
+    pub(super) fn file_to_rotate(&self) -> Result<Option<Arc<Segment>>> {
         let Some(_) = self.dimensions_to_rotate() else { return Ok(None) };
         let round = self.bases.shared.lock().fits_used + 1;
         for segment in self.state().segments.iter() {

@@ -1,0 +1,59 @@
+//! Parses conditions on attributes, such as `custodian=lay`, as `--where` and `--withhold` take
+//! them.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, anyhow};
+use tideline_api::{Attribute, Bounds, FilterBody, UniqueMap, nearest};
+use tideline_model::{AttributeKind, Filter, Schema};
+
+/// The two-character operators come first, so that `>=` is not read as `>`.
+const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
+
+pub(super) fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
+    let (name, rest) = text.split_at(text.find(['!', '=', '<', '>', '~']).unwrap_or(text.len()));
+    let operator = OPERATORS.into_iter().find(|operator| rest.starts_with(operator));
+    let operator = operator.context("expected NAME=VALUE, or one of != < <= > >= ~")?;
+    let name = name.trim();
+    let value = rest[operator.len()..].trim();
+    if operator == "~" {
+        return Ok(FilterBody::Like(entry(name, value.to_owned())));
+    }
+    let value = attribute(name, value, schema)?;
+    let mut bounds = Bounds::default();
+    match operator {
+        "=" => return Ok(FilterBody::Eq(entry(name, value))),
+        "!=" => return Ok(FilterBody::Not(Box::new(FilterBody::Eq(entry(name, value))))),
+        ">=" => bounds.gte = Some(value),
+        "<=" => bounds.lte = Some(value),
+        ">" => bounds.gt = Some(value),
+        _ => bounds.lt = Some(value),
+    }
+    Ok(FilterBody::Range(entry(name, bounds)))
+}
+
+/// Joins filters with `and`. Returns `None` if there are none.
+pub(super) fn all_of(mut parts: Vec<FilterBody>) -> Option<FilterBody> {
+    if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() }
+}
+
+pub(super) fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attribute> {
+    Ok(match schema.attributes.get(name) {
+        Some(AttributeKind::Integer) => Attribute::Integer(value.parse().context("expected an integer")?),
+        Some(AttributeKind::Boolean) => Attribute::Boolean(value.parse()?),
+        Some(_) => Attribute::Keyword(value.to_owned()),
+        None if name == Filter::ID_SPELLING => Attribute::Keyword(value.to_owned()),
+        None => return Err(unknown_attribute(name, schema)),
+    })
+}
+
+pub(super) fn unknown_attribute(name: &str, schema: &Schema) -> anyhow::Error {
+    match nearest(name, schema.attributes.keys().map(String::as_str)) {
+        Some(guess) => anyhow!("there is no attribute `{name}`; did you mean `{guess}`?"),
+        None => anyhow!("there is no attribute `{name}`"),
+    }
+}
+
+fn entry<V>(name: &str, value: V) -> UniqueMap<V> {
+    UniqueMap(BTreeMap::from([(name.to_owned(), value)]))
+}

@@ -1,0 +1,50 @@
+//! Checks a segment's file against its digest, reading past the page cache. The scrub and imports
+//! both use this.
+
+use tideline_model::{Digest, Error, Result};
+use tideline_runtime::Disk;
+
+use crate::folder::{SegmentFile, unreadable};
+
+pub(crate) const READ_BYTES: u64 = 1 << 20;
+
+/// A check of one file against its digest, which can be done in several steps.
+pub(crate) struct FileCheck {
+    pub file: SegmentFile,
+    hasher: Box<blake3::Hasher>,
+}
+
+impl FileCheck {
+    pub fn new(file: SegmentFile) -> Self {
+        Self { file, hasher: Box::default() }
+    }
+
+    pub fn finish(mut self, disk: &dyn Disk, path: &str) -> Result<()> {
+        self.advance(disk, path, &mut { u64::MAX }).map(drop)
+    }
+
+    /// Reads on up to `offset`. The file must already be at least that long.
+    pub fn read_to(&mut self, disk: &dyn Disk, path: &str, offset: u64) -> Result<()> {
+        self.advance(disk, path, &mut (offset - self.bytes_read())).map(drop)
+    }
+
+    pub fn bytes_read(&self) -> u64 {
+        self.hasher.count()
+    }
+
+    /// Reads until `budget` is used up or the file ends. Returns true once the whole file is known
+    /// to be intact.
+    pub fn advance(&mut self, disk: &dyn Disk, path: &str, budget: &mut u64) -> Result<bool> {
+        while *budget > 0 {
+            let wanted = READ_BYTES.min(*budget) as usize;
+            let bytes = disk.read_uncached(path, self.hasher.count(), wanted).map_err(unreadable(path))?;
+            self.hasher.update(&bytes);
+            *budget -= bytes.len() as u64;
+            if bytes.len() < wanted {
+                let is_whole = Digest(self.hasher.finalize().into()) == self.file.digest;
+                return if is_whole { Ok(true) } else { Err(Error::corrupt("digest mismatch").within(path)) };
+            }
+        }
+        Ok(false)
+    }
+}
