@@ -1,10 +1,14 @@
-//! `/metrics`. Requests are counted as they end; all else is read from the node when it is scraped.
+//! The metrics behind `/metrics`. Requests are counted as they end. Everything else is read from the
+//! node at the moment that it is scraped, so the other crates need not know about Prometheus.
 
-use std::fmt::{Display, Write};
 use std::time::Duration;
 
+use num_traits::AsPrimitive;
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
 use prometheus::{
-    Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+    Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Registry,
+    TextEncoder,
 };
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -20,13 +24,13 @@ const LATENCY_BUCKETS_SECONDS: [f64; 14] =
 pub struct Metrics {
     registry: Registry,
     latency: HistogramVec,
-    /// By the phase's number.
+    /// One histogram for each phase, indexed by the phase's number.
     phases: Vec<Histogram>,
     errors: IntCounterVec,
     in_flight: IntGauge,
 }
 
-/// Counts one request as running until it is dropped, also by a client that hangs up.
+/// Counts one request as running until this is dropped, which also happens if the client hangs up.
 pub struct InFlight<'a>(&'a IntGauge);
 
 impl Drop for InFlight<'_> {
@@ -41,10 +45,14 @@ impl Metrics {
     }
 
     fn register() -> prometheus::Result<Self> {
-        let latency = HistogramOpts::new("tideline_request_duration_seconds", "Time to answer or refuse");
+        let latency =
+            HistogramOpts::new("tideline_request_duration_seconds", "Time to answer or refuse a request");
         let latency =
             HistogramVec::new(latency.buckets(LATENCY_BUCKETS_SECONDS.into()), &["method", "route"])?;
-        let errors = IntCounterVec::new(Opts::new("tideline_errors_total", "Refusals"), &["route", "code"])?;
+        let errors = IntCounterVec::new(
+            Opts::new("tideline_errors_total", "Requests that failed"),
+            &["route", "code"],
+        )?;
         let in_flight = IntGauge::new("tideline_requests_in_flight", "HTTP requests being handled")?;
         let by_phase = HistogramOpts::new("tideline_phase_seconds", "A request's time in one phase or queue");
         let by_phase = HistogramVec::new(by_phase.buckets(LATENCY_BUCKETS_SECONDS.into()), &["phase"])?;
@@ -77,33 +85,42 @@ impl Metrics {
     }
 
     pub fn render(&self, node: &Node) -> String {
-        let requests = TextEncoder.encode_to_string(&self.registry.gather());
-        let mut page = Page(requests.expect("gathered families are not empty"));
-        page.process();
-        page.searches(node);
-        page.cluster(node);
-        page.replicas(node);
-        page.resources(node);
-        page.failures(node);
-        page.0
+        let mut scrape = Scrape(self.registry.gather());
+        scrape.process();
+        scrape.searches(node);
+        scrape.cluster(node);
+        scrape.replicas(node);
+        scrape.resources(node);
+        scrape.failures(node);
+        TextEncoder.encode_to_string(&scrape.0).expect("every family has a name and a sample")
     }
 }
 
-/// As in an error's body.
+/// The code as it is written in an error's JSON.
 pub fn code_name(code: ErrorCode) -> String {
     serde_json::json!(code).as_str().expect("a code is a string").to_owned()
 }
 
-struct Page(String);
+/// The metrics of one scrape. Those that are read from the node are added to it as plain samples.
+struct Scrape(Vec<MetricFamily>);
 
-impl Page {
-    /// By Prometheus's convention, a name that ends in `_total` is a counter's.
-    fn put(&mut self, name: &str, value: impl Display, help: &str) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}")
-            .expect("a string grows");
+impl Scrape {
+    /// Adds a metric without labels. By Prometheus's convention, it is a counter if its name ends in
+    /// `_total`, and otherwise a gauge.
+    fn put(&mut self, name: &str, value: impl AsPrimitive<f64>, help: &str) {
+        if name.ends_with("_total") {
+            let counter = Counter::new(name, help).expect("the name is valid");
+            counter.inc_by(value.as_());
+            self.0.extend(counter.collect());
+        } else {
+            let gauge = Gauge::new(name, help).expect("the name is valid");
+            gauge.set(value.as_());
+            self.0.extend(gauge.collect());
+        }
     }
 
+    /// The library's own `ProcessCollector` is not used, because it counts CPU time in whole seconds,
+    /// and `tideline bench` measures steps that are shorter than one.
     fn process(&mut self) {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         self.put("process_cpu_seconds_total", cpu.as_secs_f64(), "User and system CPU time");
@@ -115,14 +132,18 @@ impl Page {
         }
     }
 
-    /// What a node can run out of. `docs/reference/limits.md` has the list.
+    /// The resources that a node can run out of. `docs/reference/limits.md` lists them.
     fn resources(&mut self, node: &Node) {
         let memory = &node.env.memory;
         let maps = Maps::now();
         self.put("tideline_memory_used_bytes", memory.used_bytes(), "Memory in the node's account");
-        self.put("tideline_memory_limit_bytes", memory.limit_bytes(), "Writes stop at three quarters of it");
+        self.put(
+            "tideline_memory_limit_bytes",
+            memory.limit_bytes(),
+            "The memory limit; writes stop at 3/4 of it",
+        );
         self.put("tideline_maps", maps.in_use, "Files that are mapped");
-        self.put("tideline_maps_limit", maps.limit, "Writes stop at seven eighths of it");
+        self.put("tideline_maps_limit", maps.limit, "The limit on maps; writes stop at 7/8 of it");
         if let Ok(bytes) = node.env.disk.free_bytes() {
             self.put("tideline_disk_free_bytes", bytes, "Free space on the data folder's disk");
         }
@@ -146,18 +167,19 @@ impl Page {
     }
 
     fn failures(&mut self, node: &Node) {
-        const NAME: &str = "tideline_background_failures_total";
         let mut counts = node.env.failures.counts();
-        // A series that began at 1 would show no increase, so those that an alert reads are always there.
+        // Prometheus sees no increase in a series that begins at 1, so those that alerts read start at 0.
         for task in ["catch_up", "checkpoint", "erase", "merge"] {
             for code in [ErrorCode::DiskFull, ErrorCode::MemoryFull] {
                 counts.entry((task, code)).or_default();
             }
         }
-        self.0 += &format!("# HELP {NAME} Errors of tasks that no client waits for\n# TYPE {NAME} counter\n");
+        let options = Opts::new("tideline_background_failures_total", "Errors of background tasks");
+        let failures = IntCounterVec::new(options, &["task", "code"]).expect("the names are valid");
         for ((task, code), count) in counts {
-            self.0 += &format!("{NAME}{{task=\"{task}\",code=\"{}\"}} {count}\n", code_name(code));
+            failures.with_label_values(&[task, &code_name(code)]).inc_by(count);
         }
+        self.0.extend(failures.collect());
     }
 
     fn searches(&mut self, node: &Node) {
@@ -167,16 +189,16 @@ impl Page {
             counters.running_searches,
             "Searches that this node coordinates",
         );
-        self.put("tideline_searches_waiting", counters.waiting_searches, "Those of them that wait for room");
+        self.put("tideline_searches_waiting", counters.waiting_searches, "Searches in the admission queue");
         let admission = &node.searcher.admission;
         let waiting_writes = admission.waiting(Demand::Write { bytes: 0 });
-        self.put("tideline_writes_waiting", waiting_writes, "Writes that wait for room");
+        self.put("tideline_writes_waiting", waiting_writes, "Writes in the admission queue");
         let wait = admission.mean_wait().as_secs_f64();
         self.put("tideline_search_wait_seconds", wait, "The mean wait that admission steers by");
         self.put(
             "tideline_turns_waiting",
             node.engine.scheduler().waiting_turns(),
-            "In the scheduler's queue",
+            "Tasks in the scheduler's queue",
         );
         self.put("tideline_scan_queue_depth", counters.running_scans, "Shard scans waiting or running here");
         self.put("tideline_repairs_total", counters.repairs, "Shards asked again because the proof failed");
@@ -191,11 +213,15 @@ impl Page {
         let log = node.log.status();
         self.put("tideline_ready", u8::from(node.is_ready()), "1 if this node has caught up");
         self.put("tideline_log_has_leader", u8::from(log.leader.is_some()), "1 if a leader is known");
-        self.put("tideline_log_position", cluster_state.position(), "How far this node has followed the log");
+        self.put(
+            "tideline_log_position",
+            cluster_state.position().0,
+            "How far this node has followed the log",
+        );
         self.put("tideline_nodes_silent", log.silent.len(), "Nodes that the leader has not heard of lately");
     }
 
-    /// Summed over shards, so that the number of series doesn't grow with them.
+    /// These are totals over all shards, so that the number of series doesn't grow with the shards.
     fn replicas(&mut self, node: &Node) {
         let status = node.replication.status();
         let rejoining = status.replicas.iter().filter(|replica| !replica.phase.takes_searches()).count();
