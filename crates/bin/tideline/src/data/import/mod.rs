@@ -2,6 +2,7 @@
 //! progress so that it can resume.
 
 mod batches;
+mod embed;
 mod progress;
 mod schema;
 mod totals;
@@ -12,12 +13,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tideline_api::{EmbedRequest, TextRole};
 use tideline_files::{DateOrder, Fields, Options, Source};
-use tideline_model::{Change, DocId, Document, Snapshot, Write};
+use tideline_model::{DocId, Snapshot};
 use tokio::task::JoinHandle;
 
 use self::batches::{Batches, ImportBatch, ImportPosition};
+use self::embed::embed_missing;
 use self::progress::ProgressFile;
 use self::totals::Totals;
 use super::Remote;
@@ -186,26 +187,6 @@ impl Arguments {
         let first = self.files[0].file_name().unwrap_or_default().display();
         self.progress.clone().unwrap_or_else(|| format!("{first}.{}.progress", self.collection).into())
     }
-}
-
-/// Gives a vector to each document that has a text and no vector.
-async fn embed_missing(remote: &Remote, write: &mut Write) -> tideline_client::Result<()> {
-    let mut missing: Vec<&mut Document> = Vec::new();
-    for change in &mut write.changes {
-        if let Change::Upsert(document) = change
-            && document.vector.is_none()
-            && !document.text.trim().is_empty()
-        {
-            missing.push(document);
-        }
-    }
-    for documents in missing.chunks_mut(EmbedRequest::MAX_TEXTS) {
-        let texts = documents.iter().map(|document| document.text.clone()).collect();
-        for (document, vector) in documents.iter_mut().zip(remote.embed(texts, TextRole::Document).await?) {
-            document.vector = Some(vector.into());
-        }
-    }
-    Ok(())
 }
 
 struct Import {
