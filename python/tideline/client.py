@@ -98,6 +98,10 @@ class Client:
     def cluster(self) -> dict[str, Any]:
         return dict(self._transport.read("GET", path_of("cluster")))
 
+    def usage(self) -> dict[str, dict[str, Any]]:
+        """The traffic, latency, memory and disk of each node that answers, by its name."""
+        return dict(self._transport.read("GET", path_of("cluster", "usage"))["nodes"])
+
     def close(self) -> None:
         self._transport.close()
 

@@ -100,6 +100,32 @@ pub enum ReplicaState {
     },
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UsageBody {
+    /// What each node that answered says of itself.
+    pub nodes: BTreeMap<String, NodeUsageBody>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeUsageBody {
+    /// The searches that clients sent to this node in the last minute. Its shards also work for other nodes.
+    pub searches_per_second: f64,
+    /// Those of them that failed with a retryable error or on corrupt data. A client's mistakes don't count.
+    pub failures_per_second: f64,
+    /// The latency of those that succeeded, if any did.
+    pub median_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    /// The CPU time of the process since it started.
+    pub cpu_seconds: f64,
+    pub cores: u32,
+    /// The memory that the node accounts for. Files that the kernel caches are not included.
+    pub memory_used_bytes: u64,
+    pub memory_limit_bytes: u64,
+    pub disk_free_bytes: Option<u64>,
+    /// For each collection, about how much disk this node's replicas take, history included.
+    pub collection_bytes: BTreeMap<String, u64>,
+}
+
 /// An empty object, which answers a request that has nothing to return.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Done {}

@@ -33,7 +33,8 @@ mod vector;
 pub use answer::{Highlight, HitBody, SearchResponse};
 pub use attribute::Attribute;
 pub use cluster::{
-    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
+    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, NodeUsageBody, ReplicaBody, ReplicaState,
+    ReplicasBody, ShardBody, UsageBody,
 };
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
 pub use document::{DocumentBody, WriteRequest, WriteResponse};

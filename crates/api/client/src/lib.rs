@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tideline_api::{
     AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse, KeyList,
     NewKey, RaiseReplicas, ReplicasBody, SearchRequest, SearchResponse, TermsRequest, TermsResponse,
-    USER_HEADER, UniqueMap, WriteRequest, WriteResponse,
+    USER_HEADER, UniqueMap, UsageBody, WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
     ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, PatchRequest, PatchResponse,
@@ -242,6 +242,11 @@ impl Client {
 
     pub async fn replicas(&self) -> Result<ReplicasBody> {
         read(self.request(Method::GET, &["v1", "cluster", "replicas"])).await
+    }
+
+    /// Each node's traffic, latency, memory and disk.
+    pub async fn usage(&self) -> Result<UsageBody> {
+        read(self.request(Method::GET, &["v1", "cluster", "usage"])).await
     }
 
     /// Starts or stops moving the node's replicas to other nodes.

@@ -19,6 +19,7 @@ use crate::App;
 use crate::metrics::code_name;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+const SEARCH_ROUTE: &str = "/v1/collections/{name}/search";
 const MAX_REQUEST_ID_BYTES: usize = 128;
 /// The least time between two log lines about slow requests. When everything is slow, a line for
 /// each request would slow the node further and could fill the disk.
@@ -78,6 +79,13 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
 
     let error = response.extensions().get::<Error>();
     app.metrics.end_request(method, route, began.elapsed(), error.map(|error| error.code));
+    if route == SEARCH_ROUTE {
+        match error {
+            None => app.node.env.traffic.record_success(began.elapsed()),
+            Some(error) if is_cluster_fault(error.code) => app.node.env.traffic.record_failure(),
+            Some(_) => {}
+        }
+    }
     if let Some(context) = response.extensions().get::<Arc<RequestContext>>() {
         app.metrics.count_phases(context);
         span.in_scope(|| app.slow_log.note(began.elapsed(), context));
@@ -94,6 +102,11 @@ fn request_id(request: &Request) -> String {
     usable.map_or_else(|| format!("{:016x}", rand::random::<u64>()), Secret::redact)
 }
 
+/// As opposed to a mistake in the request.
+fn is_cluster_fault(code: ErrorCode) -> bool {
+    code.is_retryable() || code == ErrorCode::CorruptData
+}
+
 fn log(route: &str, began: Instant, error: Option<&Error>) {
     let ms = began.elapsed().as_millis() as u64;
     let Some(Error { code, message, .. }) = error else { return tracing::debug!(ms, "served") };
@@ -102,7 +115,7 @@ fn log(route: &str, began: Instant, error: Option<&Error>) {
     // disk, and shedding load must be cheap.
     if !route.starts_with("/v1/") || matches!(code, ErrorCode::Unauthorized | ErrorCode::Overloaded) {
         tracing::debug!(ms, code = name, "refused");
-    } else if code.is_retryable() || *code == ErrorCode::CorruptData {
+    } else if is_cluster_fault(*code) {
         tracing::warn!(ms, code = name, cause = Secret::redact(message), "refused");
     } else {
         // The message is left out, because it may quote a document or a search.

@@ -36,6 +36,7 @@ mod status;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,6 +63,7 @@ use replica::Replica;
 pub use settings::Settings;
 use space::SpaceReservations;
 pub use status::{ReplicaPhase, ReplicaStatus, ReplicationStatus};
+pub use usage::NodeUsage;
 pub use write::{Check, Checked, IdempotencyKey};
 
 /// One node's replicas and stored parts, and the coordinator of the writes that reach the node.

@@ -27,6 +27,8 @@ pub(crate) enum Request {
     Chunk { shard: ShardRef, file: Digest, offset: u64 },
     /// The reply is a `Vec<ReplicaStatus>`.
     Status,
+    /// The reply is a `NodeUsage`.
+    Usage,
     /// The reply is a `Result<HistoryPage>`.
     History(HistoryRange),
 }
@@ -66,7 +68,7 @@ pub(crate) struct HistoryRange {
 impl Request {
     pub fn service(&self) -> Service {
         match self {
-            Request::Store(_) | Request::Part(_) | Request::Status => Service::Replication,
+            Request::Store(_) | Request::Part(_) | Request::Status | Request::Usage => Service::Replication,
             Request::Export { .. } | Request::Chunk { .. } | Request::History(_) => Service::Copy,
         }
     }

@@ -24,17 +24,20 @@ impl Replication {
     /// Asks every node for the status of its replicas, and leaves out those that don't answer promptly. This
     /// is only for showing to operators.
     pub async fn replicas_everywhere(&self) -> BTreeMap<NodeId, Vec<ReplicaStatus>> {
+        self.ask_every_node(|| Request::Status).await
+    }
+
+    /// The replies of the nodes that answer promptly, this one included.
+    pub(crate) async fn ask_every_node<Reply>(&self, request: fn() -> Request) -> BTreeMap<NodeId, Reply>
+    where
+        Reply: DeserializeOwned + Send + 'static,
+    {
         let ask = |node| async move {
-            Some((
-                node,
-                timeout(self.settings.readiness_timeout, self.ask(node, Request::Status, 0)).await.ok()??,
-            ))
+            let reply = timeout(self.settings.readiness_timeout, self.ask(node, request(), 0)).await;
+            Some((node, reply.ok()??))
         };
-        join_all(self.log.cluster_state().nodes().map(|node| ask(node.spec.id)))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
+        let replies = join_all(self.log.cluster_state().nodes().map(|node| ask(node.spec.id))).await;
+        replies.into_iter().flatten().collect()
     }
 
     /// Makes a call that carries about `bytes` bytes in one direction or the other. Returns `None` if there

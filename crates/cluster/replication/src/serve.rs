@@ -29,6 +29,7 @@ impl Replication {
                 self.transcode(bytes, move || encode(&supply)).await
             }
             Request::Status => encode(&self.status().replicas),
+            Request::Usage => encode(&self.usage()),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;

@@ -13,6 +13,7 @@ mod memory;
 mod memory_disk;
 mod pages;
 mod real_disk;
+mod traffic;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub use memory::{Memory, Purpose, available_memory_bytes};
 pub use memory_disk::{DiskFault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
+pub use traffic::{Traffic, TrafficSummary};
 
 /// Work on more bytes than this may outlast a short turn of the scheduler, so it goes in the long lane.
 const SHORT_TURN_BYTES: u64 = 256 << 10;
@@ -44,6 +46,8 @@ pub struct Env {
     pub memory: Memory,
     /// Where background tasks report their errors.
     pub failures: Failures,
+    /// The searches that the node has answered lately.
+    pub traffic: Traffic,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Runs the CPU work of requests. Without one, that work runs on the threads for blocking work.
     scheduler: Option<Scheduler>,
@@ -69,6 +73,7 @@ impl Env {
             disk,
             memory: Memory::default(),
             failures: Failures::default(),
+            traffic: Traffic::default(),
             rng,
             scheduler: None,
             simulated,
@@ -141,6 +146,11 @@ impl Env {
             _ => tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await,
         }
     }
+}
+
+/// The user and system time of all this process's threads.
+pub fn process_cpu_time() -> std::time::Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Waits for a task that nobody aborts, and returns its result. If the task panicked, so does the caller.

@@ -30,7 +30,9 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
             Permission::AnyKey
         }
         ("GET", "/v1/signers") | ("POST", "/v1/rerun") => Permission::AnyKey,
-        ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/metrics") => Permission::Overview,
+        ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/v1/cluster/usage" | "/metrics") => {
+            Permission::Overview
+        }
         ("POST", route) if is_search(route) => Permission::Collection(AccessRole::Read),
         ("GET", "/v1/collections/{name}")
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {

@@ -1,11 +1,14 @@
 //! The routes under `/v1/cluster`, with which operators inspect the cluster and change its members.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use tideline_api::{
-    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
+    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, NodeUsageBody, ReplicaBody, ReplicaState,
+    ReplicasBody, ShardBody, UsageBody,
 };
 use tideline_model::NodeId;
-use tideline_replication::{ReplicaPhase, ReplicaStatus};
+use tideline_replication::{NodeUsage, ReplicaPhase, ReplicaStatus};
 use tideline_state::{ClusterState, ReplicaAssignment};
 
 use super::Shared;
@@ -58,6 +61,17 @@ pub async fn replicas(State(app): Shared) -> HandlerResult {
     Ok(json(&ReplicasBody { nodes: nodes.collect() }))
 }
 
+/// Show each node's traffic, latency, memory and disk
+///
+/// Each node is asked for its own. One that doesn't answer within a second is left out.
+#[utoipa::path(get, path = "/v1/cluster/usage", responses((status = 200, body = UsageBody)))]
+pub async fn usage(State(app): Shared) -> HandlerResult {
+    let reports = app.node.replication.usage_everywhere().await;
+    let cluster_state = app.node.log.cluster_state();
+    let named = |(node, usage)| (name_of(&cluster_state, node), usage_body(&cluster_state, usage));
+    Ok(json(&UsageBody { nodes: reports.into_iter().map(named).collect() }))
+}
+
 /// Drain a node
 ///
 /// The node's replicas, and its vote if it has one, move to other nodes in the background.
@@ -95,6 +109,24 @@ pub async fn force_recovery(State(app): Shared) -> HandlerResult {
     tracing::warn!("an operator forced the log's recovery");
     app.node.log.force_recovery();
     Ok(json(&Done {}))
+}
+
+fn usage_body(cluster_state: &ClusterState, usage: NodeUsage) -> NodeUsageBody {
+    let milliseconds = |latency: Duration| latency.as_micros() as f64 / 1e3;
+    // A collection may have been dropped since the node answered.
+    let named = |(id, bytes)| Some((cluster_state.collection_by_id(id).ok()?.name.to_string(), bytes));
+    NodeUsageBody {
+        searches_per_second: usage.searches_per_second,
+        failures_per_second: usage.failures_per_second,
+        median_ms: usage.median_latency.map(milliseconds),
+        p99_ms: usage.p99_latency.map(milliseconds),
+        cpu_seconds: usage.cpu_time.as_secs_f64(),
+        cores: usage.cores,
+        memory_used_bytes: usage.memory_used_bytes,
+        memory_limit_bytes: usage.memory_limit_bytes,
+        disk_free_bytes: usage.disk_free_bytes,
+        collection_bytes: usage.collection_bytes.into_iter().filter_map(named).collect(),
+    }
 }
 
 /// Describes a replica, or returns `None` if its collection has been dropped.

@@ -75,6 +75,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(keys::create, keys::revoke))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::replicas))
+        .routes(routes!(cluster::usage))
         .routes(routes!(cluster::drain, cluster::stop_draining))
         .routes(routes!(cluster::remove_node))
         .routes(routes!(cluster::force_recovery))

@@ -4,6 +4,7 @@ mod membership;
 mod setup;
 pub mod status;
 pub mod up;
+mod usage;
 
 use anyhow::Result;
 
@@ -24,6 +25,8 @@ pub enum Command {
     ForceRecovery(membership::ForceRecovery),
     /// The same as `tideline status`
     Status(status::Arguments),
+    /// Show each node's traffic, latency, memory and disk, and the size of each collection
+    Usage(usage::Arguments),
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -35,5 +38,6 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Remove(arguments) => membership::remove(arguments).await,
         Command::ForceRecovery(arguments) => membership::force_recovery(arguments).await,
         Command::Status(arguments) => status::run(arguments).await,
+        Command::Usage(arguments) => usage::run(arguments).await,
     }
 }

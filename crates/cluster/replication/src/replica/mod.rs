@@ -213,6 +213,10 @@ impl Replica {
         self.state.borrow().phase.clone()
     }
 
+    pub fn stored_bytes(&self) -> u64 {
+        self.index().map_or(0, |index| index.stored_bytes())
+    }
+
     pub fn status(&self) -> ReplicaStatus {
         let (applied, durable) =
             self.index().map(|index| (index.applied(), index.durable())).unwrap_or_default();

@@ -151,6 +151,11 @@ impl ShardStore {
         self.state().segments.iter().filter(|segment| segment.file.is_none()).map(|it| it.bytes).sum()
     }
 
+    /// About how much disk the shard takes, counting what the next checkpoint will write.
+    pub fn stored_bytes(&self) -> u64 {
+        self.state().segments.iter().map(|segment| segment.bytes).sum()
+    }
+
     /// About how much memory the segments take, not counting mapped files.
     pub fn heap_bytes(&self) -> u64 {
         self.state().segments.iter().map(|segment| segment.heap_bytes()).sum()

@@ -37,6 +37,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 yy yyy 333 33 3 3", "GET /metrics"),
     ("111 yy yyy 333 33 3 3", "GET /v1/cluster"),
     ("111 yy yyy 333 33 3 3", "GET /v1/cluster/replicas"),
+    ("111 yy yyy 333 33 3 3", "GET /v1/cluster/usage"),
     ("111 3y 33y 333 33 3 3", "PUT /v1/cluster/nodes/{node}/drain"),
     ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}/drain"),
     ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}"),

@@ -1,0 +1,54 @@
+//! What each node says of its load and its resources. It is only shown to operators, and decides nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, NodeId};
+
+use crate::Replication;
+use crate::messages::Request;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeUsage {
+    /// These four describe the searches that clients sent to this node in the last minute.
+    pub searches_per_second: f64,
+    pub failures_per_second: f64,
+    pub median_latency: Option<Duration>,
+    pub p99_latency: Option<Duration>,
+    /// Since the process started.
+    pub cpu_time: Duration,
+    pub cores: u32,
+    pub memory_used_bytes: u64,
+    pub memory_limit_bytes: u64,
+    pub disk_free_bytes: Option<u64>,
+    /// The size of the node's replicas of each collection.
+    pub collection_bytes: Vec<(CollectionId, u64)>,
+}
+
+impl Replication {
+    /// A node is left out if it doesn't answer promptly, or runs a program that predates this request.
+    pub async fn usage_everywhere(&self) -> BTreeMap<NodeId, NodeUsage> {
+        self.ask_every_node(|| Request::Usage).await
+    }
+
+    pub(crate) fn usage(&self) -> NodeUsage {
+        let mut collection_bytes = BTreeMap::new();
+        for replica in self.replicas() {
+            *collection_bytes.entry(replica.shard_ref.collection).or_default() += replica.stored_bytes();
+        }
+        let traffic = self.env.traffic.summary();
+        NodeUsage {
+            searches_per_second: traffic.searches_per_second,
+            failures_per_second: traffic.failures_per_second,
+            median_latency: traffic.median,
+            p99_latency: traffic.p99,
+            cpu_time: tideline_runtime::process_cpu_time(),
+            cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            memory_used_bytes: self.env.memory.used_bytes(),
+            memory_limit_bytes: self.env.memory.limit_bytes(),
+            disk_free_bytes: self.env.disk.free_bytes().ok(),
+            collection_bytes: collection_bytes.into_iter().collect(),
+        }
+    }
+}

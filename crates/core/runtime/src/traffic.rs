@@ -1,0 +1,105 @@
+//! The searches that a node has answered in the last minute, for the operators' overview.
+//!
+//! `/metrics` has counters since the start, which suit Prometheus. A person who has just opened the
+//! console has no earlier reading to subtract, so the node keeps this window itself.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+const WINDOW: Duration = Duration::from_secs(60);
+/// On a node that answers more searches than this in a minute, the window is shorter.
+const MAX_SAMPLES: usize = 8192;
+
+#[derive(Clone, Default)]
+pub struct Traffic(Arc<Mutex<VecDeque<Sample>>>);
+
+#[derive(Clone, Copy)]
+struct Sample {
+    ended: Instant,
+    /// `None` if the search failed. A quick refusal must not make the node look fast.
+    latency: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct TrafficSummary {
+    pub searches_per_second: f64,
+    pub failures_per_second: f64,
+    /// Of the searches that succeeded. `None` if there were none.
+    pub median: Option<Duration>,
+    pub p99: Option<Duration>,
+}
+
+impl Traffic {
+    pub fn record_success(&self, latency: Duration) {
+        self.record(Some(latency));
+    }
+
+    pub fn record_failure(&self) {
+        self.record(None);
+    }
+
+    fn record(&self, latency: Option<Duration>) {
+        let mut samples = self.0.lock();
+        if samples.len() == MAX_SAMPLES {
+            samples.pop_front();
+        }
+        samples.push_back(Sample { ended: Instant::now(), latency });
+    }
+
+    pub fn summary(&self) -> TrafficSummary {
+        let mut samples = self.0.lock().clone();
+        let now = Instant::now();
+        samples.retain(|sample| now - sample.ended < WINDOW);
+        let span = if samples.len() == MAX_SAMPLES { now - samples[0].ended } else { WINDOW };
+        let seconds = span.max(Duration::from_millis(1)).as_secs_f64();
+        let mut latencies: Vec<Duration> = samples.iter().filter_map(|sample| sample.latency).collect();
+        latencies.sort_unstable();
+        let percentile = |percent: usize| {
+            let rank = (latencies.len() * percent).div_ceil(100);
+            latencies.get(rank.checked_sub(1)?).copied()
+        };
+        TrafficSummary {
+            searches_per_second: samples.len() as f64 / seconds,
+            failures_per_second: (samples.len() - latencies.len()) as f64 / seconds,
+            median: percentile(50),
+            p99: percentile(99),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_summary_covers_the_last_minute() {
+        let traffic = Traffic::default();
+        traffic.record_success(Duration::from_secs(9));
+        advance(WINDOW).await;
+        assert_eq!(traffic.summary().median, None);
+
+        (1..=100).for_each(|ms| traffic.record_success(Duration::from_millis(ms)));
+        (0..20).for_each(|_| traffic.record_failure());
+        let summary = traffic.summary();
+        assert_eq!(summary.searches_per_second, 2.0);
+        assert_eq!(summary.failures_per_second, 20.0 / 60.0);
+        assert_eq!(summary.median, Some(Duration::from_millis(50)));
+        assert_eq!(summary.p99, Some(Duration::from_millis(99)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_node_keeps_few_samples_and_still_knows_its_rate() {
+        let traffic = Traffic::default();
+        for _ in 0..3 * MAX_SAMPLES {
+            traffic.record_failure();
+            advance(Duration::from_millis(1)).await;
+        }
+        assert_eq!(traffic.summary().searches_per_second.round(), 1000.0);
+    }
+}
