@@ -7,7 +7,7 @@ and no build step.
 **Problem.** Lawyers need a page to search from, and operators one to watch. It must be in the
 program, work offline, and show text written by the other side of a lawsuit.
 
-**No framework and no build step.** Eighteen small modules are compiled in with `include_str!`. A bundler
+**No framework and no build step.** Its small modules are compiled in with `include_str!`. A bundler
 would have made Node.js a condition of `cargo build`, for three pages. We did not try one.
 
 **Hostile text is stopped twice.** The code makes only text nodes. The page's policy also tells the
@@ -55,5 +55,26 @@ tag. Each key now queues a patch for the document that was on the screen when it
 **The timeline draws a long gap as a break.** Real mail has messages that are dated years off, and on a true
 axis they would squeeze all the rest into a few bars.
 
-**Left out.** Each node's load in one table, and a collection's size on disk, need new messages between nodes. The page
-shows the load of the node that serves it, and links to the others.
+## Every node's load
+
+At first the operators' page read the `/metrics` of the node that served it, and linked to the others. That is no use with 400 nodes.
+A browser may not call the other nodes, so the serving node asks each of them, as it does for their replicas.
+
+| option | why, or why not |
+|---|---|
+| Forward each node's whole `/metrics` page | It needs no new figures, but the pages are mostly histograms that the console doesn't show. |
+| Send counters, and let the page subtract | The latency stays blank until searches arrive after the page has opened, and a command can't print it at all. |
+| **Each node keeps its last minute of searches** | Chosen. It costs one short lock for each search and at most 8,192 samples, and the percentiles are exact. |
+
+We did not time any of them. Failed searches are left out of the latency, or an overloaded node that refuses quickly would look fast.
+A node that runs an earlier program doesn't know the request, and is shown without a report. We checked that by hand with one such node of three.
+
+## What real mail showed
+
+Screenshots of the demo looked finished, because its messages are short. With real and hostile messages they showed these faults:
+
+- The viewer scrolled to the first hit, and took the subject and the sender out of sight. They now stay at the top.
+- Mail that was wrapped at 72 columns was wrapped again. The viewer is wider, its type smaller, and its edge can be dragged.
+- A list of 1,029 recipients was cut after two lines, with no sign of the rest. The label now gives their number.
+- A right-to-left override made an id that ends in `.exe` seem to end in `.pdf`. In fields, such characters are now shown as a replacement character.
+- Nothing in the table showed that a document was privileged.

@@ -1,6 +1,8 @@
+import shutil
 import uuid
 
 import pytest
+from playwright.sync_api import sync_playwright
 
 from support import SCHEMA, Cluster, corpus
 
@@ -29,6 +31,12 @@ def cases(cluster):
     cases = cluster.client().create_collection("cases", **SCHEMA)
     cases.upload(*corpus(3000))
     return cases
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
 @pytest.fixture(autouse=True)

@@ -3,23 +3,16 @@
 import csv
 import json
 import re
-import shutil
 import uuid
+from pathlib import Path
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
+from browsing import downloaded, search, settled, shown
 from support import PATIENCE_S, corpus, demo
 
-expect.set_options(timeout=PATIENCE_S * 1000)
-
 MARKUP = '<img src=x onerror="window.ran = true"><script>window.ran = true</script>'
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
 @pytest.fixture
@@ -45,33 +38,6 @@ def visit(browser):
     yield visit
     context.close()
     assert not faults
-
-
-def search(page, **fields):
-    for name, value in fields.items():
-        field = page.locator(f'[id="{name}"], [form][name="{name}"], [name="is.{name}"]')
-        if not field.is_visible():
-            page.locator("details", has=field).locator("summary").click()
-        field.fill(str(value))
-    page.click("#query .primary")
-    settled(page)
-
-
-def settled(page):
-    expect(page.locator("#search")).not_to_have_attribute("aria-busy", "true")
-
-
-def shown(page):
-    return page.locator(".hit .id").all_text_contents()
-
-
-def downloaded(page, button, suffix):
-    if not page.is_visible(button):
-        page.click("#export")
-    with page.expect_download(lambda download: download.suggested_filename.endswith(suffix)) as download:
-        page.click(button)
-    download.value.save_as(download.value.suggested_filename)
-    return download.value.suggested_filename
 
 
 def test_lists_and_dates_can_be_filtered_on_and_exported(visit, cluster):
@@ -179,6 +145,8 @@ def test_an_earlier_snapshot_and_a_saved_receipt_give_the_earlier_answer(visit, 
 def test_an_export_holds_every_match_with_its_integers_whole(visit, cluster, cases):
     page = visit(cluster, cases)
     search(page)
+    page.click("#export")
+    page.click("#export-all")
     with open(downloaded(page, "#export-jsonl", f"{cases.describe()['snapshot']}.jsonl")) as lines:
         hits = [json.loads(line) for line in lines]
     exported = [{"id": hit["id"], "text": hit["text"], **hit["attributes"]} for hit in hits]
@@ -347,6 +315,51 @@ def test_a_sample_is_shown_exported_and_tagged_without_the_other_matches(visit, 
     assert ids(mail, filter={"eq": {"tags": "sampled"}}) == sorted(sample)
 
 
+def test_a_count_can_be_left_out(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.get_by_label("Leave out a;*").click()
+    expect(page.locator(".chip")).to_contain_text("not a;*")
+    settled(page)
+    assert shown(page) == ids(mail, filter={"not": {"eq": {"to": "a;*"}}})
+
+
+@pytest.mark.parametrize(
+    "remedy, produced",
+    [("Withhold them", ["M00.1", "M03", "M03.1"]), ("Withhold their whole families", ["M03", "M03.1"])],
+)
+def test_an_export_warns_of_a_relative_that_was_marked_since_the_search(
+    visit, cluster, mail, remedy, produced
+):
+    mail.add_attributes({"privileged": "boolean"})
+    page = visit(cluster, mail)
+    page.select_option("#families", "family")
+    search(page, words="rigged", family="M00;M03")
+    mail.write(patch=[{"id": "M00", "set": {"privileged": True}}, {"id": "M03", "add": {"tags": ["weak"]}}])
+    page.click("#export")
+    expect(page.locator(".warning")).to_contain_text("1 document marked privileged")
+    page.get_by_role("button", name=remedy).click()
+    expect(page.locator("#export-dialog h2").first).to_have_text(f"Export {len(produced)} documents")
+    load_file = downloaded(page, "#export-dat", ".dat")
+    assert not re.search("weak|tags|privileged", Path(load_file).read_text())
+    copy = uuid.uuid4().hex
+    cluster.run("import", copy, load_file, "--create")
+    imported = cluster.client().collection(copy)
+    assert ids(imported) == produced
+    assert imported.document("M03.1") == mail.document("M03.1")
+
+
+def test_all_receipts_of_an_export_are_rerun(visit, cluster, mail):
+    cluster.run("export", mail.name, "--page-size=25", "-o", "out.csv")
+    page = visit(cluster, mail)
+    page.set_input_files("#rerun", "out.csv.receipts.jsonl")
+    expect(page.locator("#basis")).to_contain_text("All 3 receipts hold")
+    *good, last = Path("out.csv.receipts.jsonl").read_text().splitlines()
+    Path("altered.jsonl").write_text("\n".join([*good, json.dumps(json.loads(last) | {"snapshot": 1})]))
+    page.set_input_files("#rerun", "altered.jsonl")
+    expect(page.locator("#search-error")).to_contain_text("invalid_request")
+    expect(page.locator("#results")).to_be_hidden()
+
+
 def test_a_term_report_is_shown_exported_and_rerun(visit, cluster, mail):
     page = visit(cluster, mail)
     page.get_by_role("link", name="Term report").click()
@@ -384,13 +397,36 @@ def test_the_cluster_page_follows_a_node_that_dies_and_rejoins(visit, own_cluste
     page = visit(own_cluster)
     page.get_by_role("link", name="Cluster").click()
     expect(page.locator("#tiles")).to_contain_text(re.compile("12 of 12.?replicas serving"))
-    expect(page.locator("#collections td")).to_contain_text(["few", "1", "4", "3"])
-    expect(page.locator("#usage")).to_contain_text(re.compile(r"\d.{4,5}free on disk"))
+    expect(page.locator("#collections td")).to_contain_text(
+        ["few", "1", re.compile(r"^[1-9][\d.,]* K?i?B"), "4", "3"]
+    )
     own_cluster.stop(2)
+    expect(page.locator("#load tr").last).to_have_text("n3no report")
+    expect(page.locator("#collections")).to_contain_text("at least")
     expect(page.locator(".shard .unreachable")).to_have_text(["n3"] * 4)
     own_cluster.wipe(2)
     own_cluster.start(2)
     expect(page.locator(".shard .serving")).to_have_count(12)
+
+
+def test_the_cluster_page_shows_the_load_of_the_other_nodes(visit, own_cluster):
+    few = own_cluster.client(own_cluster.urls[1]).create_collection("few")
+    few.write([{"id": "a", "text": "price"}])
+    page = visit(own_cluster)
+    page.get_by_role("link", name="Cluster").click()
+    n2, n3 = (page.locator("#load tr").nth(row) for row in (2, 3))
+    expect(n3).to_contain_text(re.compile(r"^n300––.* of .*iB.*iB$"))
+    few.search(text="price")
+    expect(n2).to_contain_text(re.compile(r"^n20\.020[\d.,]+ ms"))
+    assert own_cluster.client().usage()["n3"]["collection_bytes"]["few"] > 0
+    assert re.search(r"^n3 +0.00 +0.00 +- +- ", own_cluster.run("cluster", "usage"), re.M)
+
+
+def test_a_cluster_without_collections_says_how_to_begin(visit, own_cluster):
+    page = visit(own_cluster)
+    expect(page.locator("#first-steps")).to_be_visible()
+    page.get_by_role("link", name="Cluster").click()
+    expect(page.locator("#first-steps")).to_be_hidden()
 
 
 def test_the_cluster_page_shows_no_health_that_it_does_not_know(visit, own_cluster):

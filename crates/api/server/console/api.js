@@ -23,7 +23,7 @@ function exactly(integer) {
   return JSON.rawJSON(String(integer));
 }
 
-// A refusal is thrown with its code, and never looks like a result.
+// Throws an error with the API's `code` unless the node answers with a result.
 export async function send(method, path, body, signal) {
   const key = sessionStorage.getItem(KEY);
   const headers = { "content-type": "application/json", ...(key && { authorization: `Bearer ${key}` }) };
@@ -38,7 +38,7 @@ export async function send(method, path, body, signal) {
   throw Object.assign(new Error(message), { code });
 }
 
-// With a body it is a POST.
+// Sends a POST if there is a body, and otherwise a GET.
 export const call = async (path, body, signal) => fromJson(await send(body ? "POST" : "GET", path, body, signal));
 
 export const post = (collection, route, body, signal) => call(`${collectionPath(collection)}/${route}`, body, signal);

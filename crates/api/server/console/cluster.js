@@ -1,29 +1,30 @@
-// The operator's page.
+// The operators' page, which shows the nodes and the shards, and refreshes itself.
 
 import { call } from "./api.js";
 import { byId, element, fillTable, number, plural, showError } from "./dom.js";
-import { collectionCounter, usageMeter } from "./usage.js";
+import { collectionTable, loadTable, size } from "./usage.js";
 
 const REFRESH_MS = 2000;
-// A replica is always a write or two behind for a moment.
+// A healthy replica is often a few writes behind, so it is only called lagging beyond this number.
 const LAGGING_WRITES = 10;
 const STATES = ["serving", "lagging", "rejoining", "copying", "unreachable", "lost"];
 
 export async function watchCluster(signal) {
   byId("legend").replaceChildren(...STATES.map(badge));
-  const [showUsage, showCollections] = [usageMeter(signal), collectionCounter(signal)];
+  const showLoad = loadTable();
+  const showCollections = collectionTable(signal);
   while (!signal.aborted) {
     try {
       const ask = (path) => call(path, undefined, signal);
-      const [cluster, { nodes }] = await Promise.all([ask("v1/cluster"), ask("v1/cluster/replicas")]);
-      show(cluster, nodes);
-      showCollections(cluster.shards);
-      showUsage(cluster.node);
+      const [cluster, replicas, usage] = await Promise.all(["v1/cluster", "v1/cluster/replicas", "v1/cluster/usage"].map(ask));
+      show(cluster, replicas.nodes);
+      showLoad(cluster.nodes, usage.nodes);
+      showCollections(cluster.shards, usage.nodes);
       byId("overview").hidden = false;
       showError(byId("cluster-error"), cluster.waiting_for && { message: `${cluster.node} is waiting for ${cluster.waiting_for}` });
     } catch (error) {
       if (signal.aborted) return;
-      // The last good report would pass for the present.
+      // If the last good report stayed on the page, it would look like the present state.
       byId("overview").hidden = true;
       showError(byId("cluster-error"), error);
     }
@@ -35,10 +36,10 @@ const badge = (state) => element("span", { className: `badge ${state}` }, state)
 
 function show(cluster, reports) {
   const place = (node, { collection, shard }) => `${node}/${collection}/${shard}`;
-  const told = new Map(Object.entries(reports).flatMap(([node, held]) => held.map((it) => [place(node, it), it])));
+  const reported = new Map(Object.entries(reports).flatMap(([node, held]) => held.map((it) => [place(node, it), it])));
   const shards = cluster.shards.map((shard) => {
     const holders = [...shard.replicas.map(({ node }) => node), ...(shard.moving ? [shard.moving.to] : [])];
-    const replica = (node) => described(node, shard, told.get(place(node, shard)), Object.hasOwn(reports, node));
+    const replica = (node) => withState(node, shard, reported.get(place(node, shard)), Object.hasOwn(reports, node));
     return { ...shard, replicas: holders.map(replica) };
   });
   const replicas = shards.flatMap((shard) => shard.replicas);
@@ -48,7 +49,7 @@ function show(cluster, reports) {
   showShards(shards);
 }
 
-function described(node, { collection, shard }, report, isReached) {
+function withState(node, { collection, shard }, report, isReached) {
   const replica = { node, collection, shard, lag_writes: 0, state: isReached ? "rejoining" : "unreachable", ...report };
   return replica.state === "serving" && replica.lag_writes > LAGGING_WRITES ? { ...replica, state: "lagging" } : replica;
 }
@@ -60,7 +61,7 @@ function showTiles({ nodes, leader }, reports, shards, replicas) {
     element("div", { className: `card tile ${isFine ? "" : "troubled"}` }, element("b", {}, value), label);
   const share = (label, all, isFine) => tile(label, `${number(all.filter(isFine).length)} of ${number(all.length)}`, all.every(isFine));
   byId("tiles").replaceChildren(
-    // Without a leader nobody keeps `alive` true to life, so the node must also have answered.
+    // Only a leader updates `alive`, so it may be out of date. The node must also have answered just now.
     share("nodes alive", nodes, (node) => node.alive && Object.hasOwn(reports, node.name)),
     share("shards searchable", shards, (shard) => leader && shard.replicas.some(serves)),
     share("replicas serving", replicas, serves),
@@ -83,12 +84,10 @@ function showNodes({ nodes, leader }, reports, replicasOf) {
 
 const consoleAt = (url) => (/^https?:\/\//.test(url) ? element("a", { href: `${url}/#cluster` }, url) : url);
 
-const mebibytes = (bytes) => (bytes / 2 ** 20).toFixed(1);
-
 function showCatchingUp(replicas) {
   const progress = ({ state, from, copied_bytes: value, total_bytes: max, cause, lag_writes }) =>
     state === "copying"
-      ? element("label", {}, `${mebibytes(value)} of ${mebibytes(max)} MiB from ${from}`, element("progress", { max, value }))
+      ? element("label", {}, `${size(value)} of ${size(max)} from ${from}`, element("progress", { max, value }))
       : (cause ?? (lag_writes > 0 ? `${plural(lag_writes, "write")} to replay` : "being checked, or waiting to copy"));
   const rows = replicas.map((it) => [it.node, `${it.collection} / ${it.shard}`, badge(it.state), progress(it)]);
   byId("catching-up").hidden = rows.length === 0;

@@ -1,22 +1,23 @@
-// What one search cost: the cutoff rising while the shards scan, and the candidates that it saved.
+// Shows what one search cost: how the cutoff rose while the shards scanned, and how many candidates it saved.
 
 import { element, number, plural, shape } from "./dom.js";
 
-const [WIDTH, HEIGHT] = [460, 190];
+const WIDTH = 460;
+const HEIGHT = 190;
 const MARGIN = { left: 52, right: 16, top: 14, bottom: 26 };
 const TICKS = 4;
 
 export function showCost(card, profile) {
   card.hidden = !profile?.hits_received;
   if (card.hidden) return;
-  const { hits_received: sent, hits_without_cutoff: unaided, cutoffs = [] } = profile;
-  const saved = Math.max(0, unaided - sent);
+  const { hits_received: sent, hits_without_cutoff: withoutCutoff, cutoffs = [] } = profile;
+  const saved = Math.max(0, withoutCutoff - sent);
   card.firstChild.textContent =
     `The last search in this tab: ${plural(profile.shards, "shard")} sent ${plural(sent, "candidate")}; the cutoff saved ${number(saved)}`;
   const bar = (label, value) =>
-    element("label", {}, `${label}: ${number(value)}`, element("progress", { value, max: Math.max(sent, unaided, 1) }));
+    element("label", {}, `${label}: ${number(value)}`, element("progress", { value, max: Math.max(sent, withoutCutoff, 1) }));
   const notes = `${number(profile.bytes_received)} bytes received · ${plural(profile.repairs, "repair")}`;
-  const bars = element("div", { className: "bars" }, bar("Without a cutoff", unaided), bar("With it", sent));
+  const bars = element("div", { className: "bars" }, bar("Without a cutoff", withoutCutoff), bar("With it", sent));
   bars.append(element("p", { className: "hint" }, notes));
   const sides = Object.entries(Object.groupBy(cutoffs, (step) => step.side));
   card.lastChild.replaceChildren(...sides.map(([side, steps]) => plot(side, steps)), bars);
@@ -24,11 +25,13 @@ export function showCost(card, profile) {
 
 function plot(side, steps) {
   const scores = steps.map((step) => step.score);
-  const [low, high] = [Math.min(...scores), Math.max(...scores)];
+  const low = Math.min(...scores);
+  const high = Math.max(...scores);
   const pad = (high - low || Math.abs(high) || 1) / 10;
   const x = scale(0, steps.at(-1).ms * 1.25 || 1, MARGIN.left, WIDTH - MARGIN.right);
   const y = scale(low - pad, high + pad, HEIGHT - MARGIN.bottom, MARGIN.top);
-  const [floor, rises] = [HEIGHT - MARGIN.bottom, steps.map(({ ms, score }) => `H${x.place(ms)}V${y.place(score)}`)];
+  const floor = HEIGHT - MARGIN.bottom;
+  const rises = steps.map(({ ms, score }) => `H${x.place(ms)}V${y.place(score)}`);
   const path = `M${x.place(steps[0].ms)},${floor}${rises.join("")}H${WIDTH - MARGIN.right}`;
   const dot = ({ ms, score, hits_received }) =>
     shape("circle", { cx: x.place(ms), cy: y.place(score), r: 3.5 },

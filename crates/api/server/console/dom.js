@@ -1,5 +1,5 @@
-// Documents are hostile. Text reaches the page only as text nodes, and the page's policy makes the
-// browser refuse any assignment of markup.
+// Helpers for building the page. A document may contain hostile markup, so text reaches the page only as text nodes. The
+// page's security policy also makes the browser refuse any assignment of markup.
 
 export const byId = (id) => document.getElementById(id);
 
@@ -31,8 +31,8 @@ export const hint = (...children) => element("p", { className: "hint" }, ...chil
 
 export const button = (label, onclick, properties) => element("button", { type: "button", onclick, ...properties }, ...[label].flat());
 
-// Returns a function that runs one action in the place of any other, and shows its failure in `errorBox`. Hanging up
-// on the earlier action also stops it on the shards.
+// Returns a function that cancels the running action, starts another, and shows its failure in `errorBox`. Cancelling
+// closes the request, which also stops its search on the shards.
 export function oneAtATime(page, errorBox) {
   let running = new AbortController();
   return async (action) => {
@@ -48,7 +48,7 @@ export function oneAtATime(page, errorBox) {
 }
 
 // Opens a dialog, which stays open and says why if `submit` fails.
-export function ask(dialog, submit) {
+export function openDialog(dialog, submit) {
   const [errorBox, primary] = [".error", ".primary"].map((part) => dialog.querySelector(part));
   showError(errorBox, null);
   dialog.querySelector(".cancel").onclick = () => dialog.close();

@@ -3,7 +3,7 @@
 
 import { post } from "./api.js";
 import { button, byId, element, hint, number, plural } from "./dom.js";
-import { controlFor, pickOf } from "./filters.js";
+import { controlFor, exclusionOf, pickOf } from "./filters.js";
 import { caption, display } from "./layout.js";
 
 const FIRST_VALUES = 5;
@@ -14,7 +14,7 @@ const MAX_LABELS = 8;
 const LONGEST_GAP = 6;
 
 let sections = [];
-// The search that is counted, with its `signal` and what to do `onPick`. It is null while there is none.
+// The search whose matches are counted, with its abort `signal` and the handler `onPick` for a click. Null if there is none.
 let counted = null;
 
 export function showFilters(layout) {
@@ -60,7 +60,8 @@ function countFacet(section, top) {
       const label = isDate ? value : display(value, kind);
       const row = button([element("span", {}, label), element("i", {}, number(count))], () => counted.onPick(pickOf(name, value)), { className: "facet", title: label });
       row.style.setProperty("--share", `${(100 * count) / most}%`);
-      return row;
+      const exclude = button("−", () => counted.onPick(exclusionOf(name, value)), { className: "quiet exclude", title: "Leave these out", ariaLabel: `Leave out ${label}` });
+      return element("div", { className: "facet-row" }, row, exclude);
     });
     if (isDate || counts.length <= top) return rows;
     return [...rows, top < MORE_VALUES ? button("More", () => countFacet(section, MORE_VALUES), { className: "quiet" }) : hint(`The ${top} commonest`)];
@@ -99,7 +100,8 @@ function withGaps(counts) {
 
 function chart(name, counts) {
   if (counts.length === 0) return [hint(`No document here has a value for ${name}.`)];
-  const [slots, most] = [withGaps(counts), Math.max(...counts.map((it) => it.count))];
+  const slots = withGaps(counts);
+  const most = Math.max(...counts.map((it) => it.count));
   let nextLabel = 0;
   return slots.map(({ value, count, isBreak }, at) => {
     if (!value) return element("span", { className: isBreak ? "break" : "" });

@@ -18,7 +18,7 @@ export const controlFor = (name, kind) => KINDS[kind].control(name);
 
 // Each condition has its `filter`, a `label` for people, and the `fields` of the query that it came from.
 export function conditionsOf(query, layout) {
-  // To pass over a filter that can't be applied would show more documents than the link asked for.
+  // Ignoring a filter that can't be applied would show more documents than the link asked for.
   for (const [, name] of [...query.keys()].map((key) => /^(?:is|from|to)\.(.*)/s.exec(key)).filter(Boolean)) {
     if (!layout.filters.includes(name)) throw new Error(`${layout.name} has no attribute “${name}” to filter on.`);
   }
@@ -29,10 +29,29 @@ export function conditionsOf(query, layout) {
 // A click on a facet or on the timeline. It is kept as JSON, so that a value with a ; or a * stays exact.
 export const pickOf = (name, value) => toJson([name, value]);
 
+export const exclusionOf = (name, value) => toJson([name, value, "not"]);
+
 function pickCondition(pick, { kinds }) {
-  const [name, value] = fromJson(pick);
-  const filter = kinds[name] === "date" ? { range: { [name]: daysOf(value) } } : equals(name, value);
-  return { filter, label: `${caption(name)}: ${kinds[name] === "date" ? value : display(value, kinds[name])}`, fields: [["pick", pick]] };
+  const [name, value, isExcluded] = fromJson(pick);
+  const isDate = kinds[name] === "date";
+  const filter = isDate ? { range: { [name]: daysOf(value) } } : equals(name, value);
+  const label = `${caption(name)}: ${isExcluded ? "not " : ""}${isDate ? value : display(value, kinds[name])}`;
+  return { filter: isExcluded ? { not: filter } : filter, label, fields: [["pick", pick]] };
+}
+
+// These conditions apply after families have been added, so they keep relatives out too.
+export function withholdingsOf(query, { family }) {
+  const documents = query.getAll("withhold").map((name) => ({
+    filter: { not: equals(name, true) },
+    label: `Withheld: documents marked ${name}`,
+    fields: [["withhold", name]],
+  }));
+  const families = query.getAll("withhold_families").map((name) => ({
+    filter: { not: { related: { by: family, to: equals(name, true) } } },
+    label: `Withheld: families with a document marked ${name}`,
+    fields: [["withhold_families", name]],
+  }));
+  return [...documents, ...families];
 }
 
 // The first and last day of a year, a month or a day.
@@ -48,7 +67,7 @@ function daysOf(period) {
 export function scopeOf(text, { scope, kinds }) {
   if (!text) return undefined;
   if (kinds[scope] === "integer") return readInteger(text);
-  // Anything else goes as it was typed, for the node to refuse.
+  // Any other text is sent as it was typed, and the node refuses it if it doesn't fit.
   return kinds[scope] === "boolean" && /^(true|false)$/.test(text) ? text === "true" : text;
 }
 

@@ -1,11 +1,11 @@
-// What a collection's attributes are for. A schema gives only their kinds, so the rest is guessed from the names that
+// Works out what a collection's attributes are for. A schema gives only their kinds, so the rest is guessed from the names that
 // mail and load files use. A guess only chooses what is shown first: every attribute can be shown and filtered on.
 
 const MAX_OPEN_FACETS = 4;
 const MAX_PLAIN_COLUMNS = 3;
 const RECIPIENTS = /^(e?mail_?)?(to|cc|bcc|recipients?|participants?)$/i;
-// Flags that an import has set, and that no reviewer decides.
-const FACTS = /^(is_attachment|text_missing)$/;
+// The import sets these booleans, so they are not offered for coding.
+const IMPORTED_FLAGS = /^(is_attachment|text_missing)$/;
 
 export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) {
   const ofKind = (...wanted) => Object.keys(kinds).filter((it) => wanted.includes(kinds[it]));
@@ -16,17 +16,20 @@ export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) 
   const custodian = named(/custodian/i, "keyword", "keywords");
   const family = named(/^(family(_?id)?|beg_?attach|group_?identifier)$/i, "keyword");
   const recipients = ofKind("keywords", "keyword").filter((it) => RECIPIENTS.test(it)).sort().reverse();
-  const codable = (kind) => ofKind(kind).filter((it) => it !== scope && it !== custodian && !RECIPIENTS.test(it) && !FACTS.test(it));
-  const [tags, flags] = [codable("keywords"), codable("boolean")];
+  const codable = (kind) => ofKind(kind).filter((it) => it !== scope && it !== custodian && !RECIPIENTS.test(it) && !IMPORTED_FLAGS.test(it));
+  const tags = codable("keywords");
+  const flags = codable("boolean");
   const known = [date, sender ?? custodian, title].filter(Boolean);
   const others = Object.keys(kinds).filter((it) => !tags.includes(it));
   const columns = [...new Set([...known, ...others])].slice(0, MAX_PLAIN_COLUMNS).concat(tags.slice(0, 1));
   const openFacets = distinct([tags[0], scope, custodian, sender, recipients[0]]).slice(0, MAX_OPEN_FACETS);
   return {
     name, kinds, scope, model, date, title, family, tags, flags, columns, ofKind,
+    // The command line has the same rule, in `is_privilege`.
+    privilegeFlags: flags.filter((it) => /privileg/i.test(it)),
     heading: distinct([sender, ...recipients, date, custodian]),
     openFacets,
-    filters: distinct([...openFacets, ...recipients, ...ofKind("keyword", "keywords", "integer", "date", "boolean")]),
+    filters: distinct([...openFacets, ...flags, ...recipients, ...ofKind("keyword", "keywords", "integer", "date", "boolean")]),
   };
 }
 
@@ -34,9 +37,10 @@ const distinct = (names) => [...new Set(names.filter(Boolean))];
 
 export const valueOf = (hit, name) => (Object.hasOwn(hit.attributes ?? {}, name) ? hit.attributes[name] : undefined);
 
-export const titleOf = (hit, layout) => valueOf(hit, layout.title) || valueOf(hit, "file_name") || valueOf(hit, "media_type") || "";
+export const titleOf = (hit, layout) => display(valueOf(hit, layout.title) || valueOf(hit, "file_name") || valueOf(hit, "media_type"));
 
-// A load file names a family by the id of its first document. A name that looks like no id tells nothing.
+// A load file names a family by the id of its first document, so any other member is an attachment. That only holds
+// if the name has the form of an id.
 export function isAttachment(hit, { family }) {
   const parent = valueOf(hit, family);
   return valueOf(hit, "is_attachment") ?? (typeof parent === "string" && parent !== hit.id && shapeOf(hit.id).startsWith(shapeOf(parent)));
@@ -50,5 +54,6 @@ export function display(value, kind) {
   if (value === undefined || value === null) return "";
   if (kind === "date") return `${value.slice(0, 16).replace("T", " ")} UTC`;
   if (kind === "boolean") return value ? "yes" : "no";
-  return [value].flat().join("; ");
+  // A character that reverses the direction of writing could make "invoice…fdp.exe" look like a PDF.
+  return [value].flat().join("; ").replace(/[\u202a-\u202e\u2066-\u2069]/g, "\ufffd");
 }

@@ -14,6 +14,7 @@ function reveal(page) {
     link.ariaCurrent = name === page ? "page" : null;
     byId(name).hidden = name !== page;
   }
+  byId("first-steps").hidden = true;
   byId("where").hidden = page === "cluster";
   leaving.abort();
   leaving = new AbortController();
@@ -33,15 +34,29 @@ function turnTo(page) {
   reveal(page);
 }
 
+// The text is one receipt, a whole answer with its receipt, or one receipt on each line.
+function receiptsIn(text) {
+  for (const parts of [[text], text.trim().split("\n")]) {
+    try {
+      return parts.map(fromJson).map((saved) => saved?.receipt ?? saved);
+    } catch {
+      continue;
+    }
+  }
+  return [];
+}
+
 async function rerun(file, signal) {
   turnTo("search");
   clearResult();
-  const saved = await file.text().then(fromJson).catch(() => null);
-  const receipt = saved?.receipt ?? saved;
-  if (!receipt?.signature) throw new Error(`${file.name} is not one receipt. For a file of several, use “tideline rerun”.`);
+  const receipts = receiptsIn(await file.text());
+  const [receipt] = receipts;
+  if (!receipt || !receipts.every((it) => it?.signature)) throw new Error(`${file.name} is not a receipt, or a file of receipts.`);
   if (receipt.kind && receipt.kind !== "terms") throw new Error(`${file.name} is the receipt of an explanation. Use “tideline rerun”.`);
   const answer = await call("v1/rerun", { receipt }, signal);
-  if (!receipt.kind) return showRerun(receipt, answer, signal);
+  // An export has a receipt for each page. All must hold, although only the first page is shown.
+  for (const later of receipts.slice(1)) await call("v1/rerun", { receipt: later }, signal);
+  if (!receipt.kind) return showRerun(receipt, answer, receipts.length, signal);
   turnTo("terms");
   return rerunReport(receipt, answer);
 }
@@ -56,7 +71,7 @@ byId("help-button").onclick = () => byId("help-dialog").showModal();
 byId("key-button").onclick = askForKey;
 byId("key-dialog").onsubmit = () => {
   setKey(byId("key").value);
-  // Nothing that the last key could see stays on the page.
+  // Reloading removes whatever only the previous key was allowed to see.
   location.reload();
 };
 addEventListener("unauthorized", askForKey);

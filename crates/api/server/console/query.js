@@ -1,7 +1,7 @@
-// A query is the fields of the address after "#search?". This turns one into a request.
+// Turns a query, which is the fields of the address after "#search?", into a request for the API.
 
 import { fetchDocument, post } from "./api.js";
-import { conditionsOf, readInteger, scopeOf } from "./filters.js";
+import { conditionsOf, readInteger, scopeOf, withholdingsOf } from "./filters.js";
 import { looksLikeExpression } from "./reading.js";
 
 export const PAGE = 50;
@@ -14,7 +14,7 @@ const WORD = new RegExp(`[${UNSPACED}]|(?:(?![${UNSPACED}])[\\p{L}\\p{M}\\p{N}])
 const AS_WORDS = "Read as words: a document with any of them matches";
 
 // Those who know dtSearch write operators in lower case.
-function smallOperators(typed) {
+function lowercaseOperatorHint(typed) {
   const [, word] = /(?:^|\s)(and|or|not)\s/i.exec(typed) ?? [];
   return word ? ` “${word}” is one of those words: for the operator, write ${word.toUpperCase()} or choose dtSearch.` : "";
 }
@@ -32,18 +32,20 @@ export async function plan(query, layout, signal) {
     ...(query.has("match") ? [{ match: query.get("match") }] : []),
   ];
   let request = { ...ranking, ...where, filter: allOf(conditions) };
-  // A translation's expansions are those of its snapshot.
+  // The search must read the snapshot whose expansions are shown.
   request.snapshot ??= reading.explained?.snapshot;
 
-  const [by, sort] = [query.get("families"), sortOf(query)];
+  const by = query.get("families");
+  const sort = sortOf(query);
   if (ranking && (by || sort)) {
     request = await unranked(collection, request, signal);
-    reading.said = `${AS_WORDS}. Families, sorts and samples are not ranked.${query.has("like") ? "" : smallOperators(query.get("q"))}`;
+    reading.said = `${AS_WORDS}. Families, sorts and samples are not ranked.${query.has("like") ? "" : lowercaseOperatorHint(query.get("q"))}`;
   }
   if (by && request.filter) request.filter = { related: { by, to: request.filter } };
+  request.filter = allOf([request.filter, ...withholdingsOf(query, layout).map(({ filter }) => filter)].filter(Boolean));
   const sampleSize = query.has("seed") ? Number(readInteger(query.get("size") ?? "")) : undefined;
   const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true, include: ["text", "attributes", "highlights"] };
-  return { collection, ...reading, sampleSize, request: { ...request, sort, ...page } };
+  return { collection, ...reading, sampleSize, relatedBy: by, request: { ...request, sort, ...page } };
 }
 
 function sortOf(query) {
@@ -69,11 +71,12 @@ async function readBox(query, collection, where, signal) {
     return { explained, expression: explained.match, said: "Read as dtSearch, and run as" };
   }
   if (looksLikeExpression(typed)) return { expression: typed, said: "Read as a Boolean search:" };
-  return { ranking: { text: typed }, said: `${AS_WORDS}, and the best come first.${smallOperators(typed)}` };
+  return { ranking: { text: typed }, said: `${AS_WORDS}, and the best come first.${lowercaseOperatorHint(typed)}` };
 }
 
-// The same documents as a filter alone, which is what families, sorts, samples and patches take. Only the node knows
-// exactly how text is cut into words, so three counts at one snapshot must show that the two sets are equal.
+// Rewrites a search by words as a filter that passes the same documents, because families, sorts, samples and patches
+// need a filter. Only the node knows exactly how a text is cut into words, so the rewrite is checked: the words, the
+// filter and both together must have the same count at one snapshot.
 export async function unranked(collection, { text, vector, filter, scope, snapshot }, signal) {
   if (vector) throw new Error("A search by meaning ranks every document, so it has no set of hits to sort, sample, tag or add families to.");
   if (text === undefined) return { filter, scope, snapshot };

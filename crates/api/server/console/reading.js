@@ -13,9 +13,9 @@ const TOKENS_LISTED = 1000;
 
 export const looksLikeExpression = (text) => text.split(/\s+/).some((word) => OPERATOR.test(word) || MARKED.test(word));
 
-// A refusal of the box's expression must not be blamed on another field. The box is always the first condition.
-export function blameSearchBox(error) {
-  const path = /^filter(\.related\.to)?(\.and\[0\])?\.match: /;
+// Rewords an error that is about the search box, which is always the first condition of the filter.
+export function explainSearchBoxError(error) {
+  const path = /^filter(\.related\.to|\.and\[0\])*\.match: /;
   if (!path.test(error.message)) throw error;
   const lead = "The search box has quotes, operators or wildcards, so it was read as a Boolean search; ";
   error.message = `${lead}${error.message.replace(path, "")}. To rank by its words, leave those out.`;
@@ -27,7 +27,7 @@ export function showReading(said = "", expression = "") {
   byId("expansions").replaceChildren();
 }
 
-// The hits don't wait for this, and stand if it fails.
+// The hits are shown without waiting for this, and stay if it fails.
 export async function showExpansions({ collection, request, expression, explained }, signal) {
   if (!expression) return;
   const { scope, snapshot } = request;

@@ -2,38 +2,51 @@
 
 import { call, fromJson, pageAfter, toJson } from "./api.js";
 import { showCost } from "./cost.js";
-import { ask, button, byId, element, hint, number, oneAtATime, plural } from "./dom.js";
-import { exportAll, saveReceipt } from "./export.js";
+import { button, byId, element, hint, number, oneAtATime, openDialog, plural } from "./dom.js";
+import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
-import { conditionsOf } from "./filters.js";
+import { conditionsOf, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
 import { plan } from "./query.js";
-import { blameSearchBox, showExpansions, showReading } from "./reading.js";
+import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
 import { askForField, askToTagAll, pressTagKey } from "./tagging.js";
-import { hideViewer, showDocument, stepMark } from "./viewer.js";
+import { hideViewer, scrollText, showDocument, stepMark } from "./viewer.js";
 
-// The fields of a query that no control of the form holds.
-const UNTYPED = ["pick", "sort", "descending", "seed", "size", "like"];
+// These fields of a query are set by clicks, and have no control in the form.
+const CLICKED_FIELDS = ["pick", "sort", "descending", "seed", "size", "like", "withhold", "withhold_families"];
+const PLACEHOLDERS = {
+  standard: 'Words, or a Boolean search such as "price fixing" OR (bid W/5 rig*)',
+  dtsearch: "A dtSearch expression, such as price fixing or bid w/5 rig*",
+  meaning: "A sentence that describes what you are looking for",
+};
 const SCOPE_KINDS = ["keyword", "integer", "boolean"];
 
 export const attempt = oneAtATime(byId("search"), byId("search-error"));
 
 let layouts = [];
-// The collection that the form is made for.
+// The layout of the chosen collection.
 export let layout = null;
 let query = new URLSearchParams();
 // What is on the page. Its request names its snapshot, so later pages, counts and exports read the same one.
 let shown = null;
-// Ends the counts that were asked for after the hits.
+// Cancels the requests for facets and expansions, which are sent after the hits have arrived.
 let counting = new AbortController();
 
 export async function loadCollections(signal) {
   const { collections } = await call("v1/collections", undefined, signal);
-  if (collections.length === 0) throw new Error("There is no collection yet. “tideline collection create” makes one.");
+  if (collections.length === 0) {
+    if (!signal?.aborted && byId("cluster").hidden) showFirstSteps();
+    throw new Error("There is no collection yet.");
+  }
   layouts = collections.map(layoutOf);
   byId("collection").replaceChildren(...layouts.map(({ name }) => new Option(name)));
   chooseCollection((layouts.find(({ name }) => name === layout?.name) ?? layouts[0]).name);
+}
+
+function showFirstSteps() {
+  for (const id of ["search", "terms", "where"]) byId(id).hidden = true;
+  byId("first-steps").hidden = false;
 }
 
 function layoutNamed(name) {
@@ -83,7 +96,7 @@ function go(fields) {
 // Searches for what the form says now, after `change` has been made to it.
 function revise(change = () => {}) {
   const typed = [...new FormData(byId("query"))].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
-  const fields = new URLSearchParams([...typed, ...[...query].filter(([name]) => UNTYPED.includes(name))]);
+  const fields = new URLSearchParams([...typed, ...[...query].filter(([name]) => CLICKED_FIELDS.includes(name))]);
   change(fields);
   if (fields.get("read") === "meaning" && fields.has("q")) drop(fields, "sort", "descending", "seed", "size", "families");
   return go(fields);
@@ -97,11 +110,12 @@ function fillForm() {
     if (control.type === "radio") control.checked = control.value === value;
     else if (control.name && control.name !== "collection") control.value = value;
   }
+  byId("words").placeholder = PLACEHOLDERS[query.get("read")] ?? PLACEHOLDERS.standard;
   byId("words").readOnly = query.has("like");
   byId("families").disabled = query.get("read") === "meaning";
 }
 
-// Whatever narrows the result has a chip, so that no filter is at work unseen in a closed section.
+// Every condition gets a chip above the table, so that a filter in a closed section can't be overlooked.
 function showChips() {
   const chip = ({ label, fields, id = "" }) => {
     const remove = () => revise((it) => fields.forEach((field) => it.delete(...field)));
@@ -116,11 +130,11 @@ function showChips() {
   ];
   byId("chips").replaceChildren(...chips.filter(Boolean).map(chip));
   const conditions = conditionsOf(query, layout);
-  byId("chips").append(...conditions.map(chip));
+  byId("chips").append(...[...conditions, ...withholdingsOf(query, layout)].map(chip));
   if (conditions.length > 0 && query.has("families")) byId("chips").append(hint("Filters choose the hits. Their relatives come along regardless."));
 }
 
-// A failed search must not leave the last one's hits looking like its own.
+// This runs before each search, so that a failed one doesn't leave the previous hits on the page.
 export function clearResult() {
   shown = null;
   counting.abort();
@@ -136,7 +150,7 @@ async function search(signal) {
   const began = performance.now();
   const planned = await plan(query, layout, signal);
   const answering = pageAfter(planned.collection, planned.request, undefined, signal);
-  const answer = await (planned.expression && !planned.explained ? answering.catch(blameSearchBox) : answering);
+  const answer = await (planned.expression && !planned.explained ? answering.catch(explainSearchBoxError) : answering);
   show(planned, answer, `Exact, in ${number(Math.round(performance.now() - began))} ms`);
   showReading(planned.said, planned.expression);
   showExpansions(shown, counting.signal);
@@ -144,14 +158,15 @@ async function search(signal) {
   if (answer.count > 0) showFacets({ ...shown, onPick, signal: counting.signal }, layout);
 }
 
-export async function showRerun(receipt, answer, signal) {
+export async function showRerun(receipt, answer, receiptCount, signal) {
   if (layouts.length === 0) await loadCollections(signal);
   const request = fromJson(receipt.request);
   // A new search would read the expression by today's syntax, and might find other documents.
   const isFirstSyntax = !receipt.syntax && receipt.request.includes('"match":');
-  const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores`;
+  const others = receiptCount > 1 ? `. All ${number(receiptCount)} receipts hold, and this is the first` : "";
+  const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores${others}`;
   show({ collection: receipt.collection, request, isRerun: true, isFirstSyntax }, answer, basis);
-  // The form still shows another search.
+  // The form still shows another search, so this line says what the receipt's search was.
   const { text, vector, filter } = request;
   const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`];
   const syntax = isFirstSyntax ? ", in the first syntax, which only a rerun still reads" : "";
@@ -159,17 +174,18 @@ export async function showRerun(receipt, answer, signal) {
 }
 
 function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
-  const { collection, request, sampleSize, isRerun, isFirstSyntax } = planned;
+  const { collection, request, sampleSize, isRerun } = planned;
   const total = sampleSize === undefined ? count : Math.min(count, sampleSize);
   const own = layouts.find(({ name }) => name === collection) ?? layoutOf({ name: collection, attributes: {} });
   shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, receipt, hits, selected: 0 };
   byId("count").textContent = headline(shown);
   byId("basis").textContent = `${basis} · ${collection}${request.scope === undefined ? "" : `, scope ${request.scope},`} at snapshot ${snapshot}`;
-  byId("export-csv").disabled = byId("export-jsonl").disabled = Boolean(isFirstSyntax);
   byId("tag-all").disabled = byId("sample").disabled = Boolean(isRerun || request.vector || total === 0);
   showCost(byId("cost"), profile);
   byId("results").hidden = false;
   byId("scroller").hidden = hits.length === 0;
+  byId("no-hits").hidden = hits.length > 0 || Boolean(isRerun);
+  byId("no-hits").textContent = adviceForNoHits(request);
   showTable(shown, { onSelect: select, onSort: !isRerun && !request.vector && sampleSize === undefined && sortBy });
   showMoreButton(hits);
   if (hits.length > 0) select(0, false);
@@ -177,13 +193,18 @@ function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
   byId("count").scrollIntoView({ block: "nearest" });
 }
 
-function headline({ request, count, total, sampleSize, hits }) {
+function adviceForNoHits({ text, filter }) {
+  if (text === undefined && !filter) return "There are no documents here yet. “tideline import” loads mail and load files.";
+  return "Check how the search was read, in the line under the box. If there are conditions above, click one to remove it.";
+}
+
+function headline({ request, count, total, sampleSize, hits, relatedBy }) {
   if (count === undefined) return plural(hits.length, "hit");
   if (count === 0) return "No document matches";
   if (sampleSize !== undefined) return `A sample of ${number(total)} from ${plural(count, "document")}`;
-  // A vector ranks every document, which is not to say that they are all alike.
+  // A vector ranks every document, so calling them matches would mislead.
   if (request.vector) return `${plural(count, "document")}, the most alike first`;
-  const by = request.filter?.related?.by;
+  const by = relatedBy ?? request.filter?.related?.by;
   if (by) return `${plural(count, "document")}, with ${by === layout.family ? "families" : `the same ${caption(by).toLowerCase()}`}`;
   return `${plural(count, "document")} ${count === 1 ? "matches" : "match"}`;
 }
@@ -283,27 +304,28 @@ function onKey(event) {
     return;
   }
   const arrow = byId("hits").contains(target) && { ArrowDown: KEYS.j, ArrowUp: KEYS.k }[key];
-  const onDocument = !byId("viewer").hidden && (arrow || KEYS[key] || (/^[1-9]$/.test(key) && (() => pressTagKey(key))));
+  const space = key === " " && !target.matches("button, summary, input") && (() => scrollText(event.shiftKey ? -1 : 1));
+  const onDocument = !byId("viewer").hidden && (arrow || space || KEYS[key] || (/^[1-9]$/.test(key) && (() => pressTagKey(key))));
   const action = { "/": () => byId("words").select(), "?": () => byId("help-dialog").showModal() }[key] ?? onDocument;
   if (!action) return;
   event.preventDefault();
   action();
 }
 
-for (const format of ["csv", "jsonl"]) {
-  const label = byId("export").textContent;
-  const say = (text) => (byId("export").textContent = text);
-  byId(`export-${format}`).onclick = () => {
-    byId("export-menu").hidePopover();
-    attempt((signal) => exportAll(shown, format, (share) => say(`${Math.round(100 * share)}%`), signal).finally(() => say(label)));
-  };
-}
-byId("save-receipt").onclick = () => {
-  byId("export-menu").hidePopover();
-  saveReceipt(`${shown.collection}-${shown.request.snapshot}`, shown.receipt);
-};
+byId("export").onclick = () =>
+  askToExport(shown, {
+    run: attempt,
+    // The marks may be newer than the result, so the search is made again at the newest snapshot.
+    onWithhold: async (field, name) => {
+      await revise((fields) => {
+        drop(fields, "snapshot");
+        if (!fields.has(field, name)) fields.append(field, name);
+      });
+      if (shown) byId("export").click();
+    },
+  });
 byId("sample").onclick = () =>
-  ask(byId("sample-dialog"), async () => {
+  openDialog(byId("sample-dialog"), async () => {
     revise((fields) => {
       drop(fields, "sort", "descending");
       fields.set("seed", byId("sample-seed").value);

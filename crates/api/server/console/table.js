@@ -6,11 +6,15 @@ import { excerptOf } from "./text.js";
 
 const SORTABLE = ["keyword", "integer", "date", "boolean"];
 
-// The columns that the user has chosen, by collection.
-const chosen = new Map();
 let drawn = null;
 
-const columnsOf = (layout) => chosen.get(layout.name) ?? layout.columns;
+// The browser remembers which columns the user has chosen for each collection.
+const storageKey = (layout) => `tideline-columns/${layout.name}`;
+
+function columnsOf(layout) {
+  const chosen = JSON.parse(localStorage.getItem(storageKey(layout)));
+  return chosen?.filter((name) => Object.hasOwn(layout.kinds, name)) ?? layout.columns;
+}
 
 const isRanked = ({ text, vector }) => text !== undefined || vector !== undefined;
 
@@ -24,8 +28,9 @@ export function showTable(result, { onSelect, onSort }) {
 
 function redraw() {
   const { layout, request, hits } = drawn.result;
+  drawn.columns = columnsOf(layout);
   const score = isRanked(request) ? [element("th", { className: "score" }, "Score")] : [];
-  const headings = [element("th", { className: "rank" }, "#"), element("th", { className: "id" }, "Document"), ...columnsOf(layout).map(heading), ...score];
+  const headings = [element("th", { className: "rank" }, "#"), element("th", { className: "id" }, "Document"), ...drawn.columns.map(heading), ...score];
   byId("hits").replaceChildren(element("thead", {}, element("tr", {}, ...headings)));
   byId("hits").style.setProperty("--columns", headings.length);
   addRows(hits);
@@ -53,8 +58,8 @@ function row(hit, at) {
   const continuesFamily = at > 0 && family !== undefined && family === valueOf(hits[at - 1], layout.family);
   const cells = [
     element("td", { className: "rank" }, String(at + 1)),
-    element("td", { className: `id ${isAttachment(hit, layout) ? "attachment" : ""}`, title: hit.id }, hit.id),
-    ...columnsOf(layout).map((name) => cell(hit, name, layout)),
+    element("td", { className: `id ${isAttachment(hit, layout) ? "attachment" : ""}`, title: hit.id }, display(hit.id)),
+    ...drawn.columns.map((name) => cell(hit, name, layout)),
     ...(isRanked(request) ? [element("td", { className: "score", title: `bits ${hit.score_bits}` }, hit.score.toPrecision(4))] : []),
   ];
   const excerpt = element("td", { colSpan: cells.length - 1 }, ...excerptOf(hit));
@@ -64,10 +69,17 @@ function row(hit, at) {
 }
 
 function cell(hit, name, layout) {
-  const [value, kind] = [valueOf(hit, name), layout.kinds[name]];
+  const value = valueOf(hit, name);
+  const kind = layout.kinds[name];
   const title = name === layout.title ? titleOf(hit, layout) : display(value, kind);
-  if (layout.tags.includes(name)) return element("td", { title }, ...(value ?? []).map((tag) => element("span", { className: "tag" }, tag)));
-  return element("td", { title, className: name === layout.title ? "title" : "" }, kind === "date" ? title.slice(0, 10) : title);
+  if (layout.tags.includes(name)) return element("td", { title }, ...(value ?? []).map((tag) => element("span", { className: "tag" }, display(tag))));
+  if (name === layout.title) return element("td", { title, className: "title" }, ...privilegeBadges(hit, layout), title);
+  return element("td", { title }, kind === "date" ? title.slice(0, 10) : title);
+}
+
+function privilegeBadges(hit, { privilegeFlags }) {
+  const marked = privilegeFlags.filter((name) => valueOf(hit, name) === true);
+  return marked.map((name) => element("span", { className: "tag privileged" }, caption(name)));
 }
 
 // Only the selected row is a stop for the Tab key.
@@ -85,7 +97,7 @@ function showColumnChoices(layout) {
   const choice = (name) => {
     const onchange = ({ target }) => {
       const others = columnsOf(layout).filter((it) => it !== name);
-      chosen.set(layout.name, target.checked ? [...others, name] : others);
+      localStorage.setItem(storageKey(layout), JSON.stringify(target.checked ? [...others, name] : others));
       redraw();
     };
     const box = element("input", { type: "checkbox", checked: columnsOf(layout).includes(name), onchange });

@@ -1,7 +1,7 @@
 // Coding one document, or a whole result. Both are patches, so a colleague's tags on the same document survive.
 
 import { collectionPath, fetchDocument, post, send, toJson } from "./api.js";
-import { ask, button, byId, element, hint, plural, showError } from "./dom.js";
+import { button, byId, element, hint, openDialog, plural, showError } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
 import { unranked } from "./query.js";
 
@@ -50,7 +50,7 @@ export function showCoding(result, hit, onCoded, signal) {
     });
   };
   toggleNumbered = (key) => save(() => numberedToggle(result, hit, key));
-  // Until it has loaded, the panel is the last document's, and must take no click.
+  // Until this document has loaded, the panel still shows the previous one, so it must ignore clicks.
   panel.inert = true;
   lastPatch
     .then(() => fetchDocument(collection, hit.id, undefined, signal))
@@ -113,7 +113,7 @@ function flagRow(names, now, patch) {
 
 export function askForField(layout, onAdded) {
   byId("field-name").value = Object.hasOwn(layout.kinds, "tags") ? "" : "tags";
-  ask(byId("field-dialog"), async () => {
+  openDialog(byId("field-dialog"), async () => {
     await send("PATCH", collectionPath(layout.name), { attributes: { [byId("field-name").value.trim()]: byId("field-kind").value } });
     await onAdded();
   });
@@ -132,7 +132,8 @@ export function askToTagAll(result, onTagged) {
       { label: `Clear ${name}`, make: () => ({ unset: [name] }) },
     ]),
   ];
-  const [dialog, choice] = [byId("tag-dialog"), byId("tag-change")];
+  const dialog = byId("tag-dialog");
+  const choice = byId("tag-change");
   dialog.querySelector("h2").textContent = `Tag ${total === 1 ? "" : "all "}${plural(total, "document")}`;
   dialog.querySelector(".hint").textContent = `Exactly the result that you see, as of snapshot ${request.snapshot}, in one step.`;
   choice.replaceChildren(...changes.map(({ label }) => new Option(label)));
@@ -141,9 +142,9 @@ export function askToTagAll(result, onTagged) {
   Promise.all(layout.tags.map((name) => offeredTags(result, name)))
     .catch(() => [])
     .then((lists) => byId("known-tags").replaceChildren(...lists.flatMap((list) => [...list].map((tag) => new Option(tag)))));
-  // A second try after a lost answer has the same key, and so takes effect once.
+  // A second try after a lost answer gets the same idempotency key, so the change takes effect only once.
   const keys = new Map();
-  ask(dialog, async () => {
+  openDialog(dialog, async () => {
     const change = changes[choice.selectedIndex].make(byId("tag-value").value.trim());
     if (!keys.has(toJson(change))) keys.set(toJson(change), newKey());
     const count = await patchAll(result, change, keys.get(toJson(change)));
@@ -155,7 +156,7 @@ export function askToTagAll(result, onTagged) {
 async function patchAll({ collection, request, sampleSize }, change, idempotency_key) {
   const { filter = { and: [] }, scope, snapshot } = await unranked(collection, request);
   if (sampleSize === undefined) return (await post(collection, "patch", { filter, scope, snapshot, ...change, idempotency_key })).count;
-  // No filter stands for a sample, so its documents are named.
+  // A sample can't be written as a filter, so its documents are patched by id.
   const { hits } = await post(collection, "search", { filter, scope, snapshot, sort: request.sort, k: sampleSize });
   await post(collection, "write", { patch: hits.map(({ id }) => ({ id, ...change })), idempotency_key });
   return hits.length;

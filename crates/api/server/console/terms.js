@@ -1,4 +1,4 @@
-// The term report.
+// The page of the term report, which counts the hits of each term in a list.
 
 import { fromJson, post } from "./api.js";
 import { byId, download, element, fillTable, hint, number, oneAtATime, plural } from "./dom.js";
@@ -25,7 +25,8 @@ async function run(signal) {
   byId("report").hidden = true;
   const lines = byId("term-lines").value.split("\n").map((text, at) => ({ text: text.trim(), line: at + 1 }));
   const terms = lines.filter(({ text }) => text && !text.startsWith("# "));
-  const [collection, by] = [layout.name, byId("term-split").value];
+  const collection = layout.name;
+  const by = byId("term-split").value;
   const request = {
     terms: terms.map(({ text }) => text),
     syntax: byId("term-syntax").value,
@@ -67,15 +68,21 @@ function showGroup() {
   byId("report-count").textContent = `The terms hit ${number(group.total.hits)} of ${plural(group.documents, "document")}`;
   const cells = (counts) => figures.map((figure) => number(counts[figure]));
   const rows = answer.terms.map((term, at) => [termCell(term, group === groups[0]), ...cells(group.terms[at])]);
-  fillTable(byId("report-table"), ["Term", ...figures.map((figure) => FIGURES[figure])], [...rows, ["All terms together", ...cells(group.total)]]);
+  const anyTerm = answer.terms.map(({ match }) => `(${match})`).join(" OR ");
+  const total = linkToHits("All terms together", anyTerm, group === groups[0]);
+  fillTable(byId("report-table"), ["Term", ...figures.map((figure) => FIGURES[figure])], [...rows, [total, ...cells(group.total)]]);
 }
 
-// A term links to its hits only where that search finds exactly the documents that were counted.
-function termCell({ term, match, approximate = [] }, isWhole) {
+// There is a link only where its search finds exactly the documents that were counted.
+function linkToHits(label, match, isWhole) {
   const { collection, request: { scope, filter, within }, answer: { snapshot } } = shown;
   const query = new URLSearchParams({ collection, match, snapshot, ...(scope !== undefined && { scope }) });
-  const name = isWhole && !filter && !within ? element("a", { href: `#search?${query}` }, term) : term;
-  const caveat = approximate.length > 0 ? `; dtSearch itself may expand ${approximate.join(", ")} otherwise` : "";
+  return isWhole && !filter && !within ? element("a", { href: `#search?${query}` }, label) : label;
+}
+
+function termCell({ term, match, approximate = [] }, isWhole) {
+  const name = linkToHits(term, match, isWhole);
+  const caveat = approximate.length > 0 ? `; dtSearch itself may expand ${approximate.join(", ")} differently` : "";
   return element("div", {}, name, match === term && !caveat ? "" : hint("Run as ", element("code", {}, match), caveat));
 }
 

@@ -16,7 +16,8 @@ export function excerptOf(hit) {
   return excerpt(pieces);
 }
 
-// Plain and highlighted stretches in turn, beginning and ending with a plain one. Offsets are bytes.
+// Cuts the text into pieces that are alternately plain and highlighted. The first and the last are plain. The offsets of
+// highlights count bytes.
 function split(text, highlights) {
   const bytes = new TextEncoder().encode(text);
   const cuts = [0, ...highlights.flatMap(({ start, end }) => [start, end]), bytes.length];
@@ -27,14 +28,14 @@ function split(text, highlights) {
 const marked = (pieces) => pieces.map((piece, at) => (at % 2 ? element("mark", {}, piece) : piece));
 
 function excerpt(whole) {
-  // Or a mail's subject would run on into its body.
+  // The excerpt is one line, so the end of a paragraph gets a mark.
   const pieces = whole.map((piece) => piece.replace(/\r?\n(\r?\n)+/g, " ¶ "));
   if (pieces.length === 1) return [head(pieces[0], PLAIN_EXCERPT_CHARACTERS)];
   const shown = pieces.slice(0, 2 * HIGHLIGHTS_IN_EXCERPT + 1);
   const shorten = (piece, at) => {
     if (at === 0) return tail(piece);
     if (at === pieces.length - 1) return head(piece, CONTEXT_CHARACTERS);
-    // It stops before the next highlight, which would look like no match if it were shown unmarked.
+    // The excerpt ends here with an ellipsis, because more highlights follow.
     if (at === shown.length - 1) return head(piece, Math.min(CONTEXT_CHARACTERS, piece.length - 1));
     return at % 2 || piece.length <= 2 * CONTEXT_CHARACTERS ? piece : head(piece, CONTEXT_CHARACTERS) + tail(piece).slice(1);
   };

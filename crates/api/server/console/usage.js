@@ -1,68 +1,62 @@
-// For operators: what the node that serves this page is doing, and what the collections hold.
+// The tables of the operators' page that show each node's load, and what each collection holds.
 
-import { post, send } from "./api.js";
+import { post } from "./api.js";
 import { button, byId, element, fillTable, number } from "./dom.js";
 
-const COUNTED_UNASKED = 20;
-const WINDOW_MS = 60_000;
-const SEARCHES = 'route="/v1/collections/{name}/search"';
-const LATENCY = "tideline_request_duration_seconds";
+// Counting a collection's documents takes a search, so only this many are counted without a click.
+const COUNTED_AUTOMATICALLY = 20;
+// A node refuses writes once this share of its memory is in use.
+const FULL_MEMORY_SHARE = 0.75;
+const UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
+const UNKNOWN = "–";
 
-// Returns a function that reads `/metrics` again, and shows the rates since the oldest reading of the last minute.
-export function usageMeter(signal) {
-  let readings = [];
-  return async (node) => {
-    const page = await send("GET", "metrics", undefined, signal).catch(() => null);
-    byId("usage").hidden = page === null;
-    if (page === null) return;
-    const now = { at: performance.now(), series: parse(page) };
-    readings = [...readings.filter(({ at }) => now.at - at < WINDOW_MS), now];
-    const [heading, tiles, note] = byId("usage").children;
-    heading.textContent = `Load on ${node}`;
-    const tile = ([label, value]) => element("div", { className: "tile" }, element("b", {}, value ?? "–"), label);
-    tiles.replaceChildren(...figures(readings[0], now).map(tile));
-    note.textContent = "Rates are of the last minute that this page was open. For another node, follow its address above.";
+export function size(bytes) {
+  if (bytes === null) return UNKNOWN;
+  const power = Math.min(UNITS.length - 1, Math.floor(Math.log2(Math.max(1, Number(bytes))) / 10));
+  return `${rounded(Number(bytes) / 1024 ** power)} ${UNITS[power]}`;
+}
+
+const rounded = (value) => number(Number(value.toFixed(value < 1 ? 2 : value < 100 ? 1 : 0)));
+
+const latency = (ms) => (ms === null ? UNKNOWN : `${rounded(ms)} ms`);
+
+const sum = (values) => values.reduce((total, value) => total + Number(value), 0);
+
+const flagged = (text, isBad) => element("span", { className: isBad ? "troubled" : "" }, text);
+
+// Returns a function that draws the load of all nodes. It remembers each report, because a node tells only its
+// total CPU time, and the number of busy cores is the rise since the last one.
+export function loadTable() {
+  let last = { at: 0, usage: {} };
+  return (nodes, usage) => {
+    const now = { at: performance.now(), usage };
+    const busyCores = (name) => {
+      const rise = usage[name].cpu_seconds - last.usage[name]?.cpu_seconds;
+      return rise >= 0 ? ((1000 * rise) / (now.at - last.at)).toFixed(1) : UNKNOWN;
+    };
+    const row = ({ name }) => [name, ...(Object.hasOwn(usage, name) ? figures(usage[name], busyCores(name)) : [flagged("no report", true), ...Array(7).fill("")])];
+    const headings = ["Node", "Searches a second", "Failures a second", "Median", "99th percentile", "Cores busy", "Memory", "Data", "Free disk"];
+    fillTable(byId("load"), headings, nodes.map(row));
+    last = now;
   };
 }
 
-function parse(page) {
-  const lines = page.split("\n").filter((line) => line && !line.startsWith("#"));
-  return new Map(lines.map((line) => [line.slice(0, line.lastIndexOf(" ")), Number(line.slice(line.lastIndexOf(" ")))]));
-}
-
-function figures(before, now) {
-  const seconds = (now.at - before.at) / 1000;
-  const rises = (prefix, label = "") =>
-    [...now.series].filter(([name]) => name.startsWith(prefix) && name.includes(label)).map(([name, value]) => [name, value - (before.series.get(name) ?? 0)]);
-  const rise = (...series) => rises(...series).reduce((sum, [, value]) => sum + value, 0);
-  const rate = (...series) => (seconds > 0 ? (rise(...series) / seconds).toFixed(1) : undefined);
-  const searches = rise(`${LATENCY}_count`, SEARCHES);
-  const quantile = (share) => {
-    if (searches <= 0) return undefined;
-    const [bucket] = rises(`${LATENCY}_bucket`, SEARCHES).find(([, count]) => count >= share * searches);
-    const bound = Number(/le="([^"]*)"/.exec(bucket)[1]);
-    return Number.isFinite(bound) ? `≤ ${number(1000 * bound)} ms` : "over 30 s";
-  };
-  const gauge = (name) => now.series.get(name);
+function figures(node, busyCores) {
+  const isMemoryFull = Number(node.memory_used_bytes) >= FULL_MEMORY_SHARE * Number(node.memory_limit_bytes);
   return [
-    ["searches a second", rate(`${LATENCY}_count`, SEARCHES)],
-    ["median search", quantile(0.5)],
-    ["99th percentile", quantile(0.99)],
-    ["errors a second", rate("tideline_errors_total")],
-    [`of ${gauge("tideline_cores")} cores busy`, rate("process_cpu_seconds_total")],
-    [`of ${size(gauge("tideline_memory_limit_bytes"))} memory`, size(gauge("tideline_memory_used_bytes"))],
-    ["free on disk", size(gauge("tideline_disk_free_bytes"))],
+    rounded(node.searches_per_second),
+    flagged(rounded(node.failures_per_second), node.failures_per_second > 0),
+    latency(node.median_ms),
+    latency(node.p99_ms),
+    `${busyCores} of ${node.cores}`,
+    flagged(`${size(node.memory_used_bytes)} of ${size(node.memory_limit_bytes)}`, isMemoryFull),
+    size(sum(Object.values(node.collection_bytes))),
+    size(node.disk_free_bytes),
   ];
 }
 
-function size(bytes) {
-  if (bytes === undefined) return undefined;
-  return bytes < 2 ** 30 ? `${(bytes / 2 ** 20).toFixed(0)} MiB` : `${number(Number((bytes / 2 ** 30).toFixed(1)))} GiB`;
-}
-
-// Returns a function that lists the collections. A count is a search, so each is made once for a visit to the page,
-// one after another, and past the first few only on request.
-export function collectionCounter(signal) {
+// Returns a function that draws the collections. Each is counted once for a visit to the page, one after another.
+export function collectionTable(signal) {
   const counts = new Map();
   let queue = Promise.resolve();
   const count = (name, cell) => {
@@ -75,12 +69,22 @@ export function collectionCounter(signal) {
   const countOf = (name) => {
     if (counts.has(name)) return counts.get(name);
     const cell = element("span", {}, button("Count", () => count(name, cell), { className: "quiet" }));
-    if (counts.size < COUNTED_UNASKED) count(name, cell);
+    if (counts.size < COUNTED_AUTOMATICALLY) count(name, cell);
     counts.set(name, cell);
     return cell;
   };
-  return (shards) => {
-    const row = ([name, own]) => [name, countOf(name), number(own.length), number(own[0].replicas.length), number(Math.max(...own.map((it) => Number(it.last_write))))];
-    fillTable(byId("collections"), ["Collection", "Documents", "Shards", "Replicas of each", "Last write"], [...Map.groupBy(shards, (it) => it.collection)].map(row));
+  return (shards, usage) => {
+    const row = ([name, own]) => {
+      const lastWrite = Math.max(...own.map((shard) => Number(shard.last_write)));
+      return [name, countOf(name), sizeOf(name, own, usage), number(own.length), number(own[0].replicas.length), number(lastWrite)];
+    };
+    const headings = ["Collection", "Documents", "Size of all replicas", "Shards", "Replicas of each", "Last write"];
+    fillTable(byId("collections"), headings, [...Map.groupBy(shards, (shard) => shard.collection)].map(row));
   };
+}
+
+function sizeOf(collection, shards, usage) {
+  const sizes = Object.values(usage).filter((node) => Object.hasOwn(node.collection_bytes, collection));
+  const isComplete = shards.every(({ replicas }) => replicas.every(({ node }) => Object.hasOwn(usage, node)));
+  return `${isComplete ? "" : "at least "}${size(sum(sizes.map((node) => node.collection_bytes[collection])))}`;
 }

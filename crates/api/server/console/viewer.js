@@ -7,6 +7,9 @@ import { showCoding } from "./tagging.js";
 import { wholeText } from "./text.js";
 
 const MAX_RELATIVES = 100;
+const MIN_WIDTH_PERCENT = 20;
+const MAX_WIDTH_PERCENT = 65;
+const WIDTH_STEP_PIXELS = 40;
 
 let viewing = new AbortController();
 let currentMark = -1;
@@ -23,8 +26,8 @@ export function showDocument(result, hit, actions) {
   const { layout, hits, total } = result;
   const at = hits.indexOf(hit);
   byId("position").textContent = at < 0 ? "A relative" : `${number(at + 1)} of ${number(total ?? hits.length)}`;
-  byId("title").textContent = titleOf(hit, layout) || hit.id;
-  byId("heading").replaceChildren(element("dt", {}, "Document"), element("dd", {}, hit.id), ...fields(hit, layout.heading, layout));
+  byId("title").textContent = titleOf(hit, layout) || display(hit.id);
+  byId("heading").replaceChildren(element("dt", {}, "Document"), element("dd", {}, display(hit.id)), ...fields(hit, layout.heading, layout));
   byId("fields").lastChild.replaceChildren(...fields(hit, Object.keys(hit.attributes ?? {}), layout));
   byId("text").replaceChildren();
   for (const piece of hit.text ? wholeText(hit) : []) byId("text").append(piece);
@@ -40,7 +43,9 @@ export function showDocument(result, hit, actions) {
 
 function fields(hit, names, { kinds }) {
   const present = names.filter((name) => valueOf(hit, name) !== undefined);
-  return present.flatMap((name) => [element("dt", {}, caption(name)), element("dd", {}, display(valueOf(hit, name), kinds[name]))]);
+  // A long list has to be scrolled, so its length is shown. Otherwise a lawyer among the recipients could be overlooked.
+  const label = (name, { length }) => (kinds[name] === "keywords" && length > 1 ? `${caption(name)} (${number(length)})` : caption(name));
+  return present.flatMap((name) => [element("dt", {}, label(name, valueOf(hit, name))), element("dd", {}, display(valueOf(hit, name), kinds[name]))]);
 }
 
 export function stepMark(step) {
@@ -52,13 +57,15 @@ export function stepMark(step) {
   marks[currentMark].classList.add("current");
   byId("next-mark").textContent = `Hit ${number(currentMark + 1)} of ${number(marks.length)} ↓`;
   // Only the viewer scrolls. In a narrow window, `scrollIntoView` would move the whole page away from the count.
+  // A mark in the lowest third is scrolled up too, because the family and the coding panel may yet take that space.
   const [mark, page] = [marks[currentMark], byId("page")].map((it) => it.getBoundingClientRect());
-  if (mark.top < page.top || mark.bottom > page.bottom) byId("page").scrollBy(0, mark.top - page.top - page.height / 2);
+  if (mark.top < page.top || mark.bottom > page.bottom - page.height / 3) byId("page").scrollBy(0, mark.top - page.top - page.height / 2);
 }
 
 async function showFamily(result, hit, actions, signal) {
   const { collection, layout, request: { scope, snapshot } } = result;
-  const [box, family] = [byId("family"), valueOf(hit, layout.family)];
+  const box = byId("family");
+  const family = valueOf(hit, layout.family);
   box.hidden = true;
   if (family === undefined) return;
   const request = { filter: { eq: { [layout.family]: family } }, scope, snapshot, k: MAX_RELATIVES, count: true, include: ["text", "attributes"] };
@@ -66,7 +73,7 @@ async function showFamily(result, hit, actions, signal) {
     const at = result.hits.findIndex(({ id }) => id === relative.id);
     const open = () => (at < 0 ? showDocument(result, relative, actions) : actions.onSelect(at));
     const properties = { className: isAttachment(relative, layout) ? "attachment" : "", ariaCurrent: relative.id === hit.id ? "true" : null };
-    return button(titleOf(relative, layout) || relative.id, open, { ...properties, title: relative.id });
+    return button(titleOf(relative, layout) || display(relative.id), open, { ...properties, title: relative.id });
   };
   try {
     const { hits, count } = await post(collection, "search", request, signal);
@@ -79,4 +86,21 @@ async function showFamily(result, hit, actions, signal) {
   box.hidden = false;
 }
 
+export const scrollText = (pages) => byId("page").scrollBy(0, 0.9 * pages * byId("page").clientHeight);
+
+// Moves the viewer's left edge to this distance from the window's.
+function moveEdge(x) {
+  const percent = Math.min(MAX_WIDTH_PERCENT, Math.max(MIN_WIDTH_PERCENT, 100 - (100 * x) / innerWidth));
+  byId("search").style.setProperty("--viewer-width", `${percent}%`);
+}
+
+byId("splitter").onpointerdown = (event) => {
+  event.preventDefault();
+  event.target.setPointerCapture(event.pointerId);
+};
+byId("splitter").onpointermove = ({ target, pointerId, clientX }) => target.hasPointerCapture(pointerId) && moveEdge(clientX);
+byId("splitter").onkeydown = ({ key }) => {
+  const direction = { ArrowLeft: -1, ArrowRight: 1 }[key];
+  if (direction) moveEdge(byId("viewer").getBoundingClientRect().left + direction * WIDTH_STEP_PIXELS);
+};
 byId("next-mark").onclick = () => stepMark(1);
