@@ -84,6 +84,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Search by meaning](search-by-meaning.md): a model in another program, and receipts that hold the vector.
 - [File formats](file-formats.md): Parquet without Arrow, .npy, and CSV that is safe to open.
 - [The console](console.md): an offline review screen that shows hostile text.
+- [Productions](productions.md): withholding privileged relatives, and keeping tags out of an export.
 - [First use](first-use.md): where we stumbled as newcomers, and a search term that silently found less.
 - [The syntax of `match`](match-syntax.md): refusing what could be misread, and keeping what old receipts meant.
 - [Scopes](scopes.md): a matter's own statistics, at the price of its filter.

@@ -53,7 +53,7 @@ demo was then ready in 3.6 s. Importing the dictionary into three nodes took 9 s
 
 Someone who had not read the source carried out a whole review of the 6,046 messages of the SpamAssassin corpus, using the
 documents and `--help`. Every step could be done, and the walk became [the tutorial](../docs/tutorial.md). The pages now warn of
-each of these stumbles, but the program still has them:
+each of these stumbles, and the third walk, below, mended most of them:
 
 - A `Date` header that ends in `UT` or `Z` can swallow the next line. That loses a header, or the first paragraph of the body, without a word. This has since been [mended](load-files-and-mail.md#what-we-found).
 - 155 messages got no `sent`, and `import` didn't say so. Of those, 87 have a date without a zone, and 62 give the year as `0102`.
@@ -61,3 +61,25 @@ each of these stumbles, but the program still has them:
 - `--families` brings back a relative that `--where 'privileged!=true'` left out. That is what it is defined to do, but it is an easy way to produce a privileged document.
 - Only `terms` and `explain` read dtSearch's syntax on the command line, so tagging a list's hits means joining its translations. `patch` has no `--families` either.
 - Purging one piece of spam ended the receipts of the term report and of the sample, since both had counted it.
+
+## A third walk, also in the browser
+
+We made the same review again, at the command line and in the console. A test now carries out both, and requires the same sample and the
+same production from each. These stumbles were mended:
+
+| stumble | mended |
+|---|---|
+| Tags and privileged relatives in a production. | See [Productions](productions.md). |
+| Tagging a term list's hits meant joining its translations by hand, and the console had no way to do it. | `--term-list`, and a link from the report's total. |
+| `bid and not rigged` was ranked as four words, without a hint. | The command says how to write the operator. |
+| `'pric*' --families family` was refused as a ranking, although it is a Boolean search. | It is accepted. |
+| The results of a search by meaning showed only `From:` and `To:` lines. | They show the subject. |
+| The console couldn't leave a tag out, write a load file, or rerun an export's receipts. | It can. |
+
+These remain: `import` doesn't say how many messages have no readable date, and a purge ends the receipts that counted the purged document.
+
+## Containers
+
+We tried to build and run the image with Debian's Podman 4.3.1 and crun 1.8.1, on a base image made with debootstrap. The machine started no container.
+`podman run` failed with `setrlimit RLIMIT_NOFILE: Operation not permitted`, and with `RLIMIT_NPROC` when it was given the shell's own limits.
+`podman build` failed at its first `RUN` with `cgroups in hybrid mode not supported`. So the image and the Compose file remain untried.

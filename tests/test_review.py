@@ -138,7 +138,7 @@ def exported(cluster, collection, *flags):
 def test_a_privileged_relative_is_exported_only_on_purpose(cluster, coded):
     flags = ["--match=bid", "--families=family"]
     refusal = cluster.refuse("export", coded.name, *flags, "-o", "out.dat")
-    assert "1 of the 2 relatives that --families adds have privileged=true" in refusal
+    assert "--families would add documents with privileged=true (1 in all)" in refusal
     assert not list(Path().glob("out*"))
     assert exported(cluster, coded, *flags, "--withhold=privileged=true") == "acd"
     assert exported(cluster, coded, *flags, "--withhold-families=privileged=true") == "cd"
@@ -148,7 +148,7 @@ def test_a_privileged_relative_is_exported_only_on_purpose(cluster, coded):
 def test_a_relative_that_a_condition_excludes_stops_the_export(cluster, coded):
     coded.write(patch=[{"id": "d", "add": {"tags": ["clawback"]}}])
     flags = ["--match=bid", "--families=family", "--withhold=privileged=true", "--where=tags!=clawback"]
-    assert "have tags=clawback" in cluster.refuse("export", coded.name, *flags, "-o", "out.csv")
+    assert "with tags=clawback" in cluster.refuse("export", coded.name, *flags, "-o", "out.csv")
     assert exported(cluster, coded, *flags, "--withhold=tags=clawback") == "ac"
 
 

@@ -96,14 +96,28 @@ fn shown(value: &Attribute) -> String {
 }
 
 /// One line of the hit's text, which begins at a word shortly before the first highlight.
+/// If no word matched, as in a search by meaning, a subject says more than the headers that mail begins with.
 fn excerpt(hit: &HitBody) -> String {
     let text = hit.text.as_deref().unwrap_or_default();
-    let matched = hit.highlights.iter().flatten().next().map_or(0, |span| span.start);
+    let Some(matched) = hit.highlights.iter().flatten().next().map(|span| span.start) else {
+        return line_from(subject(hit).unwrap_or(text), 0);
+    };
     let (before, _) = text.split_at(text.floor_char_boundary(matched));
     let start = match before.floor_char_boundary(matched.saturating_sub(BYTES_BEFORE_HIGHLIGHT)) {
         0 => 0,
         start => start + before[start..].find(' ').unwrap_or(0),
     };
+    line_from(text, start)
+}
+
+fn subject(hit: &HitBody) -> Option<&str> {
+    match hit.attributes.as_ref()?.get("subject")? {
+        Attribute::Keyword(subject) if !subject.trim().is_empty() => Some(subject),
+        _ => None,
+    }
+}
+
+fn line_from(text: &str, start: usize) -> String {
     let words = text[start..].split_whitespace().flat_map(|word| std::iter::once(' ').chain(word.chars()));
     let mut rest = words.skip(1);
     let line: String = rest.by_ref().take(EXCERPT_CHARS).collect();

@@ -42,7 +42,7 @@ pub async fn check(
         let meeting = count(remote, request, filters.collect()).await?;
         ensure!(
             meeting == 0,
-            "nothing was exported: {meeting} of the {added} relatives that --families adds have {text}.\n\
+            "nothing was exported, because --families would add documents with {text} ({meeting} in all).\n\
              Choose one:\n  \
              --withhold '{text}' leaves out such documents\n  \
              --withhold-families '{text}' leaves out their whole families\n  \
