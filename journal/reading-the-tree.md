@@ -84,4 +84,4 @@ user either, and little that was doubled: three estimates of a document's size n
   Now the scan has one mechanism, highlights another, and the rest none.
 - **Messages that can evolve.** Postcard enums made the protocols quick to write and rule out a rolling upgrade.
 - **A `Node` that hides its parts.** The server reaches through it to the log, the searcher and replication.
-- **Other names** for the words that [ARCHITECTURE.md](../ARCHITECTURE.md#words-with-more-than-one-meaning) lists.
+- **Other names** for the words that had several meanings. They have [since been changed](names.md).
