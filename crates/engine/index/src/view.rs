@@ -90,6 +90,7 @@ impl View {
     /// The segments that have at least one visible document. For an old snapshot, the first call
     /// may read files. It fails with `snapshot_purged` if the snapshot had a document that has
     /// since been purged.
+    #[inline]
     pub fn segments(&self) -> Result<&[SegmentView]> {
         self.0.searchable.get_or_init(|| self.searchable(&[])).as_deref().map_err(Clone::clone)
     }

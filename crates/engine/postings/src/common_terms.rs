@@ -2,8 +2,9 @@
 //! terms would be nearly all the work of an AND, so each is decoded only the first time that a
 //! search needs it.
 
-use std::collections::BTreeMap;
 use std::sync::OnceLock;
+
+use foldhash::HashMap;
 
 use crate::DocSet;
 use crate::dictionary::TermEntry;
@@ -14,7 +15,7 @@ const DOCUMENTS_PER_COMMON_POSTING: usize = 16;
 
 /// The cached bitsets of the common terms, keyed by the offset of each term's list.
 #[derive(Default)]
-pub(crate) struct CommonTerms(BTreeMap<usize, OnceLock<DocSet>>);
+pub(crate) struct CommonTerms(HashMap<usize, OnceLock<DocSet>>);
 
 impl CommonTerms {
     pub fn among(entries: &[TermEntry], documents: u32) -> Self {

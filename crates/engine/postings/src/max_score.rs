@@ -9,7 +9,7 @@
 //! Scores, bounds and thresholds are all integer units. No sum is rounded, so the order in which
 //! terms are visited can't change a bit, and a bound needs no safety margin.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use tideline_kernels::Isa;
@@ -36,6 +36,8 @@ thread_local! {
     /// Kept for reuse, because zeroing new sums would cost a rare word more than its postings do.
     /// They are all zero between uses.
     static SUMS: Cell<Sums> = Cell::default();
+    /// Kept for the same reason: a search has a scorer for each segment, and most of them score little.
+    static BUFFERS: RefCell<ScoreBuffers> = RefCell::default();
 }
 
 /// The fewest units that give at least this score. Many sums round to the same score, so this is
@@ -62,7 +64,6 @@ pub struct Scorer<'a> {
     essential: Vec<usize>,
     documents: u32,
     isa: Isa,
-    buffers: Box<ScoreBuffers>,
     /// Only a prefix of this is in use. The spare room lets branchless filters write a candidate
     /// before they decide whether to keep it.
     candidates: Vec<Scored>,
@@ -80,11 +81,15 @@ impl<'a> Scorer<'a> {
         terms: impl Iterator<Item = Term<'a>>,
         bm25: &'a Bm25,
     ) -> Result<Self> {
-        let mut cursors = Vec::with_capacity(bm25.weights.len());
+        let mut cursors = Vec::new();
         let isa = Isa::best();
         for (term, found) in terms.enumerate() {
             let scorer = TermScorer { bm25, term, lengths: postings.lengths(), isa };
-            cursors.extend(found.list()?.map(|list| Cursor::new(list, scorer)));
+            if let Some(list) = found.list()? {
+                // A cursor is large, so room is taken only once a term is found, and then only once.
+                cursors.reserve_exact(bm25.weights.len() - term);
+                cursors.push(Cursor::new(list, scorer));
+            }
         }
         Ok(Self {
             cursors,
@@ -92,9 +97,13 @@ impl<'a> Scorer<'a> {
             essential: Vec::new(),
             documents: postings.documents(),
             isa,
-            buffers: Box::default(),
             candidates: Vec::new(),
         })
+    }
+
+    /// Whether the segment holds none of the terms.
+    pub fn matches_nothing(&self) -> bool {
+        self.cursors.is_empty()
     }
 
     /// A good length for the next window: the fewer postings there are to score, the longer.
@@ -130,31 +139,44 @@ impl<'a> Scorer<'a> {
         if allowed.is_empty() {
             return &[];
         }
-        let mut unscored = self.split_terms(allowed.bounds(), least);
+        let count =
+            BUFFERS.with_borrow_mut(|buffers| self.find_candidates(&allowed, least, must_ascend, buffers));
+        &self.candidates[..count]
+    }
+
+    /// Makes a candidate of each allowed document that gets at least `least` units, and returns how
+    /// many there are.
+    fn find_candidates(
+        &mut self,
+        allowed: &DocSet,
+        least: u64,
+        must_ascend: bool,
+        buffers: &mut ScoreBuffers,
+    ) -> usize {
+        let mut unscored = self.split_terms(allowed.bounds(), least, buffers);
         let must_ascend = must_ascend || !self.optional.is_empty();
-        let mut count = match self.is_probing_quicker(&allowed) {
-            true => self.probe_essential_terms(&allowed, least - unscored),
-            false => self.score_essential_terms(&allowed, least - unscored, must_ascend),
+        let mut count = match self.is_probing_quicker(allowed) {
+            true => self.probe_essential_terms(allowed, least - unscored, buffers),
+            false => self.score_essential_terms(allowed, least - unscored, must_ascend, buffers),
         };
         for &term in &self.optional {
             let cursor = &mut self.cursors[term];
             let candidates = &mut self.candidates[..count];
-            cursor.add_to(candidates, &mut self.buffers);
+            cursor.add_to(candidates, buffers);
             unscored -= cursor.bound;
             count = keep_reaching(candidates, least - unscored);
         }
-        &self.candidates[..count]
+        count
     }
 
     /// Divides the terms into optional and essential ones. The terms with the most postings for
     /// their bound become optional first. Returns the sum of the optional terms' bounds, which is
     /// below `least` unless there are none.
-    fn split_terms(&mut self, window: Range<u32>, least: u64) -> u64 {
+    fn split_terms(&mut self, window: Range<u32>, least: u64, buffers: &mut ScoreBuffers) -> u64 {
         let cursors = &mut self.cursors;
         self.essential.clear();
-        self.essential.extend(
-            (0..cursors.len()).filter(|&term| cursors[term].enter(window.clone(), &mut self.buffers)),
-        );
+        self.essential
+            .extend((0..cursors.len()).filter(|&term| cursors[term].enter(window.clone(), buffers)));
         self.essential.sort_unstable_by(|&a, &b| {
             let weigh = |a: usize, b: usize| u128::from(cursors[a].bound) * cursors[b].postings() as u128;
             weigh(a, b).cmp(&weigh(b, a))
@@ -186,11 +208,11 @@ impl<'a> Scorer<'a> {
 
     /// Like [`Self::score_essential_terms`], but looks each allowed document up in the lists
     /// instead of reading the lists through.
-    fn probe_essential_terms(&mut self, allowed: &DocSet, least: u64) -> usize {
+    fn probe_essential_terms(&mut self, allowed: &DocSet, least: u64, buffers: &mut ScoreBuffers) -> usize {
         self.candidates.clear();
         self.candidates.extend(allowed.iter().map(|ordinal| Scored { ordinal, units: Scored::UNMATCHED }));
         for &term in &self.essential {
-            self.cursors[term].add_to(&mut self.candidates, &mut self.buffers);
+            self.cursors[term].add_to(&mut self.candidates, buffers);
         }
         self.candidates.retain(|candidate| (least..Scored::UNMATCHED).contains(&candidate.units));
         self.candidates.len()
@@ -198,8 +220,14 @@ impl<'a> Scorer<'a> {
 
     /// Makes a candidate of each document that gets at least `least` units from the essential
     /// terms, and returns how many there are.
-    fn score_essential_terms(&mut self, allowed: &DocSet, least: u64, must_ascend: bool) -> usize {
-        let Self { cursors, essential, buffers, .. } = self;
+    fn score_essential_terms(
+        &mut self,
+        allowed: &DocSet,
+        least: u64,
+        must_ascend: bool,
+        buffers: &mut ScoreBuffers,
+    ) -> usize {
+        let Self { cursors, essential, .. } = self;
         let sizes = essential.iter().map(|&term| (cursors[term].most_in_window(), term));
         let Some((most, longest)) = sizes.clone().max() else { return 0 };
         let window = allowed.bounds();

@@ -14,11 +14,11 @@
 //! The bytes have no checksum of their own. Whoever stores them keeps one.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use foldhash::HashMap;
 use tideline_model::{Error, Result};
 
 use crate::check::Sections;
@@ -94,7 +94,7 @@ pub struct Postings {
     /// If the pages are mapped: copies of the long lists, and a map from each list's offset in the
     /// file to the offset of its copy.
     resident: Vec<u8>,
-    resident_starts: BTreeMap<usize, usize>,
+    resident_starts: HashMap<usize, usize>,
     pub(crate) common: CommonTerms,
     /// The indexes of the `text` attributes, by ascending name. They have no attributes of their own.
     pub(crate) attributes: Vec<(String, Postings)>,
@@ -197,7 +197,7 @@ impl Postings {
             lists,
             positions,
             resident: Vec::new(),
-            resident_starts: BTreeMap::new(),
+            resident_starts: HashMap::default(),
             common: CommonTerms::default(),
             attributes: Vec::new(),
         })

@@ -1,9 +1,9 @@
 //! What the code that scores one slice hands its documents to.
 
-use tideline_index::SegmentView;
 use tideline_model::{RankKey, Result, Score};
 
 use crate::job::Job;
+use crate::shards::Segments;
 use crate::top::{Found, reaches};
 
 /// Documents are passed on in batches, so that threads seldom meet at the job's lock.
@@ -15,7 +15,7 @@ const MAX_UNCHECKED_TIES: usize = 8;
 /// on its score. Then the floor is true.
 pub struct Collector<'a> {
     job: &'a Job,
-    segments: &'a [SegmentView],
+    segments: &'a Segments,
     segment: u32,
     cutoff: Option<RankKey>,
     batch: Vec<Found>,
@@ -23,7 +23,7 @@ pub struct Collector<'a> {
 }
 
 impl<'a> Collector<'a> {
-    pub fn new(job: &'a Job, segments: &'a [SegmentView], segment: u32) -> Self {
+    pub fn new(job: &'a Job, segments: &'a Segments, segment: u32) -> Self {
         let batch_size = (job.query.limit / 2 + 1).min(MAX_BATCH) as usize;
         Self { job, segments, segment, cutoff: job.exchange(&[], segments), batch: Vec::new(), batch_size }
     }

@@ -19,7 +19,7 @@ use crate::collector::Collector;
 use crate::filtering::{Filtering, Progress};
 use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
 use crate::rescore::RescoreQueue;
-use crate::shards::Shards;
+use crate::shards::{Segments, Shards};
 use crate::sorted::{self, SortedTop};
 use crate::sweep::sweep;
 use crate::top::{Found, Top};
@@ -137,7 +137,7 @@ impl Job {
         self.plan.get().expect("slices come from the plan")
     }
 
-    pub fn segments(&self) -> &[SegmentView] {
+    pub fn segments(&self) -> &Segments {
         self.shards.segments().expect("the plan was made from them")
     }
 
@@ -178,7 +178,7 @@ impl Job {
     }
 
     /// Takes in newly found candidates and gives out the cutoff.
-    pub fn exchange(&self, found: &[Found], segments: &[SegmentView]) -> Option<RankKey> {
+    pub fn exchange(&self, found: &[Found], segments: &Segments) -> Option<RankKey> {
         if !found.is_empty() {
             self.advisor.report(&mut found.iter().map(|found| found.score), self.share_done());
         }
@@ -324,6 +324,12 @@ impl Job {
         slices.iter().try_for_each(|slice| {
             let scorer =
                 Scorer::of_terms(postings(slice), terms.by_ref().take(text.terms.len()), &self.plan().bm25)?;
+            // Most small segments hold none of the terms.
+            if scorer.matches_nothing() {
+                self.count_scanned(slice, 0);
+                self.report_progress();
+                return Ok(());
+            }
             self.collect(slice, |segment, collector| {
                 text::scan(scorer, slice, collector)?;
                 let count = || segment.postings().holding_any(text, &slice.passing);

@@ -70,7 +70,7 @@ impl Plan {
             Ranking::Listing | Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
         };
         let mut slices = Vec::new();
-        for ((segment, reader), passing) in (0..).zip(shards.segments()?).zip(passing) {
+        for ((segment, reader), passing) in (0..).zip(shards.segments()?.iter()).zip(passing) {
             slices.extend(passing.documents.cut(span).map(|passing| {
                 let position = ScanPosition::new(reader, passing.bounds().start / span);
                 Slice { segment, documents: passing.len(), passing, position }

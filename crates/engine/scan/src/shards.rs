@@ -1,5 +1,6 @@
 //! The shards that one job scans, as one list of segments.
 
+use std::ops::Index;
 use std::sync::OnceLock;
 
 use tideline_index::{SegmentView, View};
@@ -7,31 +8,63 @@ use tideline_model::Result;
 
 pub struct Shards {
     pub views: Vec<View>,
-    /// All their segments, and for each the place of its view.
-    joined: OnceLock<Result<(Vec<SegmentView>, Vec<usize>)>>,
+    segments: OnceLock<Result<Segments>>,
+}
+
+/// The segments of several views, numbered from 0.
+///
+/// It refers to them and doesn't copy them. A copy would change the reference counts of each segment, which all
+/// threads share, and so take its cache lines from every other core.
+pub struct Segments {
+    views: Vec<View>,
+    /// For each segment, the place of its view and its own place in that.
+    places: Vec<(usize, usize)>,
 }
 
 impl Shards {
     pub fn new(views: Vec<View>) -> Self {
-        Self { views, joined: OnceLock::new() }
+        Self { views, segments: OnceLock::new() }
     }
 
     /// The first call may read files.
-    pub fn segments(&self) -> Result<&[SegmentView]> {
-        let join = || {
-            let (mut segments, mut owners) = (Vec::new(), Vec::new());
-            for (place, view) in self.views.iter().enumerate() {
-                segments.extend_from_slice(view.segments()?);
-                owners.resize(segments.len(), place);
-            }
-            Ok((segments, owners))
-        };
-        self.joined.get_or_init(join).as_ref().map(|(segments, _)| &segments[..]).map_err(Clone::clone)
+    pub fn segments(&self) -> Result<&Segments> {
+        self.segments.get_or_init(|| Segments::of(&self.views)).as_ref().map_err(Clone::clone)
     }
 
     /// The place of the view that a segment is from.
     pub fn owner(&self, segment: u32) -> usize {
-        let joined = self.joined.get().and_then(|joined| joined.as_ref().ok());
-        joined.expect("the segment is one of them").1[segment as usize]
+        self.segments().expect("the segment is one of them").places[segment as usize].0
+    }
+}
+
+impl Segments {
+    pub fn of(views: &[View]) -> Result<Self> {
+        let mut places = Vec::new();
+        for (view_place, view) in views.iter().enumerate() {
+            places.extend((0..view.segments()?.len()).map(|place| (view_place, place)));
+        }
+        Ok(Self { views: views.to_vec(), places })
+    }
+
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &SegmentView> {
+        (0..self.len()).map(|segment| &self[segment])
+    }
+}
+
+impl Index<usize> for Segments {
+    type Output = SegmentView;
+
+    #[inline]
+    fn index(&self, segment: usize) -> &SegmentView {
+        let (view, place) = self.places[segment];
+        &self.views[view].segments().expect("a view gives the same segments each time")[place]
     }
 }

@@ -1,9 +1,8 @@
 //! The best documents that a scan has found, and the highest cutoff that it has obeyed.
 
-use tideline_index::SegmentView;
 use tideline_model::{DocId, RankKey, Score};
 
-use crate::shards::Shards;
+use crate::shards::{Segments, Shards};
 
 const IDS_AT_ONCE: usize = 128;
 
@@ -27,11 +26,11 @@ pub struct Top {
 
 impl Found {
     #[inline]
-    pub fn place(self, segments: &[SegmentView]) -> (Score, &str) {
+    pub fn place(self, segments: &Segments) -> (Score, &str) {
         (self.score, segments[self.segment as usize].id(self.ordinal))
     }
 
-    fn key(self, segments: &[SegmentView]) -> RankKey {
+    fn key(self, segments: &Segments) -> RankKey {
         RankKey { score: self.score, id: self.place(segments).1.into() }
     }
 }
@@ -43,7 +42,7 @@ impl Top {
         Self { limit: limit as usize, found: Vec::new(), last_kept, highest_advice: None }
     }
 
-    pub fn add(&mut self, found: &[Found], segments: &[SegmentView]) {
+    pub fn add(&mut self, found: &[Found], segments: &Segments) {
         if self.found.is_empty() && !found.is_empty() {
             self.found.reserve(2 * (self.limit + found.len()));
         }
@@ -64,7 +63,7 @@ impl Top {
         mut self,
         advice: Option<RankKey>,
         shards: &Shards,
-        segments: &[SegmentView],
+        segments: &Segments,
     ) -> (Vec<Vec<RankKey>>, Option<RankKey>) {
         self.trim(segments);
         if let Some(advice) = &advice {
@@ -88,7 +87,7 @@ impl Top {
 
     /// Makes the cutoff as high as what was found allows. Ties are common, and an id costs two cache
     /// misses, so only those that tie with the last are looked at.
-    pub fn trim(&mut self, segments: &[SegmentView]) {
+    pub fn trim(&mut self, segments: &Segments) {
         if self.found.len() <= self.limit {
             return;
         }
@@ -143,9 +142,10 @@ mod tests {
                 .unwrap();
         let upsert = |id: u32| Change::Upsert(Document { id: id.to_string().into(), ..Document::default() });
         shard.apply(Snapshot(1), prepare(&schema, &Vec::from_iter((0..8).map(upsert)))).unwrap();
-        let (view, mut top) = (shard.view(Snapshot(1)), Top::new(3));
+        let segments = Segments::of(&[shard.view(Snapshot(1))]).unwrap();
+        let mut top = Top::new(3);
         let held = (0..8).map(|ordinal| {
-            top.add(&[Found { score: Score::ZERO, segment: 0, ordinal }], view.segments().unwrap());
+            top.add(&[Found { score: Score::ZERO, segment: 0, ordinal }], &segments);
             top.found.len()
         });
         assert_eq!(Vec::from_iter(held), [1, 2, 3, 4, 5, 6, 3, 4]);

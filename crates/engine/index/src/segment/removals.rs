@@ -11,10 +11,11 @@
 //! look only at the removals in between.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tideline_model::{Result, Snapshot};
 use tideline_postings::{DocSet, Term};
@@ -38,11 +39,11 @@ struct Log {
     /// Cached sums, each with the length of the log that it was computed for. Only common terms and
     /// large scopes are cached, which bounds the size: it is at most twice the postings plus the
     /// rows, divided by `Settings::common_term_documents`.
-    sums: BTreeMap<Sum, (usize, u64)>,
+    sums: HashMap<Sum, (usize, u64)>,
 }
 
 /// Identifies a cached sum over the visible documents whose ordinals are in `start..end`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Sum {
     start: u32,
     end: u32,
@@ -98,7 +99,7 @@ impl Removals {
             ordinals: 0..documents,
             removals: None,
         };
-        Self(Mutex::new(Log { entries: Vec::new(), live, sums: BTreeMap::new() }))
+        Self(Mutex::new(Log { entries: Vec::new(), live, sums: HashMap::default() }))
     }
 
     /// Appends removals. None may be older than those that the log already has.

@@ -58,11 +58,26 @@ pub(crate) struct State {
     /// The segment views of the newest snapshot. Every snapshot from `applied` on has the same
     /// content, so all their views share these.
     present: Arc<Searchable>,
+    /// The same for the earlier snapshot that was asked for last. On a busy node a write often
+    /// overtakes a whole batch of searches, which all have one snapshot.
+    earlier: Option<(Snapshot, Arc<Searchable>)>,
 }
 
 impl State {
     pub fn new(applied: Snapshot, durable: Snapshot, segments: Arc<[Arc<Segment>]>) -> Self {
-        Self { applied, durable, segments, present: Arc::default() }
+        Self { applied, durable, segments, present: Arc::default(), earlier: None }
+    }
+
+    fn searchable_at(&mut self, snapshot: Snapshot) -> Arc<Searchable> {
+        if snapshot >= self.applied {
+            return self.present.clone();
+        }
+        // An older snapshot may load history, and that must not stay in memory until the next write.
+        if snapshot < self.durable {
+            return Arc::default();
+        }
+        self.earlier.take_if(|(known, _)| *known != snapshot);
+        self.earlier.get_or_insert_with(|| (snapshot, Arc::default())).1.clone()
     }
 
     pub fn listing(&self) -> FileListing {
@@ -164,8 +179,10 @@ impl ShardStore {
     /// The shard as it was at `snapshot`. The caller must have applied every write to this shard up
     /// to that number.
     pub fn view(&self, snapshot: Snapshot) -> View {
-        let State { applied, segments, present, .. } = self.state();
-        let searchable = if snapshot >= applied { present } else { Arc::default() };
+        let mut state = self.state.lock();
+        let segments = state.segments.clone();
+        let searchable = state.searchable_at(snapshot);
+        drop(state);
         View::new(self.schema.clone(), &self.settings, snapshot, segments, searchable)
     }
 
