@@ -60,7 +60,9 @@ impl Relay {
     pub fn link_lost(&self, peer: NodeId) {
         let mut users = self.users.lock();
         users.retain(|&user, used_at| user != peer && used_at.elapsed() < USER_MEMORY);
-        users.keys().for_each(|&user| self.network.send(user, encode(&Frame::Unreachable(peer))));
+        let to_tell = Vec::from_iter(users.keys().copied());
+        drop(users);
+        to_tell.into_iter().for_each(|user| self.network.send(user, encode(&Frame::Unreachable(peer))));
     }
 }
 

@@ -94,6 +94,9 @@ pub trait Network: Send + Sync {
 
     /// Queues a search frame for the long-lived stream to `to`. Frames may be lost, late, repeated
     /// or reordered.
+    ///
+    /// A frame to this node itself may be handled before the call returns, which saves a change of
+    /// tasks. So the caller must hold no lock that [`Handler::frame`] takes.
     fn send(&self, to: NodeId, frame: Bytes);
 }
 

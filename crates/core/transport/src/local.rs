@@ -85,10 +85,12 @@ impl Network for LocalNetwork {
         if let Some(intercept) = &self.intercept {
             return intercept(to, frame);
         }
-        // The frame is delivered on another task, as it would be over a socket, because the sender may hold a
-        // lock that the handler takes.
-        if let Some(handler) = self.hub.handler(to) {
-            let from = self.me;
+        let Some(handler) = self.hub.handler(to) else { return };
+        let from = self.me;
+        if to == from {
+            handler.frame(from, frame);
+        } else {
+            // Another node gets the frame on another task, as it would over a socket.
             self.runtime.spawn(async move { handler.frame(from, frame) });
         }
     }

@@ -129,10 +129,6 @@ impl TlsNetwork {
         let handler = self.handler.get()?.clone();
         let end = StreamEnd::new(self.links.queued_bytes.clone());
         let its_end = end.clone();
-        if to == self.me {
-            self.runtime.spawn(async move { its_end.loop_back(to, &*handler).await });
-            return Some(end);
-        }
         let mut connection = self.connection(to, peer, Service::Search)?;
         let request = self.with_headers(end.clone().batches());
         let batches = async move { connection.frames(request).await.map(Response::into_inner) };
@@ -177,6 +173,12 @@ impl Network for TlsNetwork {
     }
 
     fn send(&self, to: NodeId, frame: Bytes) {
+        if to == self.me {
+            if let Some(handler) = self.handler.get() {
+                handler.frame(to, frame);
+            }
+            return;
+        }
         let mut peers = self.links.peers.lock();
         let peer = peers.entry(to).or_default();
         let unsent = match peer.stream(to < self.me) {

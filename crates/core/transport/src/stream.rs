@@ -127,14 +127,6 @@ impl StreamEnd {
         })
     }
 
-    /// Delivers the frames that a node sends to itself, which need no connection.
-    pub async fn loop_back(&self, me: NodeId, handler: &dyn Handler) {
-        while self.waiting_bytes().await.is_some() {
-            self.take().into_iter().for_each(|frame| handler.frame(me, frame));
-            tokio::task::consume_budget().await;
-        }
-    }
-
     /// Waits until a frame is queued, and returns the size of the queue. Returns `None` if no frame will come
     /// any more.
     async fn waiting_bytes(&self) -> Option<usize> {
