@@ -43,10 +43,10 @@ impl Reservation {
 
     /// The site of a node with these ports, which is one of `nodes` nodes on this machine.
     pub fn site(&self, nodes: usize) -> Site {
-        // Each node gets twice its even share of the cores, because the nodes are seldom all busy
-        // at once.
+        // With more threads than cores, work would queue in the operating system and not in the nodes'
+        // schedulers, and threads would evict each other's data from the caches.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = NonZeroUsize::new((2 * cores).div_ceil(nodes).min(cores));
+        let threads = NonZeroUsize::new(cores.div_ceil(nodes).max(cores.min(2)));
         let host = Ipv4Addr::LOCALHOST.to_string();
         Site { host, http_port: self.first, peer_port: self.first + 1, zone: String::new(), threads }
     }
