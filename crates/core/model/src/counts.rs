@@ -254,6 +254,47 @@ mod tests {
     }
 
     #[test]
+    fn counts_know_their_ends_and_their_size() {
+        let counts = Counts::from_iter([("ab", 1), ("b", 2), ("cde", 3)]);
+        assert_eq!(counts.key_range(), Some((&b"ab"[..], &b"cde"[..])));
+        assert_eq!(counts.last_key(), Some(&b"cde"[..]));
+        assert_eq!(counts.key_bytes(), 6);
+        assert!(!counts.is_empty() && Counts::default().is_empty());
+        assert_eq!(Counts::default().last_key(), None);
+    }
+
+    #[test]
+    fn counts_differ_by_a_key_or_by_a_count() {
+        use std::hash::{BuildHasher, RandomState};
+        let hasher = RandomState::new();
+        let [one, other_key, other_count] = [("a", 1), ("b", 1), ("a", 2)].map(|it| Counts::from_iter([it]));
+        for other in [other_key, other_count] {
+            assert_ne!(one, other);
+            assert_ne!(one.fingerprint(), other.fingerprint());
+            assert_ne!(hasher.hash_one(&one), hasher.hash_one(&other));
+        }
+    }
+
+    /// The keys share a prefix, and in groups of three they also share the eight bytes after it.
+    #[test]
+    fn the_finder_skips_any_number_of_keys() {
+        let key = |number: usize| format!("family-{:03}.......{}", number / 6, number % 6).into_bytes();
+        let counts: Counts = (0..=600).step_by(2).map(|number| (key(number), 1)).collect();
+        for step in 1..70 {
+            let mut finds = counts.finder();
+            for number in (0..=600).step_by(step) {
+                assert_eq!(finds(&key(number)), number % 2 == 0, "key {number}, in steps of {step}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_head_is_the_next_eight_bytes_filled_up_with_zeros() {
+        let heads = [0, 8, 9, 10].map(|start| head_of(b"abcdefghi", start).to_be_bytes());
+        assert_eq!(heads, [*b"abcdefgh", *b"i\0\0\0\0\0\0\0", [0; 8], [0; 8]]);
+    }
+
+    #[test]
     fn a_search_from_the_start_finds_every_boundary() {
         for (start, end, boundary) in itertools::iproduct!(0..4, 4..20, 0..22) {
             assert_eq!(partition_point(start..end, |place| place < boundary), boundary.clamp(start, end));

@@ -1,9 +1,11 @@
 //! Each rule of the cluster state, told as a short story.
 
 mod edges;
+mod patches;
 mod replay;
 mod replica_count;
 mod retention;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -84,3 +84,24 @@ fn both_commands_wait_for_version_3() {
     let raise = Command::RaiseReplicas { collection: story.cases().id, replicas: 2 };
     assert_eq!([raise.since(), story.addition_of(2).since()], [tideline_model::Version::V3; 2]);
 }
+
+#[test]
+fn a_new_collection_is_planned_with_the_replicas_that_it_would_get_without_drains() {
+    let plan = |story: &Story, name: &str, replicas| {
+        let spec = CollectionSpec { name: name.into(), replicas, ..CollectionSpec::default() };
+        story.state.replicas_for(&spec).map_err(|error| error.code)
+    };
+    assert_eq!(plan(&Story::default(), "new", None), Err(ErrorCode::NoQuorum));
+    assert_eq!(plan(&Story::with_nodes([(0, 0); 2]), "new", None), Ok(Some(2)));
+    let mut story = Story::new();
+    let drain = |story: &mut Story, node| {
+        story.log(&Command::DrainNode { node: NodeId(node), draining: true }).unwrap()
+    };
+    drain(&mut story, 1);
+    assert_eq!(plan(&story, "new", None), Ok(Some(3)));
+    assert_eq!(plan(&story, "new", Some(4)), Err(ErrorCode::NoQuorum));
+    assert_eq!(plan(&story, "new", Some(5)), Ok(Some(5)), "the rule refuses this for good");
+    drain(&mut story, 2);
+    assert_eq!(plan(&story, "new", None), Err(ErrorCode::NoQuorum));
+    assert_eq!(plan(&story, "cases", None), Ok(None), "it exists already");
+}

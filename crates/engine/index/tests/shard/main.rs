@@ -7,5 +7,6 @@ mod damage;
 mod overlaps;
 mod patches;
 mod purges;
+mod review;
 mod snapshots;
 mod world;

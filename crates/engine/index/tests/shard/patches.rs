@@ -112,3 +112,13 @@ fn a_patch_leaves_the_documents_file_alone_and_a_purge_erases_it_with_its_salt()
     assert_eq!(history.writes[0].1.changes, [Change::Patch(patch).erased(None)]);
     assert!(history.purged.contains(&Snapshot(2)));
 }
+
+#[test]
+fn a_short_list_that_one_patch_fills_takes_no_more_keywords() {
+    let shard = open(&MemoryDisk::default());
+    apply(&shard, 1, tagged(vec!["first".into()]));
+    let many: Vec<String> = (0..Value::MAX_KEYWORDS).map(|number| number.to_string()).collect();
+    apply(&shard, 2, Change::Patch(amendment(&[], &Vec::from_iter(many.iter().map(String::as_str)))));
+    let [.., fits, too_many] = &many[..] else { panic!("there are many") };
+    assert_eq!([holders(&shard, 2, fits), holders(&shard, 2, too_many)], [1, 0]);
+}

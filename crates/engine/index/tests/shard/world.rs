@@ -19,7 +19,7 @@ pub struct World {
     pub adversary: Adversary,
     pub settings: Settings,
     pub writes: Vec<(Snapshot, Write)>,
-    history: History,
+    pub history: History,
 }
 
 impl World {

@@ -1,0 +1,53 @@
+//! The cluster's version, and the commands that wait for it.
+
+use tideline_model::Version;
+
+use super::*;
+
+fn upgrade(story: &mut Story, node: u32) {
+    let node = NodeId(node);
+    let replaces = story.state.incarnation(node);
+    story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V3 }).unwrap();
+}
+
+#[test]
+fn the_version_rises_once_every_node_supports_it_and_never_falls() {
+    let mut story = Story::with_nodes([(0, 0); 10]);
+    for node in 1..=10 {
+        let refusal = Error::from(story.log(&Command::RaiseVersion(Version::V3)).unwrap_err());
+        assert_eq!(refusal.code, ErrorCode::Conflict);
+        // It names eight nodes at most.
+        let more = refusal.message.split_once(" and ").map(|(_, more)| more);
+        assert_eq!(more, ["2 more", "1 more"].get(node as usize - 1).copied());
+        upgrade(&mut story, node);
+    }
+    let raised = story.log(&Command::RaiseVersion(Version::V3));
+    assert_eq!(story.log(&Command::RaiseVersion(Version::V3)), raised);
+    assert_eq!(story.log(&Command::RaiseVersion(Version::V2)), raised);
+    assert_eq!(story.state.version(), Version::V3);
+}
+
+#[test]
+fn a_node_that_has_not_said_what_it_supports_counts_as_version_2() {
+    assert!(Story::new().log(&Command::RaiseVersion(Version::V2)).is_ok());
+}
+
+#[test]
+fn a_command_needs_the_version_of_the_newest_field_that_it_uses() {
+    let commit = Commit::default;
+    assert_eq!(Command::Commit(commit()).since(), Version::V1);
+    for newer in [
+        Commit { patched: Some(AttributeBits::default()), ..commit() },
+        Commit { fingerprint: Some(Digest::default()), ..commit() },
+        Commit { max_pending: Some(1), ..commit() },
+    ] {
+        assert_eq!(Command::Commit(newer).since(), Version::V2);
+    }
+    let creation = |model| {
+        let spec =
+            CollectionSpec { schema: Schema { model, ..Schema::default() }, ..CollectionSpec::default() };
+        Command::CreateCollection { spec, seen: Snapshot(0) }
+    };
+    assert_eq!([creation(None).since(), creation(Some("m".into())).since()], [Version::V1, Version::V2]);
+    assert_eq!(creation(None).name(), "CreateCollection");
+}
