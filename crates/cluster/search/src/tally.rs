@@ -34,7 +34,7 @@ impl Coordinator<'_> {
     pub async fn collect_related(&self, filter: Option<&mut Filter>) -> Result<Option<Reservation>> {
         let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(None) };
         let mut reservation = self.searcher.content_memory.reserve();
-        let mut room = ContentMemory { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
+        let mut room = RelatedBudget { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
         while let Some(related) = filter.next_uncollected() {
             let values = self.values_of(related, room).await?;
             room = room.after(&values)?;
@@ -44,7 +44,7 @@ impl Coordinator<'_> {
         Ok(Some(reservation))
     }
 
-    async fn values_of(&self, related: &Related, room: ContentMemory) -> Result<Counts> {
+    async fn values_of(&self, related: &Related, room: RelatedBudget) -> Result<Counts> {
         let mut values = Counts::default();
         let mut next = Some(first_page(self.tally_sizes().page));
         while let Some(selection) = next {
@@ -145,12 +145,12 @@ impl Coordinator<'_> {
 
 /// What is left for the values of a filter's `related`.
 #[derive(Clone, Copy)]
-struct ContentMemory {
+struct RelatedBudget {
     values: usize,
     bytes: usize,
 }
 
-impl ContentMemory {
+impl RelatedBudget {
     fn after(self, values: &Counts) -> Result<Self> {
         match (self.values.checked_sub(values.len()), self.bytes.checked_sub(values.key_bytes())) {
             (Some(values), Some(bytes)) => Ok(Self { values, bytes }),
@@ -198,4 +198,18 @@ pub(crate) async fn related_share(env: &Env, view: &View, filter: Option<&Filter
     let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
     let (view, filter) = (view.clone(), filter.clone());
     in_turns(env, async move { view.related_share(&filter, &mut Pacer::default()).await }).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_values_of_related_are_limited_by_number_and_by_bytes() {
+        let values = Counts::from_iter([("ab", 1), ("cde", 1)]);
+        let after = |budget: RelatedBudget| budget.after(&values).ok().map(|left| (left.values, left.bytes));
+        assert_eq!(after(RelatedBudget { values: 3, bytes: 5 }), Some((1, 0)));
+        assert_eq!(after(RelatedBudget { values: 1, bytes: 5 }), None);
+        assert_eq!(after(RelatedBudget { values: 3, bytes: 4 }), None);
+    }
 }

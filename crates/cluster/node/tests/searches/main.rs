@@ -6,6 +6,7 @@ mod cluster;
 mod draining;
 mod failover;
 mod overload;
+mod patches;
 mod relays;
 mod reports;
 mod review;

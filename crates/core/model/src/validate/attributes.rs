@@ -75,3 +75,23 @@ fn validate_sample(seed: &str, after: Option<Value>) -> Result<Option<Value>> {
         None => Ok(None),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sort_and_its_cursor_must_suit_the_attribute() {
+        let kinds = [("n".to_owned(), AttributeKind::Integer), ("tags".to_owned(), AttributeKind::Keywords)];
+        let schema = Schema { attributes: kinds.into(), ..Schema::default() };
+        let by = |name: &str| Sort::By { attribute: name.into(), descending: false };
+        assert_eq!(schema.validate_sort(&by("n"), Some(Value::Integer(1))), Ok(Some(Value::Integer(1))));
+        assert!(schema.validate_sort(&by("n"), Some(Value::Keyword("a".into()))).is_err());
+        assert!(schema.validate_sort(&by("tags"), None).is_err());
+
+        let sample_after =
+            |hex: String| schema.validate_sort(&Sort::Sample("seed".into()), Some(Value::Keyword(hex)));
+        assert_eq!(sample_after("0f".repeat(32)), Ok(Some(Value::Keyword("0f".repeat(32)))));
+        assert!(sample_after("0f".repeat(17)).is_err() && sample_after("0F".repeat(32)).is_err());
+    }
+}

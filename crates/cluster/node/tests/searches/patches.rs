@@ -1,0 +1,150 @@
+//! What a node checks before it commits a patch, and how it turns a patch by filter into patches by id.
+
+use std::sync::Arc;
+
+use tideline_model::{
+    AccessFilter, AttributeKind, Change, Digest, Document, Edit, ErrorCode, Filter, Operation, Patch,
+    PatchByFilter, Ranking, Schema, Search, Snapshot, Value, Write,
+};
+use tideline_node::{Node, WriteTarget};
+use tideline_state::CollectionSpec;
+
+use crate::cluster::Cluster;
+
+const MAIL: &str = "mail";
+const ANYONE: WriteTarget = WriteTarget { collection: MAIL, idempotency_key: None, access_filter: None };
+
+fn keyword(word: &str) -> Value {
+    Value::Keyword(word.into())
+}
+
+fn in_matter(matter: &str) -> Filter {
+    Filter::In { attribute: "matter".into(), values: vec![keyword(matter)] }
+}
+
+fn upsert(id: &str, matter: &str) -> Change {
+    let attributes = [("matter".to_owned(), keyword(matter))].into();
+    Change::Upsert(Document { id: id.into(), attributes, ..Document::default() })
+}
+
+fn setting(attribute: &str, value: Value) -> Arc<Edit> {
+    Edit::new([(attribute.to_owned(), Operation::Set(value))].into()).into()
+}
+
+fn set(id: &str, attribute: &str, word: &str) -> Change {
+    Change::Patch(Patch::new(id.into(), setting(attribute, keyword(word))))
+}
+
+/// A node of a cluster in which `a` and `b` belong to the matter `m1`, and `z` to `m2`.
+async fn node_with_mail() -> (Cluster, Arc<Node>) {
+    let cluster = Cluster::start(1, 3).await;
+    let node = cluster.nodes[0].clone();
+    let kinds = [
+        ("matter", AttributeKind::Keyword),
+        ("note", AttributeKind::Keyword),
+        ("tags", AttributeKind::Keywords),
+    ];
+    let schema =
+        Schema { attributes: kinds.map(|(name, kind)| (name.to_owned(), kind)).into(), ..Schema::default() };
+    node.create_collection(CollectionSpec { name: MAIL.into(), schema, ..CollectionSpec::default() })
+        .await
+        .unwrap();
+    write(&node, ANYONE, [upsert("a", "m1"), upsert("b", "m1"), upsert("z", "m2")]).await.unwrap();
+    (cluster, node)
+}
+
+async fn write(
+    node: &Node,
+    target: WriteTarget<'_>,
+    changes: impl Into<Vec<Change>>,
+) -> Result<Snapshot, ErrorCode> {
+    node.write(target, Write { changes: changes.into() }).await.map_err(|error| error.code)
+}
+
+async fn patch_m1(
+    node: &Node,
+    target: WriteTarget<'_>,
+    edit: Arc<Edit>,
+    snapshot: Option<Snapshot>,
+) -> Result<(Snapshot, u64), ErrorCode> {
+    let listing = Search { filter: Some(in_matter("m1")), snapshot, ..Search::top(1, Ranking::Listing) };
+    let patch = PatchByFilter { listing, edit, request: Digest::default() };
+    node.patch_by_filter(target, patch).await.map_err(|error| error.code)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_needs_its_document() {
+    let (_cluster, node) = node_with_mail().await;
+    assert!(write(&node, ANYONE, [set("a", "note", "x"), set("z", "note", "x")]).await.is_ok());
+    assert_eq!(
+        write(&node, ANYONE, [set("a", "note", "x"), set("absent", "note", "x")]).await,
+        Err(ErrorCode::NotFound)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_with_a_filter_changes_only_documents_that_pass_it_before_and_after() {
+    let (_cluster, node) = node_with_mail().await;
+    let access_filter = AccessFilter::new(in_matter("m1")).unwrap();
+    let confined = WriteTarget { access_filter: Some(&access_filter), ..ANYONE };
+    for (changes, refusal) in [
+        (vec![upsert("new", "m1"), set("a", "note", "x")], None),
+        (vec![set("a", "matter", "m1")], None),
+        (vec![upsert("newer", "m2")], Some(ErrorCode::Forbidden)),
+        (vec![upsert("z", "m1")], Some(ErrorCode::Forbidden)),
+        (vec![set("a", "note", "x"), Change::Delete("z".into())], Some(ErrorCode::Forbidden)),
+        (vec![set("a", "matter", "m2")], Some(ErrorCode::Forbidden)),
+        (vec![set("z", "note", "x")], Some(ErrorCode::NotFound)),
+    ] {
+        assert_eq!(write(&node, confined, changes.clone()).await.err(), refusal, "{changes:?}");
+    }
+
+    // The filter chose `b` at an old snapshot, and it has left the matter since.
+    let before = node.collection(MAIL).await.unwrap().last_write;
+    write(&node, ANYONE, [set("b", "matter", "m2")]).await.unwrap();
+    let outcome = patch_m1(&node, confined, setting("note", keyword("y")), Some(before)).await;
+    assert_eq!(outcome, Err(ErrorCode::Forbidden));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idempotency_key_belongs_to_its_request_and_its_filter() {
+    let (_cluster, node) = node_with_mail().await;
+    let once = WriteTarget { idempotency_key: Some("once"), ..ANYONE };
+    let first = write(&node, once, [set("a", "note", "x")]).await.unwrap();
+    assert_eq!(write(&node, once, [set("a", "note", "x")]).await, Ok(first));
+    assert_eq!(write(&node, once, [set("a", "note", "y")]).await, Err(ErrorCode::Conflict));
+    let access_filter = AccessFilter::new(in_matter("m1")).unwrap();
+    for other in [
+        WriteTarget { access_filter: Some(&access_filter), ..once },
+        WriteTarget { idempotency_key: Some("twice"), ..once },
+    ] {
+        assert!(write(&node, other, [set("a", "note", "x")]).await.unwrap() > first);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_patch_by_filter_gets_its_first_answer_even_if_it_could_not_be_made_now() {
+    let (_cluster, node) = node_with_mail().await;
+    let note = || setting("note", keyword("x"));
+    let (chosen_at, count) = patch_m1(&node, ANYONE, note(), None).await.unwrap();
+    assert_eq!(count, 2);
+    let once = WriteTarget { idempotency_key: Some("once"), ..ANYONE };
+    let first = patch_m1(&node, once, note(), Some(chosen_at)).await.unwrap();
+    assert_eq!(first.1, 2);
+    node.purge(MAIL, ["b".into()].into()).await.unwrap();
+    assert_eq!(patch_m1(&node, ANYONE, note(), Some(chosen_at)).await, Err(ErrorCode::SnapshotPurged));
+    assert_eq!(patch_m1(&node, once, note(), Some(chosen_at)).await, Ok(first));
+    assert_eq!(patch_m1(&node, once, note(), None).await, Ok(first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_by_filter_sets_a_limited_number_of_values_in_all() {
+    let (_cluster, node) = node_with_mail().await;
+    // 513 documents with 65,536 values each are just over the limit of 2^25.
+    let more = Vec::from_iter((0..511).map(|number| upsert(&number.to_string(), "m1")));
+    write(&node, ANYONE, more).await.unwrap();
+    let longest = Value::Keywords(vec![String::new(); Value::MAX_KEYWORDS]);
+    assert_eq!(patch_m1(&node, ANYONE, setting("tags", longest), None).await, Err(ErrorCode::TooLarge));
+    let (_, count) = patch_m1(&node, ANYONE, setting("note", keyword("x")), None).await.unwrap();
+    assert_eq!(count, 513);
+}
