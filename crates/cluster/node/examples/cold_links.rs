@@ -1,4 +1,5 @@
-//! What links that are slow to wake do to searches and writes, on real nodes in simulated time.
+//! Measures how searches and writes suffer on a network where an idle link is slow to wake up. It runs real
+//! nodes in simulated time.
 //!
 //!     cargo run --release -p tideline-node --example cold_links -- NODES PERCENT
 //!
@@ -26,11 +27,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 const COLD_AFTER: Duration = Duration::from_secs(30);
 const HOP: Duration = Duration::from_millis(1);
-/// About what a frame waits for its packet on a busy link.
+/// Roughly how long a frame waits for its packet on a busy link.
 const FRAME_HOP: Duration = Duration::from_millis(10);
 const WRITES_A_SECOND: u32 = 200;
 const WRITES_A_SEARCH: u32 = 4;
-/// After a lead-in that is long enough for unused links to get cold.
+/// How long the measurement lasts. It follows a lead-in that is long enough for unused links to go cold.
 const MEASURED: Duration = Duration::from_secs(30);
 const VOTERS: u32 = 5;
 
@@ -120,7 +121,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-/// How long the searches took, and the writes. One that failed took for ever.
+/// Returns the latencies of the searches, and those of the writes. A failure counts as infinitely slow.
 async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
     let mut rng = SeededRng::new(&[nodes[0].log.cluster_state().position().0]);
     let mut searches = JoinSet::new();

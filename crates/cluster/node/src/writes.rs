@@ -150,7 +150,8 @@ impl Node {
             if count > most {
                 return Err(too_large(format!("there are {count}, and this patch can take {most}")));
             }
-            // A request of a hundred bytes can grow to hundreds of megabytes here.
+            // The memory is reserved page by page, because a request of a hundred bytes can grow to hundreds
+            // of megabytes here.
             let bytes =
                 answer.hits.iter().map(|hit| BYTES_PER_PATCH + COPIES_OF_AN_ID * hit.key.id.as_str().len());
             memory.push(self.env.memory.reserve(bytes.sum::<usize>() as u64, Purpose::Growth)?);

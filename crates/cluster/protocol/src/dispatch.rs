@@ -38,7 +38,6 @@ pub trait Round {
 
     fn dispatch(&mut self) -> &mut Dispatch;
 
-    /// Records a reply, and returns it if it carries data from a shard's latest attempt.
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply);
 
     fn tick(&mut self) {
@@ -242,7 +241,7 @@ impl Dispatch {
         }
     }
 
-    /// Takes note of a reply, and hands it back if it is data from a shard's latest attempt.
+    /// Records a reply, and returns it if it carries data from a shard's latest attempt.
     pub(crate) fn receive(&mut self, from: NodeId, id: AttemptId, reply: Reply) -> Option<Reply> {
         if id.round != self.round {
             return None;

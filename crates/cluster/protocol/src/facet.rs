@@ -1,4 +1,5 @@
-//! The coordinator's end of a facet: what to ask the shards, and the proof that its top is exact.
+//! The coordinator's end of a facet: what to ask the shards in each round, and why the resulting counts are
+//! exact.
 //!
 //! An attribute may have millions of values, so each shard first sends only its commonest ones, together with
 //! a count that none of its other values exceeds. The sum of those counts is the *slack*. No value's true
@@ -45,7 +46,7 @@ impl FacetCount {
         Self { facet, page: sizes.page, next: Some(first), exact: Counts::default() }
     }
 
-    /// What to ask every shard for. `None` once the facet is exact.
+    /// What to ask every shard for next, or `None` once the facet is exact.
     pub fn next(&self) -> Option<&TallySelection> {
         self.next.as_ref()
     }
@@ -144,7 +145,8 @@ mod tests {
 
     type Shard = BTreeMap<i64, u64>;
 
-    /// Among equal counts it withholds the lowest keys, which are those that would win a tie.
+    /// A shard's answer. Among equal counts it withholds the lowest keys, which is the worst case, since
+    /// those would win a tie.
     fn answer(shard: &Shard, selection: &TallySelection) -> Tally {
         let mut all: Vec<_> =
             shard.iter().map(|(&value, &count)| (Value::Integer(value).key(), count)).collect();

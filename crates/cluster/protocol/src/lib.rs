@@ -11,7 +11,7 @@
 //!
 //! ```text
 //! coordinator                               node
-//!   Ask (all of the node's shards) ------->   Desk: which attempts are running
+//!   Ask (all of the node's shards) ------->   TaskTable: which attempts are running
 //!   <---------------------------- Progress    NodeScan: a long scan's best scores so far
 //!   Cutoff (the k-th best so far) -------->
 //!   Probe, if the node is quiet ---------->

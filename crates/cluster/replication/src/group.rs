@@ -92,8 +92,8 @@ impl Replication {
         while waiting_writes.recv_many(&mut members, MAX_WRITES).await > 0 {
             let deadline = members[0].since.min(last_ended) + wait;
             while members.len() < expected && Instant::now() < deadline {
-                let room = MAX_WRITES - members.len();
-                _ = timeout_at(deadline, waiting_writes.recv_many(&mut members, room)).await;
+                let free_places = MAX_WRITES - members.len();
+                _ = timeout_at(deadline, waiting_writes.recv_many(&mut members, free_places)).await;
             }
             let size = members.len();
             let (running, ended) = oneshot::channel();

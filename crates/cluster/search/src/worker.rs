@@ -46,18 +46,18 @@ pub(crate) struct Worker {
     engine: Engine,
     settings: Settings,
     runtime: Handle,
-    desk: Mutex<TaskTable<JobHandle>>,
+    task_table: Mutex<TaskTable<JobHandle>>,
     has_work: Notify,
     running: AtomicUsize,
 }
 
-/// What the desk holds of a job. Dropping it stops the job.
+/// What the task table holds of a job. Dropping it stops the job.
 struct JobHandle {
     channel: Arc<ReplyChannel>,
     task: AbortHandle,
 }
 
-/// An attempt at work. However its task ends, it leaves the desk, or it would be reported as running.
+/// An attempt at work. However its task ends, it leaves the task table, or it would be reported as running.
 struct LeafTask {
     worker: Arc<Worker>,
     channel: Arc<ReplyChannel>,
@@ -91,7 +91,7 @@ impl Worker {
             engine,
             settings: settings.clone(),
             runtime: Handle::current(),
-            desk: Mutex::new(TaskTable::new(settings.max_attempts)),
+            task_table: Mutex::new(TaskTable::new(settings.max_attempts)),
             has_work: Notify::new(),
             running: AtomicUsize::new(0),
         });
@@ -111,16 +111,16 @@ impl Worker {
         // A request's vector is decoded before the lock is taken.
         let task = if let Order::Ask(ask) = &order { decode(&ask.task) } else { None };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
-        let replies = self.desk.lock().handle_order(from.node, attempt, order, start);
+        let replies = self.task_table.lock().handle_order(from.node, attempt, order, start);
         replies.into_iter().for_each(|reply| from.reply(&*self.network, &Frame::Reply(attempt, reply)));
     }
 
     async fn expire_leases(self: Arc<Self>) {
         loop {
             self.has_work.notified().await;
-            while !self.desk.lock().is_empty() {
+            while !self.task_table.lock().is_empty() {
                 tokio::time::sleep(TICK).await;
-                self.desk.lock().tick();
+                self.task_table.lock().tick();
             }
         }
     }
@@ -400,7 +400,7 @@ impl Drop for LeafTask {
     fn drop(&mut self) {
         let Self { worker, channel, ask, .. } = self;
         if !channel.is_cancelled() {
-            worker.desk.lock().finish(channel.coordinator.node, channel.attempt);
+            worker.task_table.lock().finish(channel.coordinator.node, channel.attempt);
         }
         worker.running.fetch_sub(ask.shard_requests.len(), Ordering::Relaxed);
     }

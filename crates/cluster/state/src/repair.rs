@@ -132,7 +132,8 @@ impl<'a> Planner<'a> {
         shard.replicas.iter().all(|replica| self.health(replica.node) == Health::Alive)
     }
 
-    /// Adding a replica gives way to replacing a dead one, since the larger majority may be out of reach.
+    /// Adding a replica is put off while a dead one needs replacing, since a majority of the larger set might
+    /// be out of reach.
     fn should_cancel(&self, shard: &ShardState, moving: Move) -> bool {
         let is_dead = |replica: &ReplicaAssignment| self.health(replica.node) == Health::Dead;
         is_dead(&moving.to)

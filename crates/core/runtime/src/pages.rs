@@ -43,6 +43,7 @@ pub fn prefer_huge_pages<T>(buffer: &[T]) {
 fn advise<T>(memory: &[T], advice: Advice) {
     let lead = memory.as_ptr().addr() % rustix::param::page_size();
     let page = memory.as_ptr().wrapping_byte_sub(lead).cast_mut().cast();
-    // SAFETY: neither advice above changes a byte or a mapping, whatever the range.
+    // SAFETY: this is called only with `WillNeed` and `LinuxHugepage`. Neither changes a byte or a mapping,
+    // whatever the range.
     _ = unsafe { madvise(page, lead + size_of_val(memory), advice) };
 }

@@ -3,7 +3,7 @@
 //! | bytes | what |
 //! |---|---|
 //! | 4 | `TLG1`: magic and version |
-//! | 8 | the frame's place in its file, from 0 |
+//! | 8 | the frame's sequence number in its file, from 0 |
 //! | 8 | the payload's length |
 //! | 4 | CRC-32 of the payload |
 //! | 4 | CRC-32 of the 24 bytes above |

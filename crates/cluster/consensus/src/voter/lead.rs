@@ -43,7 +43,8 @@ impl Voter {
         }
         let committed = raft.metrics().borrow_watched().local_committed.next_index();
         let logged = self.store.read(|image| image.last()).next_index();
-        // A leader that has just started doesn't know yet how much of its log is committed.
+        // The limit applies only once this leader is established. One that has just started doesn't know yet
+        // how much of its log is committed.
         let is_established = self
             .context
             .liveness

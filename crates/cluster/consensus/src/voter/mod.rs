@@ -226,7 +226,8 @@ impl Voter {
         let mut stall_timeout = STALL;
         let mut led_at = Instant::now();
         while !self.may_support(self.store.read(|image| image.last())) {
-            // A recovery deposes the leader, so it is done again only when there is none.
+            // A recovery deposes the leader, so the node recovers again only when there has been no leader
+            // for a while.
             if self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some()
                 || self.store.failure().is_some()
             {

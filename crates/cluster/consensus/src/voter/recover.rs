@@ -156,7 +156,7 @@ impl Voter {
 
     async fn record_founding(&self) {
         while let Err(error) = self.store.bootstrap_state().raise(Tip::FIRST).await {
-            self.state.lock().recovering = Some(format!("its disk: writing the founding mark: {error}"));
+            self.state.lock().recovering = Some(format!("its disk: writing the bootstrap state: {error}"));
             sleep(DISK_RETRY).await;
         }
     }
@@ -174,7 +174,7 @@ impl Voter {
             if let Some(changed_at) = changed_at
                 && let Err(error) = self.store.bootstrap_state().raise(changed_at.into()).await
             {
-                tracing::debug!(%error, "can't write the mark");
+                tracing::debug!(%error, "can't write the bootstrap state");
             }
             // Waking with each announcement, and not on a separate timer, saves an idle voter a wake-up.
             _ = timeout(2 * ANNOUNCE_INTERVAL, announcements.changed()).await;

@@ -26,7 +26,7 @@ struct NetworkState {
     muted: Option<NodeId>,
     /// Pairs that can't reach each other, the lower first.
     broken: BTreeSet<(NodeId, NodeId)>,
-    /// How much later all that a node sends arrives.
+    /// The extra delay on everything that a node sends.
     delays: BTreeMap<NodeId, Duration>,
     /// The time that each byte takes to reach a node, in a request or in a reply.
     slow_links: BTreeMap<NodeId, Duration>,
@@ -215,7 +215,7 @@ impl Cluster {
         Ok(self.log(node).commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await??)
     }
 
-    /// Every node must read the same cluster state, with this many collections.
+    /// Asserts that every node reads the same collections, and that there are `count` of them.
     pub async fn expect_collections(&self, count: usize) {
         self.wait_ready().await;
         let mut seen = Vec::new();

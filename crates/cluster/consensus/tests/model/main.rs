@@ -1,4 +1,5 @@
-//! An exhaustive check of voter recovery in small scopes, and that each of its rules is needed.
+//! An exhaustive check of voter recovery in small clusters. It also shows that each rule of recovery is
+//! needed.
 
 mod node;
 mod scope;
@@ -35,7 +36,7 @@ const FIVE: Scope = Scope {
     rounds: &[0b01111, 0b10000],
     without: None,
 };
-/// Node 3 takes the place of node 2, and a disk goes back at any moment of that.
+/// Node 3 replaces node 2, and at any moment of that, one disk may be replaced by an old copy.
 const REPLACED: Scope = Scope {
     groups: &[0b0111, 0b1011],
     restarts: &[(0, Old)],

@@ -24,7 +24,7 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Disk {
     Same,
-    /// As it was just after the founding.
+    /// A copy of the disk from just after the cluster was founded.
     Old,
     Empty,
 }
@@ -40,12 +40,12 @@ pub type Stage = usize;
 pub struct Scope {
     /// The founding voters, and each group that may succeed them. Those yet to vote are learners.
     pub groups: &'static [Nodes],
-    /// Each may happen once, in this order.
+    /// The restarts that may happen, each at most once and in this order.
     pub restarts: &'static [(usize, Disk)],
     pub candidates: &'static [usize],
     pub campaigns: u8,
-    /// Whom a round of recovery may reach in one step. If there are none, it reaches one node at a
-    /// time, and any other step may come between.
+    /// The sets of nodes that a round of recovery may reach in one step. If there are none, a round reaches
+    /// one node at a time, and any other step may come in between.
     pub rounds: &'static [Nodes],
     pub without: Option<Rule>,
 }

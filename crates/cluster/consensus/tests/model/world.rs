@@ -1,8 +1,8 @@
-//! The production recovery over an abstract Raft.
+//! Runs the production code for recovery over a simplified Raft.
 //!
-//! Raft is cut down to votes, logs and majorities: each leader adds one entry, and one for each step
-//! of a change of voters, and gives a follower its whole log in one step. A message takes effect when
-//! it is sent or never; but a candidate or leader counts a reply for good, even after its sender has
+//! Raft is reduced to votes, logs and majorities. Each leader adds one entry, and one more for each step of a
+//! change of voters, and gives a follower its whole log in one step. A message takes effect either when it is
+//! sent or never. A candidate or a leader counts a reply for good, even after the node that sent it has
 //! forgotten it.
 
 use std::collections::BTreeSet;
@@ -42,8 +42,8 @@ pub enum Action {
 impl Scope {
     fn restart(&self, world: &mut World) -> Option<()> {
         let &(node, disk) = self.restarts.get(world.restarts)?;
-        // The fault model: an old disk is the only one that has forgotten, until it has caught up.
-        // Former voters don't count, for they never do.
+        // The fault model: while a voter with an old disk is catching up, no other voter may have forgotten
+        // anything. Former voters are exempt, since they never catch up.
         let counts = |node, disk| disk != Disk::Same && has(self.members(world.committed_stage()), node);
         let is_behind = |&&(other, disk): &&(usize, Disk)| {
             other != node && counts(other, disk) && world.nodes[other].integrity() != Integrity::Verified
@@ -79,7 +79,8 @@ impl Scope {
         let node = &mut world.nodes[asker];
         node.role = match recovery.next(ask, &reports) {
             None if is_open => Role::Recovering(ask, reports),
-            // An outsider asks again whenever some node takes it for a member.
+            // A node that is not a member starts again, as a real one does whenever another node treats it as
+            // a member.
             None | Some(RecoveryStep::Outside) => Role::Recovering(ask, VoterReports::new()),
             Some(RecoveryStep::Ask(next)) => Role::Recovering(next, VoterReports::new()),
             Some(RecoveryStep::Found) => {

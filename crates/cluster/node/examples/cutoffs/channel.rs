@@ -31,7 +31,8 @@ impl Channel {
     ];
 
     pub fn carry(self, network: &Arc<LocalNetwork>, to: NodeId, frame: Bytes) {
-        // Only orders are decoded, so that the hits are not paid for twice. A frame's tag follows two bytes.
+        // Only orders are decoded, so that the cost of decoding hits is not measured twice. The name of a
+        // frame's variant starts at its third byte.
         let is_order = frame.get(2..).is_some_and(|rest| rest.starts_with(b"Order"));
         let Some(Frame::Order(attempt, order)) = is_order.then(|| decode(&frame)).flatten() else {
             return network.send(to, frame);

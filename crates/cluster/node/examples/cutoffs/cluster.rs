@@ -24,7 +24,7 @@ const SCAN_THREADS: usize = 8;
 const DOCUMENTS_A_WRITE: u64 = 10_000;
 const WRITES_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(200);
-/// The last checkpoint is due by then.
+/// The wait after loading, by the end of which the last checkpoint has been written.
 const SETTLING: Duration = Duration::from_secs(21);
 /// Merges have ended once a second takes less CPU than this, for each node.
 const IDLE_CPU: Duration = Duration::from_millis(10);
@@ -95,7 +95,8 @@ async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Re
 fn config(id: NodeId, engine: Engine) -> Config {
     let name = format!("n{id}");
     let mut settings = Settings::default();
-    // The channel acts on plain orders, and relays would not change what is in them.
+    // Relays are turned off, because the channel recognises only orders that are sent directly. They would
+    // not change what the orders say.
     settings.log.direct_nodes = usize::MAX;
     // Even these small shards get cutoffs, so that their cost is seen.
     settings.search.reporting_rows = 0;

@@ -22,19 +22,20 @@ use tideline_search::Options;
 use channel::Channel;
 use cluster::{COLLECTION, Cluster};
 
-/// As in the program.
+/// The same allocator as in the real program.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const DEPTHS: [u32; 3] = [10, 1000, 10_000];
 const WORDS: u32 = 60;
-/// Rounds of searches beyond these take only the plain channel. They are there to count repairs.
+/// Only this many rounds of searches are run on every channel. The later ones use the plain channel, and
+/// serve to count repairs.
 const COMPARED: usize = 10;
 
 #[derive(Default)]
 struct Costs {
     profiles: Vec<Profile>,
-    /// The search's own task. Decoding frames and the wire are not in it.
+    /// The CPU time of the search's own task, which excludes the transport and the decoding of frames.
     coordinator: Duration,
     cpu: Duration,
     access_filter: Duration,

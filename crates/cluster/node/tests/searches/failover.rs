@@ -61,7 +61,8 @@ async fn a_slow_node_is_hedged_and_then_avoided() {
     }
 }
 
-/// One search meets the fault, and no other in 20 s. Once it is over, the node is used again.
+/// Asserts that the first search runs into the fault, that no other does in the next 20 s, and that the node
+/// is used again once the fault is over.
 async fn only_one_search_meets(fault: fn(Packet) -> Vec<(Duration, Bytes)>) {
     let mut cluster = Cluster::start(1, 3).await;
     let search = cluster.vector_search();

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{CASES, Cluster, Packet};
 
 const NODES: usize = 12;
-/// What a search costs the one link that all orders share.
+/// All orders share one simulated link, and each search occupies it for this long.
 const SERVICE: Duration = Duration::from_millis(20);
 const GOAL: Duration = Duration::from_secs(1);
 
@@ -40,7 +40,8 @@ fn narrow(cluster: &Cluster, is_lost: impl Fn(&Packet) -> bool + Send + 'static)
     });
 }
 
-/// Three times what the link can carry. Says how long each search took, and how it failed.
+/// Sends searches at three times the rate that the link can carry. Returns how long each took, and its error
+/// if it failed.
 async fn flood(cluster: &Cluster, search: &Search, searches: u32) -> Vec<(Duration, Option<ErrorCode>)> {
     let expected = &cluster.check(0, search).await.hits;
     let one = async |number: u32| {

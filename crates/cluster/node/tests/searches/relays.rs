@@ -35,7 +35,8 @@ pub fn is_on_the_grid(&(from, to): &(u32, u32)) -> bool {
     (from - 1) / 4 == (to - 1) / 4 || (from - 1) % 4 == (to - 1) % 4
 }
 
-/// How long a checked search takes on the paused clock, and how many shards it moves.
+/// Runs a search and checks its answer. Returns its duration in simulated time, and how many shards it moved
+/// to other replicas.
 async fn timed(cluster: &mut Cluster) -> (Duration, u32) {
     let search = cluster.vector_search();
     let began = Instant::now();
@@ -114,7 +115,7 @@ async fn a_false_report_that_a_node_is_unreachable_changes_no_answer() {
     let mut cluster = Cluster::of(NODES, 1, 3).await;
     let mut failovers = 0;
     for accused in (1..=NODES).map(NodeId) {
-        // Each relay says so just before it passes on its first reply.
+        // Each relay makes the false report just before it passes on its first reply.
         let mut liars = BTreeSet::new();
         cluster.tamper(move |packet| {
             let is_reply = matches!(packet.frame, Frame::Relayed { to, .. } if to == packet.to && to.0 == 13);

@@ -1,9 +1,9 @@
 //! The frames that a scan ends with. The proof repairs most mistakes here, so searches don't show them.
 
 use tideline_model::{RankKey, ShardHits, ShardId};
-use tideline_protocol::{NodeRequest, NodeScan, Pruning, Reply, ShardRequest};
+use tideline_protocol::{NodeScan, Pruning, Reply};
 
-use crate::world::{SNAPSHOT, key};
+use crate::world::{key, one_shard_request};
 
 const PAGE: usize = 2;
 
@@ -12,17 +12,7 @@ fn at(score: u8) -> RankKey {
 }
 
 fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
-    let ask = NodeRequest {
-        scope: None,
-        client: Default::default(),
-        lineage: Default::default(),
-        is_watched: false,
-        collection: Default::default(),
-        snapshot: SNAPSHOT,
-        task: Default::default(),
-        pruning,
-        shard_requests: vec![ShardRequest::default()],
-    };
+    let ask = one_shard_request(pruning);
     let mut scan = NodeScan::new(Default::default(), &ask, 10);
     advice.iter().for_each(|&score| scan.advise(&at(score)));
     scan

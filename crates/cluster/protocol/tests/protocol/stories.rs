@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use tideline_model::{Error, ErrorCode, NodeId, ShardId, Snapshot};
-use tideline_protocol::{
-    AttemptId, Frame, NodeRequest, Order, Pruning, Reply, ScoringBasis, ShardRequest, TaskTable,
-};
+use tideline_protocol::{AttemptId, Frame, Order, Pruning, Reply, ScoringBasis, TaskTable};
 
-use crate::world::{COORDINATOR, Corpus, Packet, ROUND, SNAPSHOT, Scan, World, key};
+use crate::world::{COORDINATOR, Corpus, Packet, ROUND, Scan, World, key, one_shard_request};
 
 /// Shards of 64 documents, whose scores are spread evenly over the shards and over the scan.
 fn world(shards: u32, nodes: u32, replicas: u32, k: u32) -> World {
@@ -189,18 +187,7 @@ fn a_node_forgets_a_coordinator_that_went_quiet() {
 
 #[test]
 fn a_full_task_table_refuses() {
-    let shard_requests = vec![ShardRequest::default()];
-    let ask = NodeRequest {
-        scope: None,
-        client: Default::default(),
-        lineage: Default::default(),
-        is_watched: false,
-        collection: Default::default(),
-        snapshot: SNAPSHOT,
-        task: Default::default(),
-        pruning: Pruning::Proven(None),
-        shard_requests,
-    };
+    let ask = one_shard_request(Pruning::Proven(None));
     let replies = TaskTable::<Scan>::new(0).handle_order(
         COORDINATOR,
         AttemptId::default(),

@@ -9,13 +9,28 @@ use tideline_model::{
     Statistics,
 };
 use tideline_protocol::{
-    AttemptId, Frame, NodeScan, Order, Ranked, Ranker, RankingGoal, Reply, Round, RoundId, RoundPlan,
-    RunningTask, ScoringBasis, ShardRequest, ShardTarget, TaskTable,
+    AttemptId, Frame, NodeRequest, NodeScan, Order, Pruning, Ranked, Ranker, RankingGoal, Reply, Round,
+    RoundId, RoundPlan, RunningTask, ScoringBasis, ShardRequest, ShardTarget, TaskTable,
 };
 
 pub const COORDINATOR: NodeId = NodeId(100);
 pub const ROUND: RoundId = RoundId { boot_id: 7, number: 3 };
 pub const SNAPSHOT: Snapshot = Snapshot(5);
+
+/// A request for one shard.
+pub fn one_shard_request(pruning: Pruning) -> NodeRequest {
+    NodeRequest {
+        lineage: Default::default(),
+        collection: Default::default(),
+        snapshot: SNAPSHOT,
+        scope: None,
+        task: Default::default(),
+        pruning,
+        is_watched: false,
+        shard_requests: vec![ShardRequest::default()],
+        client: Default::default(),
+    }
+}
 
 pub fn key(score: f32, id: &str) -> RankKey {
     RankKey { score: Score::new(score), id: id.into() }

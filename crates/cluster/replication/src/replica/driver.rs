@@ -133,7 +133,8 @@ impl ReplicaDriver {
                 let message = format!("no peer in reach has write {}", missing.number);
                 return Err(Error::new(ErrorCode::ShardUnavailable, message));
             }
-            // A peer that was itself copied has the write in its checkpoint, and never saw the part.
+            // A peer that was itself rebuilt from a copy never saw the part, but has the write in its
+            // checkpoint.
             index = self.copy(goal, missing.number).await.map_err(|error| missing.qualify(error))?;
         }
         // A copy may be ahead of this node's cluster state. That is fine if the state merely lags, and the

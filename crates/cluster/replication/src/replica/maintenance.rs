@@ -79,7 +79,8 @@ impl Replication {
             replica.grown.notified().await;
             while let Err(error) = self.merge(&replica).await {
                 self.recover_from(&replica, "merge", error).await;
-                // A checkpoint ends the pause early, since it may have saved a purge.
+                // A new checkpoint ends the pause early, since it may include a purge whose documents must
+                // now be erased.
                 _ = timeout(RETRY_MERGE_AFTER, replica.grown.notified()).await;
             }
         }

@@ -86,11 +86,11 @@ impl ReplicaDriver {
             }
         };
         // More than this would not fit in the cache, and would take disk space that the copy may need.
-        let room = self.node.settings.memory_bytes / COPIES_AT_ONCE as u64;
+        let max_bytes = self.node.settings.memory_bytes / COPIES_AT_ONCE as u64;
         let mut bytes = 0;
         let fits = |write: &PendingWrite| {
             bytes += write.bytes;
-            bytes <= room
+            bytes <= max_bytes
         };
         let writes: Vec<PendingWrite> = goal.shard.pending_after(after).copied().take_while(fits).collect();
         stream::iter(writes).for_each_concurrent(READ_AHEAD, fetch).await;

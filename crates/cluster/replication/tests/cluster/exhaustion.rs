@@ -94,7 +94,7 @@ async fn an_abandoned_part_does_not_keep_what_is_purged() {
 
 const RESERVE_BYTES: u64 = 100_000;
 
-/// Each shard ends up in one file.
+/// Settings with a small reserve, under which each shard ends up in a single file.
 fn with_small_disks() -> Settings {
     let index = tideline_index::Settings::default();
     Settings { index, reserve_bytes: RESERVE_BYTES, ..with_lasting_parts() }
@@ -114,7 +114,7 @@ async fn with_bulky_shards() -> Cluster {
     cluster
 }
 
-/// One document of each shard.
+/// A write that purges one document from each shard.
 fn purge_in_both_shards() -> Write {
     let ids = || (0..).map(|number| tideline_model::DocId::from(format!("d{number}")));
     let first_in = |shard| Change::Purge(ids().find(|id| id.shard(2).0 == shard).unwrap());
@@ -125,7 +125,8 @@ fn has_failed(cluster: &Cluster, node: u32, task: &'static str, code: ErrorCode)
     cluster.node(node).env.failures.counts().contains_key(&(task, code))
 }
 
-/// Node 3 misses a purge, and returns with so many percent of its data's size free beyond the reserve.
+/// Node 3 misses a purge, and so has to copy both shards when it returns. Its free space beyond the reserve
+/// is `percent` of the size of its data.
 async fn rejoin_with_free_percent(percent: u64) -> Cluster {
     let mut cluster = with_bulky_shards().await;
     // The disk is copied instead of losing power, since a power loss could bring deleted parts back.

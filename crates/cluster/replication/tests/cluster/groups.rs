@@ -15,7 +15,8 @@ fn one_document(id: &str, text: &str) -> Write {
     Write { changes: vec![Change::Upsert(document)] }
 }
 
-/// With the default thresholds, since the small ones let only a few writes be under way.
+/// A cluster with the default settings, because the small ones allow only a few writes to be under way at
+/// once.
 async fn cluster() -> Cluster {
     Cluster::with(Settings::default(), 3).await
 }

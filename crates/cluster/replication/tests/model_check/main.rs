@@ -54,7 +54,7 @@ const QUIET: Scenario = Scenario {
     writes: 1,
     ticks: 0,
     failures: 0,
-    // Nodes 2 and 3 are alike, so one of them is enough to fail.
+    // Nodes 2 and 3 are interchangeable, so it is enough to let one of them fail.
     fails_by: &[Crash(NODES[0]), LoseDisk(NODES[0]), Crash(NODES[1]), LoseDisk(NODES[1])],
     moves: 0,
     adds_replica: false,
@@ -73,7 +73,7 @@ const MOVE_AGAIN: Scenario = Scenario { moves: 2, late_report: true, saves_at_on
 const ADDITION: Scenario = Scenario { adds_replica: true, ..MOVE };
 const FAILING_ADDITION: Scenario = Scenario { adds_replica: true, ..FAILING_MOVE };
 
-/// What the scenarios above leave out, so that they are quick.
+/// Checks the cases that the scenarios above leave out in order to be quick.
 #[test]
 #[ignore = "takes minutes"]
 fn wider_moves_are_safe() {

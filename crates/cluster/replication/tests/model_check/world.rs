@@ -43,7 +43,8 @@ pub enum Rule {
 #[derive(Clone, Copy)]
 pub struct Scenario {
     pub writes: u8,
-    /// With ticks, parts expire after two positions, or sooner if a holder asks; without, never.
+    /// How many ticks the log may get. If there are any, parts expire after two positions, or sooner if a
+    /// holder asks. If there are none, parts never expire.
     pub ticks: u64,
     /// Crashes and lost disks. A disk is lost only when the last one to be lost has rejoined.
     pub failures: u8,
@@ -65,7 +66,7 @@ pub enum Step {
     Store(u8, NodeId),
     Commit(u8),
     Tick,
-    /// A holder gives up on a write, however soon.
+    /// A holder asks the log to expire a write, which it may do at any moment.
     Expire(u8),
     Collect(NodeId, StateSeen),
     Replay(NodeId),
@@ -90,7 +91,7 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum StateSeen {
     Fresh,
-    /// From just before the last write.
+    /// The cluster state from just before the last write.
     Stale,
 }
 
@@ -159,7 +160,8 @@ impl World {
         self.committed.iter().map(|(_, write)| write).collect::<BTreeSet<_>>().len() == self.committed.len()
     }
 
-    /// All writes are trimmed and collected, after all failures and moves.
+    /// Whether all failures and moves have happened, and all writes have been trimmed and their parts
+    /// deleted.
     pub fn is_finished(&self, scenario: &Scenario) -> bool {
         let has_moved = self.shard().replicas.iter().any(|replica| replica.node == NEWCOMER);
         (self.committed.len(), self.failures, self.moves)
@@ -230,7 +232,8 @@ impl World {
 
     fn store(&mut self, scenario: &Scenario, write: u8, id: NodeId) -> Option<()> {
         let incarnation = self.active(id)?;
-        // Writes are alike, so they begin in order. A store after the commit acts like a fetch.
+        // The writes are interchangeable, so they begin in order. Storing a part after its commit is left
+        // out, because it acts like a fetch.
         if write > self.attempts.len() as u8 || self.committed.iter().any(|done| done.1 == write) {
             return None;
         }
@@ -243,7 +246,7 @@ impl World {
         Some(())
     }
 
-    /// It may come at any time, and more than once.
+    /// Delivers a write's commit, which may happen at any time and more than once.
     fn commit(&mut self, scenario: &Scenario, write: u8) -> Option<()> {
         let (mut expires, holders) = self.attempts.get(&write)?.clone();
         let mut holders: Vec<_> = holders.into_iter().collect();
@@ -348,7 +351,8 @@ impl World {
             _ if is_hasty => self.shard().moving?.through,
             _ => node.durable,
         };
-        // That a replica holds nothing matters only to a move that began before any write.
+        // Reports of an empty checkpoint are left out, to save states. They matter only to a move that began
+        // before any write.
         let matters = durable > Snapshot(0)
             || self.shard().moving.is_some_and(|it| it.through == durable && it.from != Some(id));
         let progress = CheckpointProgress { shard: SHARD, since: self.shard().holder(id)?.since, durable };

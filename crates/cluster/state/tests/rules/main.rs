@@ -185,7 +185,8 @@ fn parts_expire_by_commands_that_take_effect() {
     let late = story.commit_on(&[1, 2]);
     story.tick(3);
     assert_eq!(story.commit(&late), Err(Refusal::Expired));
-    // Refusals lengthen the log but leave the position, which is all that a coordinator can see.
+    // Refused commands make Raft's log longer, but don't advance the position, which is all that a
+    // coordinator can see. So they must not expire its write.
     for _ in 0..10 {
         story.commit(&late).unwrap_err();
     }
