@@ -30,7 +30,7 @@ different things in different crates. Each word now has one meaning.
 | | a recovering voter's floor | `RecoveryTarget` |
 | | `Ask`, `Report`, `Memory` (`Doubtful`, `Sound`) | `RecoveryRequest`, `VoterReport`, `Integrity` (`Unverified`, `Verified`) |
 | | `Doubt`, deafness, heir, peace | `Suspicion`, `AppendPause`, successor, grace period |
-| `replication` | `Budget`, `Shares`, `Loan` | `InFlightLimit`, `PeerLimits`, `Permit` |
+| `replication` | `Budget`, `Shares`, `Loan` | `InFlightLimit`, `PeerLimits`, `Charge` |
 | | roster, room, turns | `ReplicaTable`, `SpaceReservations`, `WorkLimits` |
 | | `Follower`, `Tally`, `Share`, `Stretch` | `ReplicaDriver`, `QuorumTracker`, `ShardChanges`, `HistoryRange` |
 | | admit a part, gather, `Run` | decode a part, apply in batches, `ApplyBatch` |
@@ -39,7 +39,7 @@ different things in different crates. Each word now has one meaning.
 | | `Desk`, `Job`, obey | `TaskTable`, `RunningTask`, handle an order |
 | | `Ask`, `Part`, `Target`, `Plan` | `NodeRequest`, `ShardRequest`, `ShardTarget`, `RoundPlan` |
 | | `Basis`, `Batch`, `Spread`, `Progress` | `ScoringBasis`, `ReplyBatch`, `Multicast`, `ScanProgress` |
-| | `Client`, `Fault`, `Leaders`, life | `Requester`, `AttemptFault`, `CutoffEstimator`, boot id |
+| | `Client`, `Fault`, `Goal`, `Leaders`, life | `Requester`, `AttemptFault`, `RankingGoal`, `CutoffEstimator`, boot id |
 | | patience, a patient round | timeout, a round with long timeouts |
 | `node` | notary, custody, `Writer` | `ReceiptSigner`, retention, `WriteTarget` |
 

@@ -1,11 +1,10 @@
 //! Limits on the memory that writes in progress may hold.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_runtime::{ByteAccount, Charge};
 
 /// What each request counts besides its own bytes, so that the number of small requests is bounded too.
 const OVERHEAD_BYTES: u64 = 64 << 10;
@@ -15,7 +14,7 @@ const LEAST_SHARE_BYTES: u64 = 16 * OVERHEAD_BYTES;
 /// Limits the total size of the requests in progress. A request that is alone is accepted whatever its size.
 pub(crate) struct InFlightLimit {
     limit_bytes: u64,
-    used_bytes: Arc<AtomicU64>,
+    in_flight: ByteAccount,
 }
 
 /// Limits the bytes on their way to peers. No peer may hold more than is still free of the total, so peers
@@ -23,52 +22,41 @@ pub(crate) struct InFlightLimit {
 pub(crate) struct PeerLimits {
     for_one_bytes: u64,
     for_all_bytes: u64,
-    all: InFlightLimit,
-    each: Mutex<BTreeMap<NodeId, InFlightLimit>>,
-}
-
-/// Returns its bytes when dropped.
-pub(crate) struct Permit {
-    bytes: u64,
-    used_bytes: Arc<AtomicU64>,
+    all: ByteAccount,
+    each: Mutex<BTreeMap<NodeId, ByteAccount>>,
 }
 
 impl InFlightLimit {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, used_bytes: Arc::default() }
+        Self { limit_bytes, in_flight: ByteAccount::default() }
     }
 
-    /// Fails with `overloaded`.
-    pub fn try_acquire(&self, bytes: u64) -> Result<Permit> {
-        let bytes = bytes + OVERHEAD_BYTES;
-        let before = self.used_bytes.fetch_add(bytes, Relaxed);
-        let permit = Permit { bytes, used_bytes: self.used_bytes.clone() };
-        if before > 0 && before + bytes > self.limit_bytes {
-            return Err(Error::new(ErrorCode::Overloaded, "too many writes are in progress"));
-        }
-        Ok(permit)
+    /// Counts a request of `bytes` until the charge is dropped, or fails with `overloaded`.
+    pub fn try_acquire(&self, bytes: u64) -> Result<Charge> {
+        charge_request(&self.in_flight, bytes, self.limit_bytes)
     }
 }
 
 impl PeerLimits {
     pub fn new(for_one_bytes: u64, for_all_bytes: u64) -> Self {
-        Self { for_one_bytes, for_all_bytes, all: InFlightLimit::new(u64::MAX), each: Mutex::default() }
+        Self { for_one_bytes, for_all_bytes, all: ByteAccount::default(), each: Mutex::default() }
     }
 
-    /// Fails with `overloaded`.
-    pub fn try_acquire(&self, peer: NodeId, bytes: u64) -> Result<[Permit; 2]> {
+    /// Counts a request of `bytes` to `peer` until the charges are dropped, or fails with `overloaded`.
+    pub fn try_acquire(&self, peer: NodeId, bytes: u64) -> Result<[Charge; 2]> {
         let mut each = self.each.lock();
-        let free_bytes = self.for_all_bytes.saturating_sub(self.all.used_bytes.load(Relaxed));
-        let share = each.entry(peer).or_insert_with(|| InFlightLimit::new(0));
-        share.limit_bytes = free_bytes.max(LEAST_SHARE_BYTES).min(self.for_one_bytes);
-        Ok([share.try_acquire(bytes)?, self.all.try_acquire(bytes)?])
+        let free_bytes = self.for_all_bytes.saturating_sub(self.all.bytes());
+        let limit_bytes = free_bytes.max(LEAST_SHARE_BYTES).min(self.for_one_bytes);
+        let to_peer = charge_request(each.entry(peer).or_default(), bytes, limit_bytes)?;
+        let to_all = self.all.charge(to_peer.bytes());
+        Ok([to_peer, to_all])
     }
 }
 
-impl Drop for Permit {
-    fn drop(&mut self) {
-        self.used_bytes.fetch_sub(self.bytes, Relaxed);
-    }
+fn charge_request(account: &ByteAccount, request_bytes: u64, limit_bytes: u64) -> Result<Charge> {
+    let bytes = request_bytes + OVERHEAD_BYTES;
+    let charge = account.charge_if(bytes, |in_flight| in_flight == 0 || in_flight + bytes <= limit_bytes);
+    charge.ok_or_else(|| Error::new(ErrorCode::Overloaded, "too many writes are in progress"))
 }
 
 #[cfg(test)]

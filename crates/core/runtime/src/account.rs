@@ -28,8 +28,13 @@ impl ByteAccount {
 
     /// Adds `bytes` to the account, or returns `None` if the sum would then exceed `limit_bytes`.
     pub fn charge_within(&self, bytes: u64, limit_bytes: u64) -> Option<Charge> {
-        let add = |sum: u64| sum.checked_add(bytes).filter(|&sum| sum <= limit_bytes);
-        self.0.fetch_update(Relaxed, Relaxed, add).ok()?;
+        self.charge_if(bytes, |sum| sum.checked_add(bytes).is_some_and(|sum| sum <= limit_bytes))
+    }
+
+    /// Adds `bytes` to the account if `has_room` accepts its current sum. The test and the addition are one atomic
+    /// step.
+    pub fn charge_if(&self, bytes: u64, has_room: impl Fn(u64) -> bool) -> Option<Charge> {
+        self.0.fetch_update(Relaxed, Relaxed, |sum| has_room(sum).then(|| sum + bytes)).ok()?;
         Some(Charge { account: self.clone(), bytes })
     }
 }
