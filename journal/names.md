@@ -42,6 +42,17 @@ different things in different crates. Each word now has one meaning.
 | | `Client`, `Fault`, `Goal`, `Leaders`, life | `Requester`, `AttemptFault`, `RankingGoal`, `CutoffEstimator`, boot id |
 | | patience, a patient round | timeout, a round with long timeouts |
 | `node` | notary, custody, `Writer` | `ReceiptSigner`, retention, `WriteTarget` |
+| `consensus` | `Machine`, `Record`, `Request`, `Status` | `StateMachine`, `JournalRecord`, `LogRequest`, `LogStatus` |
+
+The grid of relays and the forwarded calls moved from `consensus` to a new crate, `routing`. They had been part of the log only
+because the log knows which nodes exist and which are silent, and it now tells a `Router` both. We did not put them in `transport`,
+because the simulation replaces that crate's network and should still run the real routing. One tie remains: a forwarded call
+travels as a request to the log's service, since giving it a service of its own would have kept older nodes from relaying.
+
+Two places limit what one peer may hold to what is still free: the queues of frames in `transport`, and the writes in flight in
+`replication`. We left them apart. They have one expression in common, and differ in what they do at the limit: the first drops
+a frame once its queue is full, while the second refuses a request that would not fit. The counter and guard in `replication`
+were a real copy, of `ByteAccount`, and are gone.
 
 ## The engine, the API and the programs
 

@@ -32,8 +32,8 @@ const KEPT_FOR: Duration = Duration::from_secs(40);
 pub async fn accept(context: &Context, source: NodeId, update: LogUpdate, limit: Duration) -> bool {
     let Some(head) = context.tail.accept(update) else { return true };
     context.catch_up_target.send_replace(Some((source, head)));
-    let mut cluster_states = context.tail.changes();
-    timeout(limit, cluster_states.wait_for(|cluster_state| cluster_state.position() >= head)).await.is_ok()
+    let mut changes = context.tail.changes();
+    timeout(limit, changes.wait_for(|state| state.position() >= head)).await.is_ok()
 }
 
 /// The task that downloads whatever [`accept`] has found missing.

@@ -4,7 +4,6 @@
 //! nodes hang below the voters, with `fan_out` children to a parent. So the leader's work doesn't grow with
 //! the cluster. A node whose parent fails follows another node for a while.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use crate::context::Context;
 use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER};
 use crate::message::{Follow, Followed, LogRequest};
 use crate::routes::DETOUR;
+use crate::tree::path_to_leader;
 
 /// A poll is answered after this long even if there is nothing new.
 const LONG_POLL_HOLD: Duration = Duration::from_millis(750);
@@ -33,7 +33,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// over.
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
-    let mut cluster_states = context.tail.changes();
+    let mut changes = context.tail.changes();
     let mut announcements = context.liveness.announcement.subscribe();
     // A stale announcement is not passed on, so it must not end the wait either.
     let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
@@ -50,7 +50,7 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     let news = async {
         tokio::select! {
             biased;
-            _ = cluster_states.wait_for(|cluster_state| cluster_state.position() > follow.position), if is_prompt => {}
+            _ = changes.wait_for(|state| state.position() > follow.position), if is_prompt => {}
             _ = announcements.wait_for(|announcement| announcement.as_ref().is_some_and(is_news)) => {}
         }
     };
@@ -83,10 +83,10 @@ pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, want
 
 /// Runs `pull` until it ends, or until the cluster state has reached `wanted` by any means.
 pub async fn unless_reached(context: &Context, wanted: Snapshot, pull: impl Future<Output = ()>) {
-    let mut cluster_states = context.tail.changes();
+    let mut changes = context.tail.changes();
     tokio::select! {
         biased;
-        _ = cluster_states.wait_for(|cluster_state| cluster_state.position() >= wanted) => {}
+        _ = changes.wait_for(|state| state.position() >= wanted) => {}
         () = pull => {}
     }
 }
@@ -138,21 +138,13 @@ impl Follower {
 
     /// The nodes to poll, best first. The list is empty for the leader itself.
     fn sources(&self) -> Vec<NodeId> {
-        let Context { me, liveness, tail, config, .. } = &*self.context;
+        let Context { me, liveness, .. } = &*self.context;
         let leader = liveness.leader().map(|leader| leader.node);
         if leader == Some(*me) && liveness.recent_announcement(SOURCE_TIMEOUT).is_some() {
             return Vec::new();
         }
-        let mut sources = Vec::from_iter(leader);
-        if let (Some(leader), Some(announcement)) = (leader, liveness.announcement()) {
-            let voters = announcement.membership.voter_ids().collect();
-            let nodes: Vec<_> = tail.cluster_state().nodes().map(|node| node.spec.id).collect();
-            sources = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
-            // When announcements stop, the leader is the likeliest cause, and also the worst node for
-            // everyone to turn to. Only its own children try it early.
-            let is_child = sources.len() == 1;
-            sources.retain(|&node| !liveness.is_suspect(node) && (is_child || node != leader));
-        }
+        let mut sources = leader.map(|leader| self.ancestors(leader)).unwrap_or_default();
+        // The other voters come next. Each node starts at a different one, so that they share the load.
         let mut others =
             Vec::from_iter(self.context.contacts().into_iter().filter(|id| !sources.contains(id)));
         let offset = me.0 as usize % others.len().max(1);
@@ -164,6 +156,20 @@ impl Follower {
             rest.sort_by_key(|&node| Some(node) != self.last_source);
         }
         sources
+    }
+
+    /// This node's ancestors in the tree, nearest first, without those that seem to have failed.
+    fn ancestors(&self, leader: NodeId) -> Vec<NodeId> {
+        let Context { me, liveness, tail, config, .. } = &*self.context;
+        let Some(announcement) = liveness.announcement() else { return vec![leader] };
+        let voters = announcement.membership.voter_ids().collect();
+        let nodes: Vec<_> = tail.cluster_state().nodes().map(|node| node.spec.id).collect();
+        let mut ancestors = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
+        // When announcements stop, the leader is the likeliest cause, and also the worst node for everyone to
+        // turn to. Only its own children try it early.
+        let is_child_of_leader = ancestors.len() == 1;
+        ancestors.retain(|&node| !liveness.is_suspect(node) && (is_child_of_leader || node != leader));
+        ancestors
     }
 
     /// Polls `source` once, and returns whether it answered.
@@ -192,53 +198,5 @@ impl Follower {
             sleep(POLL_PAUSE).await;
         }
         true
-    }
-}
-
-/// Returns a node's parent, its parent's parent and so on up to the leader. `nodes` must be sorted.
-///
-/// The tree ignores which nodes are alive, so that one failure doesn't give everyone a new parent.
-fn path_to_leader(
-    me: NodeId,
-    leader: NodeId,
-    voters: &BTreeSet<NodeId>,
-    nodes: &[NodeId],
-    fan_out: usize,
-) -> Vec<NodeId> {
-    let mut tree: Vec<NodeId> = voters.iter().copied().filter(|&voter| voter != leader).collect();
-    let roots = tree.len().max(1);
-    tree.extend(nodes.iter().filter(|node| !voters.contains(node)));
-    let mut index = tree.iter().position(|&node| node == me).unwrap_or(tree.len());
-    let mut path = Vec::new();
-    while index >= roots {
-        // The first level below the voters is assigned to them in turn, so that even a small cluster uses
-        // every voter.
-        let rank = index - roots;
-        index = if rank < roots * fan_out { rank % roots } else { rank / fan_out };
-        path.push(tree[index]);
-    }
-    path.push(leader);
-    path
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use super::*;
-
-    #[test]
-    fn a_thousand_nodes_form_a_shallow_tree_that_spares_the_leader() {
-        let nodes: Vec<_> = (1..=1000).map(NodeId).collect();
-        let leader = NodeId(2);
-        let voters = nodes[..5].iter().copied().collect();
-        let mut children = BTreeMap::<NodeId, usize>::new();
-        for &node in nodes.iter().filter(|&&node| node != leader) {
-            let path = path_to_leader(node, leader, &voters, &nodes, 16);
-            assert!(path.len() <= 3 && !path.contains(&node), "{node}: {path:?}");
-            *children.entry(path[0]).or_default() += 1;
-        }
-        assert_eq!(children[&leader], 4);
-        assert_eq!(children.values().max(), Some(&16));
     }
 }

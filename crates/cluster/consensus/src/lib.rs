@@ -29,6 +29,7 @@ mod routes;
 mod state_machine;
 mod store;
 mod tail;
+mod tree;
 mod types;
 mod version;
 mod voter;
@@ -197,13 +198,13 @@ impl Log {
                 LogRequest::Relay { request, position } => {
                     Some(encode(&(self.relay(request, position).await, self.context.liveness.leader())))
                 }
-                LogRequest::CatchUp(ask) => Some(encode(&catch_up::answer(&self.context, ask).await)),
+                LogRequest::CatchUp(request) => Some(encode(&catch_up::answer(&self.context, request).await)),
                 LogRequest::Forward(call) => self.context.router.handle(call).await,
                 LogRequest::Meet(membership) => {
                     self.context.learn_members(&membership);
                     Some(encode(&()))
                 }
-                LogRequest::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),
+                LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
             }
         };

@@ -269,7 +269,7 @@ impl Replication {
         };
         tokio::select! {
             biased;
-            _ = changes.wait_for(|cluster_state| cluster_state.position() >= position) => {}
+            _ = changes.wait_for(|state| state.position() >= position) => {}
             _ = pull => {}
         }
     }

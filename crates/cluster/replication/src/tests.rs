@@ -14,7 +14,7 @@ use crate::parts::Lease::{Committed, Until};
 use crate::parts::{Uncommitted, worth_expiring};
 use crate::quorum::QuorumTracker;
 
-const KEY: ShardRef = ShardRef { collection: CollectionId(10), shard: ShardId(0) };
+const SHARD: ShardRef = ShardRef { collection: CollectionId(10), shard: ShardId(0) };
 const PART: Digest = Digest([1; 32]);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -46,11 +46,11 @@ fn cluster_state_after_purge() -> ClusterState {
     let holders = NODES.map(|node| (node, started(node))).into();
     let ids = Default::default();
     let commit = Commit {
-        collection: KEY.collection,
+        collection: SHARD.collection,
         key: IdempotencyHash::drawn(0),
         digest: PART,
         expires: Snapshot(20),
-        parts: vec![PartCopies { shard: KEY.shard, name: PART, bytes: 1, changes: PART, ids, holders }],
+        parts: vec![PartCopies { shard: SHARD.shard, name: PART, bytes: 1, changes: PART, ids, holders }],
         purges: true,
         ..Commit::default()
     };
@@ -62,7 +62,7 @@ fn cluster_state_after_purge() -> ClusterState {
 fn cluster_state_after_trim() -> ClusterState {
     let mut cluster_state = cluster_state_after_purge();
     for (at, node) in (21..=22).zip(NODES) {
-        let progress = vec![CheckpointProgress { shard: KEY, since: Snapshot(10), durable: Snapshot(20) }];
+        let progress = vec![CheckpointProgress { shard: SHARD, since: Snapshot(10), durable: Snapshot(20) }];
         let report = Command::Report { node, incarnation: started(node), progress, keep: Backlog::default() };
         cluster_state.apply(Snapshot(at), &report).unwrap();
     }
@@ -73,7 +73,7 @@ fn cluster_state_after_trim() -> ClusterState {
 fn a_part_without_a_commit_is_kept_until_its_expiry() {
     let cluster_state = cluster_state_after_purge();
     let other = Digest::default();
-    let kept = [19, 20, 21].map(|expires| Until(Snapshot(expires)).reviewed(KEY, other, &cluster_state));
+    let kept = [19, 20, 21].map(|expires| Until(Snapshot(expires)).reviewed(SHARD, other, &cluster_state));
     assert_eq!(kept, [None, None, Some(Until(Snapshot(21)))]);
 }
 
@@ -82,9 +82,9 @@ fn a_committed_part_is_kept_until_it_is_trimmed() {
     let lease = Committed(Snapshot(20));
     let pending = cluster_state_after_purge();
     let trimmed = cluster_state_after_trim();
-    assert_eq!(Until(Snapshot(20)).reviewed(KEY, PART, &pending), Some(lease));
+    assert_eq!(Until(Snapshot(20)).reviewed(SHARD, PART, &pending), Some(lease));
     assert_eq!(
-        [&pending, &trimmed].map(|cluster_state| lease.reviewed(KEY, PART, cluster_state)),
+        [&pending, &trimmed].map(|cluster_state| lease.reviewed(SHARD, PART, cluster_state)),
         [Some(lease), None]
     );
 }
@@ -93,8 +93,9 @@ fn a_committed_part_is_kept_until_it_is_trimmed() {
 fn a_part_of_an_unknown_collection_is_kept_only_if_the_cluster_state_is_too_old_to_know_it() {
     let mut cluster_state = cluster_state();
     let lease = Until(Snapshot(0));
-    cluster_state.apply(Snapshot(11), &Command::DropCollection(KEY.collection)).unwrap();
-    let review = |id| lease.reviewed(ShardRef { collection: CollectionId(id), ..KEY }, PART, &cluster_state);
+    cluster_state.apply(Snapshot(11), &Command::DropCollection(SHARD.collection)).unwrap();
+    let review =
+        |id| lease.reviewed(ShardRef { collection: CollectionId(id), ..SHARD }, PART, &cluster_state);
     assert_eq!([10, 11, 12].map(review), [None, None, Some(lease)]);
 }
 
@@ -102,10 +103,10 @@ fn a_part_of_an_unknown_collection_is_kept_only_if_the_cluster_state_is_too_old_
 fn only_parts_that_may_hold_what_was_purged_call_for_another_sweep() {
     let leases = [Until(Snapshot(23)), Committed(Snapshot(20)), Committed(Snapshot(21))];
     assert_eq!(
-        leases.map(|lease| lease.may_hold_discarded(KEY, &cluster_state_after_trim())),
+        leases.map(|lease| lease.may_hold_discarded(SHARD, &cluster_state_after_trim())),
         [true, true, false]
     );
-    assert!(!Until(Snapshot(23)).may_hold_discarded(KEY, &cluster_state()));
+    assert!(!Until(Snapshot(23)).may_hold_discarded(SHARD, &cluster_state()));
 }
 
 #[test]
@@ -114,7 +115,7 @@ fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_it_predates_a_purge()
     let overdue_at = Instant::now();
     let expiring = |began: u64, free_bytes, now| {
         let expires = Snapshot(began + settings.part_lifetime);
-        let parts = [Uncommitted { shard: KEY, expires, bytes: 100, overdue_at }];
+        let parts = [Uncommitted { shard: SHARD, expires, bytes: 100, overdue_at }];
         worth_expiring(
             &parts,
             &cluster_state_after_purge(),
@@ -134,14 +135,15 @@ fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_it_predates_a_purge()
 #[test]
 fn a_quorum_is_complete_with_a_majority_whatever_the_rest_say() {
     let cluster_state = cluster_state();
-    let mut quorum = QuorumTracker::new(cluster_state.collection_by_id(KEY.collection).unwrap(), [KEY.shard]);
+    let mut quorum =
+        QuorumTracker::new(cluster_state.collection_by_id(SHARD.collection).unwrap(), [SHARD.shard]);
     let [a, b, c] = NODES;
     quorum.record(a, Ok(started(a))).unwrap();
     quorum.record(b, Err(Error::new(ErrorCode::DiskFull, "no"))).unwrap();
     assert!(!quorum.is_complete());
     quorum.record(c, Ok(started(c))).unwrap();
     assert!(quorum.is_complete());
-    assert_eq!(quorum.holders(KEY.shard), [(a, started(a)), (c, started(c))]);
+    assert_eq!(quorum.holders(SHARD.shard), [(a, started(a)), (c, started(c))]);
 }
 
 #[test]
@@ -153,10 +155,10 @@ fn a_failed_quorum_names_the_cause_that_can_be_mended() {
     {
         for [first, second] in [[worse, other], [other, worse]] {
             let mut quorum =
-                QuorumTracker::new(cluster_state.collection_by_id(KEY.collection).unwrap(), [KEY.shard]);
+                QuorumTracker::new(cluster_state.collection_by_id(SHARD.collection).unwrap(), [SHARD.shard]);
             quorum.record(NODES[0], Err(Error::new(first, "no"))).unwrap();
             let error = quorum.record(NODES[1], Err(Error::new(second, "no"))).unwrap_err();
-            assert_eq!((error.code, error.shards), (worse, vec![KEY.shard]));
+            assert_eq!((error.code, error.shards), (worse, vec![SHARD.shard]));
         }
     }
 }

@@ -114,16 +114,7 @@ impl Replication {
         // If this try fails before its commit, an earlier try may still have succeeded, and the client must
         // then get that outcome.
         match self.store_and_commit(id, &split, key, Command::commit, check, group).await {
-            Err(error)
-                if matches!(
-                    error.code,
-                    ErrorCode::ShardUnavailable
-                        | ErrorCode::DiskFull
-                        | ErrorCode::MemoryFull
-                        | ErrorCode::Forbidden
-                        | ErrorCode::NotFound
-                ) =>
-            {
+            Err(error) if may_follow_a_successful_try(error.code) => {
                 self.look_up_outcome(id, &split, key).await.unwrap_or(Err(error))
             }
             outcome => outcome,
@@ -292,4 +283,10 @@ impl Replication {
         let replies = self.ask_among(node, Request::Store(stores), bytes, all_bytes).await;
         replies.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "no reply"))
     }
+}
+
+/// Whether a retry can fail with this code before it reaches the log, although an earlier try took effect.
+fn may_follow_a_successful_try(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(code, ShardUnavailable | DiskFull | MemoryFull | Forbidden | NotFound)
 }

@@ -62,28 +62,29 @@ impl ClusterState {
     }
 
     /// Whether the shard has fewer replicas than its collection should have. One that is being added doesn't count.
-    pub(crate) fn lacks_replicas(&self, key: ShardRef) -> bool {
-        let wanted = self.collections.get(&key.collection).map(|collection| collection.replicas as usize);
-        self.shard(key).map(|shard| shard.replicas.len()) < wanted
+    pub(crate) fn lacks_replicas(&self, shard_ref: ShardRef) -> bool {
+        let wanted =
+            self.collections.get(&shard_ref.collection).map(|collection| collection.replicas as usize);
+        self.shard(shard_ref).map(|shard| shard.replicas.len()) < wanted
     }
 
     pub(crate) fn add_replica(
         &mut self,
         at: Snapshot,
-        key: ShardRef,
+        shard_ref: ShardRef,
         placed_at: Snapshot,
         to: NodeId,
     ) -> Outcome {
-        let shard = self.placed_shard(key, placed_at)?;
+        let shard = self.placed_shard(shard_ref, placed_at)?;
         self.known_node(to)?;
-        if !self.lacks_replicas(key) {
+        if !self.lacks_replicas(shard_ref) {
             return Err(Refusal::Outdated);
         }
         if shard.replicas.iter().any(|replica| replica.node == to) {
-            return Err(Error::invalid(format!("{key} is on node {to} already")).into());
+            return Err(Error::invalid(format!("{shard_ref} is on node {to} already")).into());
         }
         let to = ReplicaAssignment { node: to, since: at, durable: None };
-        Ok(self.set_move(at, key, Some(Move { from: None, to, through: shard.last_write() })))
+        Ok(self.set_move(at, shard_ref, Some(Move { from: None, to, through: shard.last_write() })))
     }
 
     pub(crate) fn count_nodes(&self, counts: fn(&NodeState) -> bool) -> u32 {

@@ -134,9 +134,9 @@ pub struct Recovery {
 impl Recovery {
     /// Decides the next step from the reports of one round. Returns `None` while they are not enough to go
     /// on.
-    pub fn next(&self, ask: RecoveryRequest, reports: &VoterReports) -> Option<RecoveryStep> {
-        let mine = reports.get(&self.me).filter(|report| report.has_done(ask))?;
-        if ask == RecoveryRequest::Survey && self.is_founding(reports) {
+    pub fn next(&self, request: RecoveryRequest, reports: &VoterReports) -> Option<RecoveryStep> {
+        let mine = reports.get(&self.me).filter(|report| report.has_done(request))?;
+        if request == RecoveryRequest::Survey && self.is_founding(reports) {
             let all_answered = self.seeds.iter().all(|seed| reports.contains_key(seed));
             let is_seed = self.seeds.contains(&self.me);
             return (all_answered && is_seed && mine.integrity == Integrity::Lost)
@@ -150,20 +150,12 @@ impl Recovery {
         // voters. Those never catch up, so any number of them may have forgotten that they were replaced.
         let is_outdated =
             !self.forced && reports.values().any(|report| report.committed_membership > best.tip);
-        if is_outdated || !best.configs.iter().all(|voters| self.is_quorum(voters, ask, reports)) {
+        if is_outdated || !best.configs.iter().all(|voters| self.is_quorum(voters, request, reports)) {
             return None;
         }
-        Some(match ask {
+        Some(match request {
             RecoveryRequest::Survey => {
-                let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
-                let next_lineage = (Era::of(best.tip?.term).lineage().0 + 1) * ERAS_IN_LINEAGE;
-                let is_by_force =
-                    self.forced && Self { forced: false, ..self.clone() }.next(ask, reports).is_none();
-                RecoveryStep::Ask(RecoveryRequest::Reserve(Era((highest + 1).max(if is_by_force {
-                    next_lineage
-                } else {
-                    0
-                }))))
+                RecoveryStep::Ask(RecoveryRequest::Reserve(self.era_to_reserve(reports, best.tip?)?))
             }
             RecoveryRequest::Reserve(era) => RecoveryStep::Ask(RecoveryRequest::Fence(era)),
             RecoveryRequest::Fence(_) => {
@@ -173,6 +165,19 @@ impl Recovery {
                 RecoveryStep::Start(RecoveryTarget(voters.map(|report| report.tip).max()?))
             }
         })
+    }
+
+    /// Returns the era after the highest that a survey has found. If the survey succeeded only because it was
+    /// forced, the era also begins a new lineage, which tells every node that entries may have been lost.
+    fn era_to_reserve(&self, reports: &VoterReports, best: Tip) -> Option<Era> {
+        let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
+        let next = Era(highest + 1);
+        let unforced = Self { forced: false, ..self.clone() };
+        if self.forced && unforced.next(RecoveryRequest::Survey, reports).is_none() {
+            let next_lineage = Era::of(best.term).lineage().0 + 1;
+            return Some(next.max(Era(next_lineage * ERAS_IN_LINEAGE)));
+        }
+        Some(next)
     }
 
     /// Whether no node that answered has ever run Raft, and some seed still lacks the first entry.
@@ -185,9 +190,9 @@ impl Recovery {
 
     /// Whether the nodes that answered include, from every majority of `voters`, at least one that has
     /// forgotten nothing. That takes a majority, plus one for each node that may have forgotten.
-    fn is_quorum(&self, voters: &BTreeSet<NodeId>, ask: RecoveryRequest, reports: &VoterReports) -> bool {
+    fn is_quorum(&self, voters: &BTreeSet<NodeId>, request: RecoveryRequest, reports: &VoterReports) -> bool {
         let answers =
-            voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.has_done(ask));
+            voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.has_done(request));
         let with = |integrity| answers.clone().filter(|report| report.integrity == integrity).count();
         let majority = voters.len() / 2 + 1;
         let old = with(Integrity::Unverified).min(OLD_DISKS).min(voters.len() - majority);
@@ -197,8 +202,8 @@ impl Recovery {
 }
 
 impl VoterReport {
-    fn has_done(&self, ask: RecoveryRequest) -> bool {
-        match ask {
+    fn has_done(&self, request: RecoveryRequest) -> bool {
+        match request {
             RecoveryRequest::Survey => true,
             RecoveryRequest::Reserve(era) => self.reserved >= era,
             RecoveryRequest::Fence(era) => self.fenced >= era,

@@ -156,14 +156,8 @@ impl Store {
         loop {
             let disk = self.0.env.disk.clone();
             let bytes = snapshot.snapshot.clone();
-            match self.0.env.blocking(move || disk.replace(SNAPSHOT, &bytes)).await {
-                Ok(()) => break,
-                Err(error) => self
-                    .0
-                    .env
-                    .failures
-                    .report("compact_log", &Error::disk("saving the log's snapshot", &error)),
-            }
+            let Err(error) = self.0.env.blocking(move || disk.replace(SNAPSHOT, &bytes)).await else { break };
+            self.0.env.failures.report("compact_log", &Error::disk("saving the log's snapshot", &error));
             sleep(DISK_RETRY).await;
         }
         self.0.state.lock().image.snapshot = Some(snapshot.clone());
@@ -194,13 +188,10 @@ impl Store {
             if records.is_empty() && state.failure.is_none() {
                 return Ok(());
             }
-            match journal
-                .take()
-                .filter(|_| !records.iter().any(|record| matches!(record, JournalRecord::Purge(_))))
-            {
-                Some(open) => (Some(open), records, state.membership_to_record),
-                None => (None, state.image.records(), state.membership_to_record),
-            }
+            let has_purged = records.iter().any(|record| matches!(record, JournalRecord::Purge(_)));
+            let open = journal.take().filter(|_| !has_purged);
+            let records = if open.is_some() { records } else { state.image.records() };
+            (open, records, state.membership_to_record)
         };
         if let Some(tip) = membership_to_record {
             self.bootstrap_state().raise(tip).await?;

@@ -143,7 +143,7 @@ impl Voter {
                     biased;
                     _ = self.watch(&raft) => {}
                     () = self.keep_timing_leader() => {}
-                    _ = async { tokio::join!(self.reach_target(&raft), self.lead_when_elected(&raft), self.keep_recording_membership()) } => {}
+                    () = self.do_voter_duties(&raft) => {}
                 }
                 self.stop_raft(raft).await;
             }
@@ -158,6 +158,11 @@ impl Voter {
             // is no longer a member.
             self.should_start.notify_one();
         }
+    }
+
+    /// The work that goes on beside Raft for as long as it runs.
+    async fn do_voter_duties(self: &Arc<Self>, raft: &Raft) {
+        tokio::join!(self.reach_target(raft), self.lead_when_elected(raft), self.keep_recording_membership());
     }
 
     async fn start_raft(self: &Arc<Self>) -> Option<Raft> {

@@ -36,13 +36,13 @@ impl Voter {
     /// `None` if this node turns out not to be a member.
     pub(super) async fn recover(&self) -> Option<NodeId> {
         self.state.lock().recovering = Some("the other voters".into());
-        let mut ask = RecoveryRequest::Survey;
+        let mut request = RecoveryRequest::Survey;
         let best = loop {
-            let (step, reports) = self.round(ask).await;
+            let (step, reports) = self.round(request).await;
             match step {
                 None => self.wait_for_more(&reports).await,
                 Some(RecoveryStep::Found) => self.found().await,
-                Some(RecoveryStep::Ask(next)) => ask = next,
+                Some(RecoveryStep::Ask(next)) => request = next,
                 Some(RecoveryStep::Outside) => break None,
                 Some(RecoveryStep::Start(target)) => {
                     self.record_founding().await;
@@ -74,38 +74,38 @@ impl Voter {
 
     /// Sends one request to every known voter and to this node itself, and returns the next step with the
     /// reports that led to it.
-    async fn round(&self, ask: RecoveryRequest) -> (Option<RecoveryStep>, VoterReports) {
+    async fn round(&self, request: RecoveryRequest) -> (Option<RecoveryStep>, VoterReports) {
         let Context { me, config, .. } = &*self.context;
         let seeds = config.seeds.keys().copied().collect();
         let forced = self.state.lock().is_forced;
         let recovery = Recovery { me: *me, seeds, forced };
-        let limit = if ask == RecoveryRequest::Survey { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
+        let limit = if request == RecoveryRequest::Survey { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
         asked.insert(*me);
         let mut answers: FuturesUnordered<_> =
-            asked.into_iter().map(|node| self.ask(node, ask, limit)).collect();
+            asked.into_iter().map(|node| self.ask(node, request, limit)).collect();
         let mut reports = VoterReports::new();
         let mut deadline = Instant::now() + limit;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             let Some((node, RecoveryReply { report, membership })) = answer else { continue };
             self.context.learn_members(&membership);
             reports.insert(node, report);
-            if recovery.next(ask, &reports).is_some() {
+            if recovery.next(request, &reports).is_some() {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        (recovery.next(ask, &reports), reports)
+        (recovery.next(request, &reports), reports)
     }
 
     async fn ask(
         &self,
         node: NodeId,
-        ask: RecoveryRequest,
+        request: RecoveryRequest,
         limit: Duration,
     ) -> Option<(NodeId, RecoveryReply)> {
         let reply = match node == self.context.me {
-            true => self.answer(ask).await?,
-            false => self.ask_by_any_route(node, ask, limit).await?,
+            true => self.answer(request).await?,
+            false => self.ask_by_any_route(node, request, limit).await?,
         };
         Some((node, reply))
     }
@@ -115,10 +115,10 @@ impl Voter {
     async fn ask_by_any_route(
         &self,
         node: NodeId,
-        ask: RecoveryRequest,
+        request: RecoveryRequest,
         limit: Duration,
     ) -> Option<RecoveryReply> {
-        let via = |via| Box::pin(self.context.ask_via(via, node, LogRequest::Recover(ask), limit));
+        let via = |via| Box::pin(self.context.ask_via(via, node, LogRequest::Recover(request), limit));
         let mut direct = via(node);
         let direct = match timeout(limit / 3, &mut direct).await {
             Ok(Ok(reply)) => return Some(reply),
@@ -204,8 +204,8 @@ impl Voter {
     }
 
     /// Does what a recovering node asks, and reports once that is durable.
-    pub async fn answer(&self, ask: RecoveryRequest) -> Option<RecoveryReply> {
-        match ask {
+    pub async fn answer(&self, request: RecoveryRequest) -> Option<RecoveryReply> {
+        match request {
             RecoveryRequest::Survey if self.store.bootstrap_state().get().is_some() => {
                 return Some(self.report());
             }

@@ -104,7 +104,7 @@ fn stragglers_are_waited_for_up_to_a_number_of_bytes() {
 #[test]
 fn a_replica_moves_from_a_node_that_has_it_to_one_that_has_not() {
     let mut story = Story::new();
-    let shard = story.key();
+    let shard = story.shard_ref();
     let placed_at = story.shard().placed_at;
     for [from, to] in [[1, 2], [4, 4]].map(|nodes| nodes.map(NodeId)) {
         let error = Error::from(story.log(&Command::MoveReplica { shard, placed_at, from, to }).unwrap_err());
@@ -120,7 +120,7 @@ fn snapshots_go_up_to_the_position_and_back_to_the_last_creation_after_a_drop() 
         story.state.snapshot_for(story.cases(), Some(Snapshot(asked))).map(drop).map_err(|error| error.code)
     };
     assert_eq!(find(&story, 1), Ok(()));
-    story.log(&Command::DropCollection(story.key().collection)).unwrap();
+    story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
     let Snapshot(id) = story.create(None, None).unwrap();
     let found = [id - 1, id, id + 1].map(|asked| find(&story, asked));
     assert_eq!(found, [Err(ErrorCode::SnapshotPurged), Ok(()), Err(ErrorCode::InvalidRequest)]);

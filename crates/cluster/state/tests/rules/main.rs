@@ -93,7 +93,7 @@ impl Story {
         }];
         let key = IdempotencyHash::drawn(self.length.into());
         let expires = Snapshot(self.state.position().0 + 3);
-        Commit { collection: self.key().collection, key, digest, expires, parts, ..Commit::default() }
+        Commit { collection: self.shard_ref().collection, key, digest, expires, parts, ..Commit::default() }
     }
 
     fn commit(&mut self, commit: &Commit) -> Outcome {
@@ -106,7 +106,7 @@ impl Story {
 
     fn report_of(&self, node: u32, durable: Snapshot, keep: Backlog) -> Command {
         let node = NodeId(node);
-        let shard = self.key();
+        let shard = self.shard_ref();
         let progress =
             vec![CheckpointProgress { shard, since: self.shard().holder(node).unwrap().since, durable }];
         Command::Report { node, incarnation: self.state.incarnation(node).unwrap(), progress, keep }
@@ -118,7 +118,7 @@ impl Story {
 
     fn move_from_1_to_4(&self) -> Command {
         let placed_at = self.shard().placed_at;
-        Command::MoveReplica { shard: self.key(), placed_at, from: NodeId(1), to: NodeId(4) }
+        Command::MoveReplica { shard: self.shard_ref(), placed_at, from: NodeId(1), to: NodeId(4) }
     }
 
     fn tick(&mut self, times: u64) {
@@ -131,7 +131,7 @@ impl Story {
         self.state.collection("cases").unwrap()
     }
 
-    fn key(&self) -> ShardRef {
+    fn shard_ref(&self) -> ShardRef {
         ShardRef { collection: self.cases().id, shard: ShardId(0) }
     }
 
@@ -281,7 +281,7 @@ fn a_report_from_a_cancelled_move_does_not_end_the_next() {
     story.report(3, number);
     story.log(&story.move_from_1_to_4()).unwrap();
     let late = story.report_of(4, number, KEEP_ALL);
-    story.log(&Command::CancelMove { shard: story.key(), placed_at: story.shard().placed_at }).unwrap();
+    story.log(&Command::CancelMove { shard: story.shard_ref(), placed_at: story.shard().placed_at }).unwrap();
     story.log(&story.move_from_1_to_4()).unwrap();
     story.log(&late).unwrap();
     assert_eq!(story.replicas(), [1, 2, 3]);

@@ -8,7 +8,7 @@ impl Story {
     }
 
     fn addition_of(&self, node: u32) -> Command {
-        Command::AddReplica { shard: self.key(), placed_at: self.shard().placed_at, to: NodeId(node) }
+        Command::AddReplica { shard: self.shard_ref(), placed_at: self.shard().placed_at, to: NodeId(node) }
     }
 }
 

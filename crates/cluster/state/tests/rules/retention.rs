@@ -76,7 +76,7 @@ fn expiring_refuses_older_commits_for_good_and_leaves_room_for_new_ones() {
 #[test]
 fn a_late_release_does_not_lift_a_newer_hold() {
     let mut story = Story::new();
-    let collection = story.key().collection;
+    let collection = story.shard_ref().collection;
     let label = "27-cv-1".to_owned();
     let place = Command::PlaceHold { collection, label: label.clone() };
     let purge = story.commit_on(&[1, 2]);
@@ -94,7 +94,7 @@ fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
     let origin = story.state.origin_for(story.cases());
     let archived = origin.through;
     let lost = story.write_on(&[1, 2]).unwrap();
-    let seen = story.log(&Command::DropCollection(story.key().collection)).unwrap();
+    let seen = story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
     let spec = CollectionSpec { name: "cases".into(), ..CollectionSpec::default() };
     story.log(&Command::BeginRestore { spec, seen, origin }).unwrap();
     let find = |asked| story.state.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
