@@ -7,7 +7,7 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, cast_ref};
+use bytemuck::cast;
 
 use super::{LANES, Lanes, Work};
 use crate::avx2::pinned;
@@ -114,25 +114,43 @@ impl Lanes for Avx2 {
 
     #[inline(always)]
     fn products(self, rows: &Self::Rows, query: &QueryPlane) -> Self::Floats {
-        let words: &[i32; LANES] = cast_ref(&query.codes);
-        // Left to itself, the compiler takes the rows apart, copies them to unaligned places and runs out of registers.
-        let rows = std::hint::black_box(rows);
+        self.products_of(rows, [query])[0]
+    }
+
+    #[inline(always)]
+    fn products_of_two(self, rows: &Self::Rows, queries: [&QueryPlane; 2]) -> [Self::Floats; 2] {
+        self.products_of(rows, queries)
+    }
+
+    /// A run of a row is half a register. Four rows are added up across their runs' words in 16 bits, each into
+    /// its own word. That takes half the instructions of transposing them first.
+    #[inline(always)]
+    fn products_alone(self, rows: [&Line; LANES], query: &QueryPlane) -> Self::Floats {
+        let codes: [__m256i; 2] = cast(query.codes);
         // SAFETY: as above.
         unsafe {
-            let mut sums = [_mm256_set1_epi32(query.start); 2];
-            for run in 0..LANES / RUN_WORDS {
-                let mut narrow = [_mm256_setzero_si256(); 2];
-                for word in run * RUN_WORDS..(run + 1) * RUN_WORDS {
-                    for (narrow, &half) in narrow.iter_mut().zip(&rows[word]) {
-                        let pairs = _mm256_maddubs_epi16(half, _mm256_set1_epi32(words[word]));
-                        *narrow = _mm256_add_epi16(*narrow, pairs);
+            let mut fours = [_mm256_setzero_si256(); 4];
+            for (four, rows) in fours.iter_mut().zip(rows.as_chunks::<4>().0) {
+                for (half, &codes) in codes.iter().enumerate() {
+                    let mut pairs = [_mm256_setzero_si256(); 4];
+                    for (pairs, row) in pairs.iter_mut().zip(rows) {
+                        *pairs = _mm256_maddubs_epi16(cast::<_, [__m256i; 2]>(**row)[half], codes);
                     }
-                }
-                for (sum, narrow) in sums.iter_mut().zip(narrow) {
-                    *sum = pinned(_mm256_add_epi32(*sum, _mm256_madd_epi16(narrow, _mm256_set1_epi16(1))));
+                    let [a, b, c, d] = pairs;
+                    let ab = _mm256_add_epi16(_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+                    let cd = _mm256_add_epi16(_mm256_unpacklo_epi32(c, d), _mm256_unpackhi_epi32(c, d));
+                    let runs = _mm256_add_epi16(_mm256_unpacklo_epi64(ab, cd), _mm256_unpackhi_epi64(ab, cd));
+                    *four = _mm256_add_epi32(*four, _mm256_madd_epi16(runs, _mm256_set1_epi16(1)));
                 }
             }
-            [_mm256_cvtepi32_ps(sums[0]), _mm256_cvtepi32_ps(sums[1])]
+            let mut floats = [_mm256_setzero_ps(); 2];
+            for (floats, &[low, high]) in floats.iter_mut().zip(fours.as_chunks().0) {
+                let even = _mm256_permute2x128_si256::<0x20>(low, high);
+                let odd = _mm256_permute2x128_si256::<0x31>(low, high);
+                let sums = _mm256_add_epi32(_mm256_add_epi32(even, odd), _mm256_set1_epi32(query.start));
+                *floats = _mm256_cvtepi32_ps(sums);
+            }
+            floats
         }
     }
 
@@ -145,6 +163,44 @@ impl Lanes for Avx2 {
             let low = _mm256_madd_epi16(_mm256_maddubs_epi16(row[0], codes[0]), _mm256_set1_epi16(1));
             let high = _mm256_madd_epi16(_mm256_maddubs_epi16(row[1], codes[1]), _mm256_set1_epi16(1));
             cast::<_, [i32; 8]>(_mm256_add_epi32(low, high)).into_iter().fold(query.start, i32::wrapping_add)
+        }
+    }
+}
+
+impl Avx2 {
+    #[inline(always)]
+    fn products_of<const N: usize>(
+        self,
+        rows: &<Self as Lanes>::Rows,
+        queries: [&QueryPlane; N],
+    ) -> [[__m256; 2]; N] {
+        // Left to itself, the compiler takes the rows apart, copies them to unaligned places and runs out of registers.
+        let rows = std::hint::black_box(rows);
+        // SAFETY: `self` proves that the processor has these instructions.
+        unsafe {
+            let mut sums = [[_mm256_setzero_si256(); 2]; N];
+            for (sums, query) in sums.iter_mut().zip(queries) {
+                *sums = [_mm256_set1_epi32(query.start); 2];
+            }
+            for (run, rows) in rows.as_chunks::<RUN_WORDS>().0.iter().enumerate() {
+                let mut narrow = [[_mm256_setzero_si256(); 2]; N];
+                for (word, halves) in rows.iter().enumerate() {
+                    for (narrow, query) in narrow.iter_mut().zip(queries) {
+                        let codes = _mm256_set1_epi32(query.word(run * RUN_WORDS + word));
+                        for (narrow, &half) in narrow.iter_mut().zip(halves) {
+                            *narrow = pinned(_mm256_add_epi16(*narrow, _mm256_maddubs_epi16(half, codes)));
+                        }
+                    }
+                }
+                for (sum, &narrow) in sums.as_flattened_mut().iter_mut().zip(narrow.as_flattened()) {
+                    *sum = pinned(_mm256_add_epi32(*sum, _mm256_madd_epi16(narrow, _mm256_set1_epi16(1))));
+                }
+            }
+            let mut floats = [[_mm256_setzero_ps(); 2]; N];
+            for (float, &sum) in floats.as_flattened_mut().iter_mut().zip(sums.as_flattened()) {
+                *float = _mm256_cvtepi32_ps(sum);
+            }
+            floats
         }
     }
 }

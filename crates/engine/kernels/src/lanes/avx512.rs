@@ -1,6 +1,6 @@
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, cast_ref};
+use bytemuck::cast;
 
 use super::{LANES, Lanes, Work};
 use crate::planes::QueryPlane;
@@ -85,14 +85,13 @@ impl Lanes for Avx512 {
 
     #[inline(always)]
     fn products(self, rows: &Self::Rows, query: &QueryPlane) -> __m512 {
-        let words: &[i32; LANES] = cast_ref(&query.codes);
         // SAFETY: as above.
         unsafe {
             // Two sums, or each product would wait for the one before.
             let mut sums = [_mm512_set1_epi32(query.start), _mm512_setzero_si512()];
             for word in 0..LANES {
                 sums[word % 2] =
-                    _mm512_dpbusd_epi32(sums[word % 2], rows[word], _mm512_set1_epi32(words[word]));
+                    _mm512_dpbusd_epi32(sums[word % 2], rows[word], _mm512_set1_epi32(query.word(word)));
             }
             _mm512_cvtepi32_ps(_mm512_add_epi32(sums[0], sums[1]))
         }

@@ -58,7 +58,19 @@ pub trait Lanes: Copy {
     /// Each row's codes, less their bias, times the query's. The sums are below 2^24, and so exact.
     fn products(self, rows: &Self::Rows, query: &QueryPlane) -> Self::Floats;
 
-    /// The same for one row.
+    /// The same for two queries. It is quicker where the rows don't fit the registers, since each is loaded once.
+    #[inline(always)]
+    fn products_of_two(self, rows: &Self::Rows, queries: [&QueryPlane; 2]) -> [Self::Floats; 2] {
+        [self.products(rows, queries[0]), self.products(rows, queries[1])]
+    }
+
+    /// The same for a single query, from rows as they are stored.
+    #[inline(always)]
+    fn products_alone(self, rows: [&Line; LANES], query: &QueryPlane) -> Self::Floats {
+        self.products(&self.load_rows(rows), query)
+    }
+
+    /// The same for one row and one query.
     fn product(self, row: &Line, query: &QueryPlane) -> i32;
 }
 

@@ -11,12 +11,15 @@
 //!
 //! The caller chooses those numbers so that this is a bound. No term is rounded more than `planes + 7` times.
 
+mod inputs;
 mod pairs;
 mod scan;
+mod wanted;
 
 use bytemuck::{Pod, Zeroable};
 
-use scan::{MAX_REQUESTS, Scan};
+use scan::Scan;
+use wanted::{MAX_REQUESTS, places};
 
 use crate::query::round;
 use crate::{CODE_BIAS, Isa, LINE_BYTES};
@@ -108,6 +111,13 @@ impl QueryPlane {
         &self.codes
     }
 
+    /// Four neighbouring codes, which multiply the same four dimensions of each row.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub(crate) fn word(&self, number: usize) -> i32 {
+        bytemuck::cast(self.codes.as_chunks::<4>().0[number])
+    }
+
     pub fn step(&self) -> f32 {
         self.step
     }
@@ -144,8 +154,7 @@ impl Survivors<'_> {
     /// Each row's number and bound.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (u32, f32)> {
-        scan::places(self.rows.into())
-            .map(|lane| ((self.stripe * STRIPE_ROWS + lane) as u32, self.bounds[lane]))
+        places(self.rows.into()).map(|lane| ((self.stripe * STRIPE_ROWS + lane) as u32, self.bounds[lane]))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Finishes the last few (row, request) pairs of each stripe one by one, which is cheaper than a plane of all its rows.
 
-use super::scan::Inputs;
+use super::inputs::Inputs;
 use super::{STRIPE_ROWS, Survivors};
 use crate::lanes::Lanes;
 use crate::prefetch;

@@ -12,41 +12,31 @@
 use std::array;
 use std::hint::select_unpredictable;
 
+use super::inputs::Inputs;
 use super::pairs::{Pair, Pairs};
-use super::{MEASURES, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, StripePlane, Survivors};
+use super::wanted::{Left, MAX_REQUESTS, Wanted, places};
+use super::{MEASURES, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, StripeMeasures, Survivors};
 use crate::lanes::{Lanes, Work};
 use crate::prefetch;
 use crate::tiles::Line;
 
-pub const MAX_REQUESTS: usize = u64::BITS as usize;
 /// Stripes in flight, times requests. Their sums take 64 bytes each, and should stay in the first-level cache.
 const SUMS_IN_FLIGHT: usize = 256;
 const MIN_IN_FLIGHT: usize = 4;
 const MAX_IN_FLIGHT: usize = 16;
-/// Putting a plane in registers costs as much as this many pairs do alone, and each request as much as one more.
-const PAIRS_PER_PLANE: u32 = 4;
 
 pub struct Scan<'a> {
     inputs: Inputs<'a>,
-    requests: Vec<Request<'a>>,
-    /// For each stripe, the rows that any request wants.
-    wanted: Vec<u16>,
+    /// For each request, what its sums start from.
+    starts: Vec<Start>,
+    /// For each request, its products with the plane at hand.
+    products: Vec<Sums>,
+    wanted: Wanted<'a>,
     next_stripe: usize,
     pairs: Pairs,
 }
 
-/// What both stripes and pairs work with.
-pub struct Inputs<'a> {
-    rows: PlaneRows<'a>,
-    pub planes: usize,
-    /// The first plane of every request, then the second of every request, and so on.
-    query_planes: Vec<QueryPlane>,
-    pub thresholds: Vec<f32>,
-    visit: &'a mut dyn FnMut(Survivors) -> f32,
-}
-
-struct Request<'a> {
-    wanted: &'a [u16],
+struct Start {
     constant: f32,
     factors: [f32; MEASURES],
 }
@@ -62,48 +52,18 @@ struct Cursor<'a> {
     sums: &'a mut [Sums],
 }
 
-/// What of a stripe is not ruled out yet.
-#[derive(Clone, Copy, Default)]
-struct Left {
-    /// A bit for each request that wants some row, and for each row that some request wants.
-    requests: u64,
-    rows: u16,
-    pairs: u32,
-}
-
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 struct Sums([f32; STRIPE_ROWS]);
 
-impl<'a> Inputs<'a> {
+impl Start {
     #[inline(always)]
-    pub fn plane(&self, plane: usize, stripe: usize) -> &'a StripePlane {
-        &self.rows.planes[plane * self.rows.measures.len() + stripe]
-    }
-
-    /// That plane of each request.
-    #[inline(always)]
-    pub fn queries(&self, plane: usize) -> &[QueryPlane] {
-        &self.query_planes[plane * self.thresholds.len()..][..self.thresholds.len()]
-    }
-
-    #[inline(never)]
-    pub fn report(&mut self, survivors: Survivors) {
-        self.thresholds[survivors.request] = (self.visit)(survivors);
-    }
-}
-
-impl Left {
-    #[inline(always)]
-    fn add(&mut self, request: usize, rows: u16) {
-        self.requests |= u64::from(rows != 0) << request;
-        self.rows |= rows;
-        self.pairs += rows.count_ones();
-    }
-
-    #[inline(always)]
-    fn is_sparse(&self) -> bool {
-        self.pairs <= PAIRS_PER_PLANE + self.requests.count_ones()
+    fn sums<L: Lanes>(&self, simd: L, measures: &StripeMeasures) -> L::Floats {
+        let mut sums = simd.splat(self.constant);
+        for (&factor, &measure) in self.factors.iter().zip(measures) {
+            sums = simd.mul_add(simd.splat(factor), simd.load(measure), sums);
+        }
+        sums
     }
 }
 
@@ -113,24 +73,16 @@ impl<'a> Scan<'a> {
         requests: &[PlaneRequest<'a>],
         visit: &'a mut dyn FnMut(Survivors) -> f32,
     ) -> Self {
-        let planes = rows.planes.len() / rows.measures.len();
-        assert!(requests.iter().all(|it| it.query.planes.len() == planes), "queries are as long as rows");
-        let mut query_planes = Vec::with_capacity(planes * requests.len());
-        for plane in 0..planes {
-            query_planes.extend(requests.iter().map(|request| request.query.planes[plane]));
+        let starts =
+            requests.iter().map(|it| Start { constant: it.query.constant, factors: it.query.factors });
+        Self {
+            inputs: Inputs::new(rows, requests, visit),
+            starts: starts.collect(),
+            products: vec![Sums::default(); requests.len()],
+            wanted: Wanted::new(requests, rows.measures.len()),
+            next_stripe: 0,
+            pairs: Pairs::default(),
         }
-        let mut wanted = vec![0; rows.measures.len()];
-        for request in requests {
-            wanted.iter_mut().zip(request.wanted).for_each(|(any, rows)| *any |= rows);
-        }
-        let thresholds = requests.iter().map(|request| request.threshold).collect();
-        let requests = requests.iter().map(|&PlaneRequest { query, wanted, .. }| Request {
-            wanted,
-            constant: query.constant,
-            factors: query.factors,
-        });
-        let inputs = Inputs { rows, planes, query_planes, thresholds, visit };
-        Self { inputs, requests: requests.collect(), wanted, next_stripe: 0, pairs: Pairs::default() }
     }
 
     /// The line that each lane reads. Where no request wants a row, another stands in, to spare the fetch.
@@ -150,55 +102,116 @@ impl<'a> Scan<'a> {
         self.lines_of(cursor).into_iter().for_each(prefetch);
     }
 
-    /// Moves the cursor to a new stripe. False if none is left.
+    /// Moves the cursor to a new stripe, and starts to fetch its first plane. False if no stripe is left.
     #[inline(always)]
     fn take_stripe(&mut self, cursor: &mut Cursor) -> bool {
-        let Some(skipped) = self.wanted[self.next_stripe..].iter().position(|&rows| rows != 0) else {
-            self.next_stripe = self.wanted.len();
+        let Some(skipped) = self.wanted.by_any[self.next_stripe..].iter().position(|&rows| rows != 0) else {
+            self.next_stripe = self.wanted.by_any.len();
             return false;
         };
         cursor.stripe = self.next_stripe + skipped;
         cursor.plane = 0;
-        cursor.left.rows = self.wanted[cursor.stripe];
+        cursor.left = self.wanted.of_stripe(cursor.stripe, &mut cursor.rows);
         self.next_stripe = cursor.stripe + 1;
         self.inputs.rows.measures[cursor.stripe].iter().for_each(prefetch);
-        self.fetch(cursor);
+        if cursor.left.is_sparse() {
+            self.fetch(cursor);
+        } else {
+            let plane = self.inputs.plane(0, cursor.stripe);
+            prefetch(&plane.scales);
+            plane.codes.iter().for_each(prefetch);
+        }
         true
     }
 
-    /// Starts each request's sums from the rows' measures.
+    /// Starts the sums of a stripe whose first plane is not worth putting in registers.
     #[inline(always)]
-    fn begin<L: Lanes>(&self, simd: L, cursor: &mut Cursor) {
-        let measures = self.inputs.rows.measures[cursor.stripe];
-        let mut left = Left::default();
-        for (place, (request, sums)) in self.requests.iter().zip(&mut *cursor.sums).enumerate() {
-            let rows = request.wanted.get(cursor.stripe).copied().unwrap_or(0);
-            let mut sum = simd.splat(request.constant);
-            for (factor, measure) in request.factors.into_iter().zip(measures) {
-                sum = simd.mul_add(simd.splat(factor), simd.load(measure), sum);
-            }
-            *sums = Sums(simd.store(sum));
-            cursor.rows[place % MAX_REQUESTS] = rows;
-            left.add(place, rows);
+    fn start_sums<L: Lanes>(&self, simd: L, cursor: &mut Cursor) {
+        let measures = &self.inputs.rows.measures[cursor.stripe];
+        for place in places(cursor.left.requests) {
+            cursor.sums[place] = Sums(simd.store(self.starts[place].sums(simd, measures)));
         }
-        cursor.left = left;
     }
 
     /// Adds the cursor's plane to the sums, and drops the rows whose bounds fall short.
+    ///
+    /// The steps of testing a bound wait for each other. On processors with narrow registers they would fill the
+    /// queues and hold up the next request's multiplications, so there all the products are made first.
     #[inline(always)]
-    fn multiply<L: Lanes>(&self, simd: L, cursor: &mut Cursor) {
-        let codes = simd.load_rows(self.lines_of(cursor));
+    fn add_plane<L: Lanes, const IS_FIRST: bool>(&mut self, simd: L, cursor: &mut Cursor) {
+        let lines = match IS_FIRST {
+            true => self.inputs.plane(0, cursor.stripe).codes.each_ref(),
+            false => self.lines_of(cursor),
+        };
+        if L::IS_WIDE {
+            let codes = simd.load_rows(lines);
+            self.prune::<L, IS_FIRST>(
+                simd,
+                cursor,
+                #[inline(always)]
+                |_, query| simd.products(&codes, query),
+            );
+        } else {
+            self.store_products(simd, cursor, lines);
+            let products = &self.products[..];
+            self.prune::<L, IS_FIRST>(
+                simd,
+                cursor,
+                #[inline(always)]
+                |place, _| simd.load(products[place].0),
+            );
+        }
+    }
+
+    /// Multiplies the `lines` of the cursor's plane with each request that is left.
+    #[inline(always)]
+    fn store_products<L: Lanes>(&mut self, simd: L, cursor: &Cursor, lines: [&Line; STRIPE_ROWS]) {
+        let queries = self.inputs.queries(cursor.plane);
+        let products = &mut self.products[..queries.len()];
+        if cursor.left.requests.is_power_of_two() {
+            let place = cursor.left.requests.trailing_zeros() as usize;
+            products[place] = Sums(simd.store(simd.products_alone(lines, &queries[place])));
+            return;
+        }
+        let codes = simd.load_rows(lines);
+        let mut waiting = places(cursor.left.requests);
+        while let Some(first) = waiting.next() {
+            if let Some(second) = waiting.next() {
+                let both = simd.products_of_two(&codes, [&queries[first], &queries[second]]);
+                products[first] = Sums(simd.store(both[0]));
+                products[second] = Sums(simd.store(both[1]));
+            } else {
+                products[first] = Sums(simd.store(simd.products(&codes, &queries[first])));
+            }
+        }
+    }
+
+    /// Adds each request's `products` to its sums, and tests its bounds. The first plane also starts the sums,
+    /// which spares storing and loading them.
+    #[inline(always)]
+    fn prune<L: Lanes, const IS_FIRST: bool>(
+        &self,
+        simd: L,
+        cursor: &mut Cursor,
+        products: impl Fn(usize, &QueryPlane) -> L::Floats,
+    ) {
         let scales = self.inputs.plane(cursor.plane, cursor.stripe).scales;
         let [steps, tails] = simd.split_halves(bytemuck::cast(scales));
+        let measures = self.inputs.rows.measures[cursor.stripe];
+        // With one length, one bounds check serves them all.
         let queries = self.inputs.queries(cursor.plane);
         let sums = &mut cursor.sums[..queries.len()];
+        let starts = &self.starts[..queries.len()];
+        let thresholds = &self.inputs.thresholds[..queries.len()];
         let mut left = Left::default();
         for place in places(cursor.left.requests) {
             let query = &queries[place];
+            let before =
+                if IS_FIRST { starts[place].sums(simd, &measures) } else { simd.load(sums[place].0) };
             let steps = simd.mul(steps, simd.splat(query.step));
-            let sum = simd.mul_add(simd.products(&codes, query), steps, simd.load(sums[place].0));
+            let sum = simd.mul_add(products(place, query), steps, before);
             let bounds = simd.mul_add(tails, simd.splat(query.tail), sum);
-            let rows = cursor.rows[place] & simd.at_least(bounds, self.inputs.thresholds[place]);
+            let rows = cursor.rows[place] & simd.at_least(bounds, thresholds[place]);
             sums[place] = Sums(simd.store(sum));
             cursor.rows[place] = rows;
             left.add(place, rows);
@@ -229,11 +242,12 @@ impl<'a> Scan<'a> {
     /// Does one plane of the cursor's stripe, and starts to fetch what it does next. False if that is nothing.
     #[inline(always)]
     fn take_turn<L: Lanes>(&mut self, simd: L, cursor: &mut Cursor) -> bool {
-        if cursor.plane == 0 {
-            self.begin(simd, cursor);
-        }
-        if !cursor.left.is_sparse() {
-            self.multiply(simd, cursor);
+        if cursor.plane > 0 {
+            self.add_plane::<L, false>(simd, cursor);
+        } else if cursor.left.is_sparse() {
+            self.start_sums(simd, cursor);
+        } else {
+            self.add_plane::<L, true>(simd, cursor);
         }
         if !cursor.left.is_sparse() && cursor.plane < self.inputs.planes {
             self.fetch(cursor);
@@ -250,7 +264,7 @@ impl<'a> Scan<'a> {
 impl Work for Scan<'_> {
     #[inline(always)]
     fn run<L: Lanes>(mut self, simd: L) {
-        let requests = self.requests.len();
+        let requests = self.starts.len();
         let in_flight = (SUMS_IN_FLIGHT / requests).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT);
         let mut sums = vec![Sums::default(); in_flight * requests];
         let mut cursors = Vec::with_capacity(in_flight);
@@ -275,17 +289,4 @@ impl Work for Scan<'_> {
             self.pairs.round(simd, &mut self.inputs);
         }
     }
-}
-
-/// The places of the bits that are set.
-#[inline(always)]
-pub fn places(mut bits: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(
-        #[inline(always)]
-        move || {
-            let place = (bits != 0).then_some(bits.trailing_zeros() as usize % MAX_REQUESTS);
-            bits &= bits.wrapping_sub(1);
-            place
-        },
-    )
 }
