@@ -14,7 +14,7 @@ use crate::turn::{EndedTurn, Turn, Work};
 use crate::{Phase, RequestContext, charged};
 
 /// A backlog is thus made of batches, which it fills, and cheap requests get past it.
-const BATCH_DELAY: Duration = Duration::from_millis(150);
+const BATCH_DELAY: Duration = Duration::from_millis(300);
 /// A simulated thread that wakes lets a millisecond pass after this many turns, however cheap they
 /// are, so that messages can reach a search while it scans.
 const PAUSED_TURNS: u32 = 3;
