@@ -68,6 +68,7 @@ async fn the_cluster_serves_what_it_can_in_time_and_refuses_the_rest() {
     assert!(outcomes.iter().all(|(_, failure)| matches!(failure, None | Some(ErrorCode::Overloaded))));
     let in_time = outcomes.iter().filter(|(took, failure)| failure.is_none() && *took < GOAL).count();
     let at_once = outcomes.iter().filter(|(took, failure)| failure.is_some() && took.is_zero()).count();
+    println!("{in_time} served in time, {at_once} refused at once");
     assert!(in_time >= 800 && at_once >= 1600, "{in_time} served in time, {at_once} refused at once");
     sleep(3 * GOAL).await;
     for node in 0..NODES {
@@ -89,6 +90,7 @@ async fn a_node_that_falls_silent_in_an_overload_holds_up_few_searches() {
     });
     let outcomes = flood(&cluster, &search, 3000).await;
     let in_time = outcomes.iter().filter(|(took, failure)| failure.is_none() && *took < GOAL).count();
+    println!("{in_time} served in time");
     assert!(in_time >= 800, "{in_time} served in time");
 }
 

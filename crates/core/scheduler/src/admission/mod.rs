@@ -1,11 +1,13 @@
 //! The admission queue of a coordinator. It keeps no more requests running than can end in time.
 //! The others wait here, or are refused before they have cost any shard anything.
 
+mod fading;
 mod load;
 #[cfg(test)]
 mod model;
 mod occupancy;
 mod policy;
+mod usage;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -22,9 +24,10 @@ use policy::{Decision, Policy, Request};
 use crate::fair_queue::Place;
 use crate::{Phase, RequestContext, timed};
 
-/// The limits also rise as old waits are forgotten, so those who wait look again this often.
+/// A limit can rise without any request ending, as old waits are forgotten. So waiting requests also ask this often.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
-/// Up to so many refusals for each search served are prompt. Each further one holds them all back a little.
+/// Refusals are sent at once while there are at most this many for each search that is served. Beyond that,
+/// each is delayed by [`REFUSAL_PAUSE`] for every step by which the ratio is higher.
 const PROMPT_REFUSAL_RATIO: f64 = 10.0;
 const REFUSAL_PAUSE: Duration = Duration::from_millis(2);
 
@@ -62,14 +65,10 @@ impl Admission {
     /// Fails with `overloaded` if [`Self::admit`] would at once. Call it before reading a search's body.
     pub fn shed(&self) -> Result<()> {
         let request = Request { account: RequestContext::current().account, demand: Demand::Read, number: 0 };
-        let mut policy = self.lock_and_review();
-        match policy.decide(request, Instant::now()) {
+        let decision = self.lock_and_review().decide(request, Instant::now());
+        match decision {
             Decision::Run | Decision::Wait => Ok(()),
-            Decision::Refuse => {
-                policy.load.note_arrival(request.account, Instant::now());
-                drop(policy);
-                Err(self.refuse(request))
-            }
+            Decision::Refuse => Err(self.refuse(request)),
         }
     }
 
@@ -78,6 +77,7 @@ impl Admission {
         let context = RequestContext::current();
         let request =
             Request { account: context.account, demand, number: self.requests.fetch_add(1, Relaxed) };
+        // A request that has been admitted as a write needs no second place for what it does on the way.
         if context.is_write.fetch_or(demand != Demand::Read, Relaxed) {
             self.policy.lock().begin(request, Instant::now());
             return Ok(Permit { admission: self.clone(), request, waits_at: None });
@@ -87,8 +87,8 @@ impl Admission {
         if let Some(place) = permit.waits_at {
             let wait = async {
                 while timeout(REVIEW_INTERVAL, &mut admitted).await.is_err() {
-                    let longest_wait = self.lock_and_review().longest_wait(demand, Instant::now());
-                    if admitted.is_empty() && place.since.elapsed() >= longest_wait {
+                    let queue_timeout = self.lock_and_review().queue_timeout(demand, Instant::now());
+                    if admitted.is_empty() && place.since.elapsed() >= queue_timeout {
                         return Err(self.refuse(request));
                     }
                 }
@@ -116,7 +116,7 @@ impl Admission {
         self.policy.lock().waiting(demand)
     }
 
-    /// Of the searches that have ended lately.
+    /// The mean wait of the searches that have ended lately.
     pub fn mean_wait(&self) -> Duration {
         self.policy.lock().load.mean_wait(Instant::now())
     }
@@ -124,9 +124,6 @@ impl Admission {
     fn enter(self: &Arc<Self>, request: Request, waker: oneshot::Sender<()>) -> Option<Permit> {
         let mut policy = self.lock_and_review();
         let now = Instant::now();
-        if request.demand == Demand::Read {
-            policy.load.note_arrival(request.account, now);
-        }
         let waits_at = match policy.decide(request, now) {
             Decision::Run => {
                 policy.begin(request, now);
@@ -138,7 +135,7 @@ impl Admission {
         Some(Permit { admission: self.clone(), request, waits_at })
     }
 
-    /// Those who wait are let in first, so that no newcomer takes their place.
+    /// Admits the waiting requests for which there is room, so that no new request overtakes them.
     fn lock_and_review(&self) -> MutexGuard<'_, Policy<oneshot::Sender<()>>> {
         let mut policy = self.policy.lock();
         while let Some(waker) = policy.admit_next(Instant::now()) {
@@ -151,7 +148,7 @@ impl Admission {
         if request.demand != Demand::Read {
             return Error::new(ErrorCode::Overloaded, "too many writes are waiting on this node");
         }
-        self.policy.lock().load.note_refused(Instant::now());
+        self.policy.lock().note_refused(Instant::now());
         let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
         Error::new(ErrorCode::Overloaded, message)
     }
@@ -166,7 +163,7 @@ impl Permit {
         let now = Instant::now();
         let wait = took.saturating_sub(context.time_in(Phase::Work));
         policy.note_wait(wait, now);
-        policy.load.note_user(context.account, context.time_in(Phase::Cpu), wait, now);
+        policy.usage.note_search(context.account, context.time_in(Phase::Cpu), wait, now);
         if is_served {
             policy.load.note_served(now);
         }
@@ -193,7 +190,7 @@ mod tests {
 
     const GOAL: Duration = Duration::from_secs(1);
 
-    /// One whose searches have been waiting for the whole goal.
+    /// An admission queue whose searches have been waiting for the whole goal.
     async fn congested() -> Arc<Admission> {
         let admission = Admission::new(GOAL);
         for took in [Duration::ZERO].into_iter().chain([GOAL; 20]) {
@@ -222,7 +219,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn refusals_are_held_back_only_if_they_far_outnumber_the_answers() {
         let admission = congested().await;
-        let refuse = || admission.policy.lock().load.note_refused(Instant::now());
+        let refuse = || admission.policy.lock().note_refused(Instant::now());
         (0..300).for_each(|_| refuse());
         assert_eq!(admission.refusal_pause(), None);
         (0..3000).for_each(|_| refuse());

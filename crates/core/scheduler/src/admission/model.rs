@@ -138,7 +138,6 @@ impl World {
         }
         self.review(coordinator, second, now);
         let policy = &mut self.policies[coordinator];
-        policy.load.note_arrival(search.request().account, now);
         match policy.decide(search.request(), now) {
             Decision::Run => {
                 policy.begin(search.request(), now);
@@ -173,7 +172,7 @@ impl World {
     }
 
     fn refuse(&mut self, search: Search, now: Instant) {
-        self.policies[search.coordinator].load.note_refused(now);
+        self.policies[search.coordinator].note_refused(now);
         self.refused += usize::from(search.came >= micros(LEAD_IN) || self.run.lead_in <= 1.0);
     }
 
@@ -185,7 +184,7 @@ impl World {
                 continue;
             }
             let policy = &mut self.policies[search.coordinator];
-            if now - place.since < policy.longest_wait(Demand::Read, now) {
+            if now - place.since < policy.queue_timeout(Demand::Read, now) {
                 self.waiting.push(Reverse((now + REVIEW_INTERVAL, search, place)));
             } else {
                 policy.dequeue(search.request(), place);
@@ -308,18 +307,9 @@ fn a_little_too_much_is_no_collapse() {
 }
 
 #[test]
-#[ignore = "a known failure: up to 0.03% are refused. See journal/one-scheduler.md"]
 fn the_highest_rate_with_its_bursts_is_admitted() {
     for lead_in in [0.1, 0.7] {
         assert_eq!(worst(|run| Run { lead_in, ..run }).0, 0.0);
-    }
-}
-
-/// Keeps the failure above from growing. It does not replace that test.
-#[test]
-fn few_are_refused_at_the_highest_rate() {
-    for lead_in in [0.1, 0.7] {
-        assert!(worst(|run| Run { lead_in, ..run }).0 < 0.05);
     }
 }
 

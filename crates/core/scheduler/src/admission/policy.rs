@@ -1,4 +1,9 @@
 //! Decides whether a request runs, waits or is refused. No IO: the caller brings the time.
+//!
+//! There are two rules for searches. A *concurrency limit* keeps those that run from making each other
+//! late, and the rest wait. As in CoDel (Nichols and Jacobson, 2012), a queue that soon drains is a burst,
+//! and is served in full. One that stays is an overload, and starts *shedding*, in which a search that
+//! can't run at once is refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -7,37 +12,45 @@ use tokio::time::Instant;
 
 use super::load::Load;
 use super::occupancy::Occupancy;
+use super::usage::Usage;
 use crate::Account;
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD, Place};
 
-/// The wait for admission that a burst may cause without any refusal, as a share of the latency goal.
-const MAX_WAIT_SHARE: f64 = 0.7;
-/// If no search ends for a whole goal, the cluster has stalled, and its backlog is no sign of an overload.
-/// For so many goals after that, searches may wait for so many.
-const STALL_MEMORY_GOALS: u32 = 6;
-const STALL_MAX_WAIT_GOALS: f64 = 3.0;
-/// It is an overload, not a stall, if searches come so many times faster than they were ending, or if
-/// refusals have left less calm than this.
-const FLOOD_RATIO: f64 = 1.5;
-const STALL_CALM: f64 = 0.9;
-/// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
-/// long by nature. It no longer keeps others out.
-const LEASE_GOALS: u32 = 2;
+/// How much of the latency goal running searches may spend in queues. Shedding leaves more slack, since a
+/// lasting overload must also survive a node that fails.
+const QUEUEING_TARGET: f64 = 0.7;
+const QUEUEING_TARGET_WHILE_SHEDDING: f64 = 0.4;
 /// So many searches may always run in the whole cluster, however slow they are.
 const LEAST_SEARCHES: usize = 16;
-/// And up to so many, however few have been ending. Beyond that, a coordinator runs no more than end
-/// within a lease. Otherwise hundreds of coordinators would each take in a flood before any saw it wait.
-const BURST_SEARCHES: f64 = 2000.0;
-/// So many small writes may run on a coordinator, times how much longer searches could wait, within these
-/// bounds. The upper one keeps a flood of large writes waiting, which costs nothing, and out of the memory.
+/// No more than so many run in the whole cluster, unless more than that end within a lease. Otherwise
+/// hundreds of coordinators would each take in a flood before any of them had measured a wait.
+const UNPROVEN_SEARCHES: f64 = 1600.0;
+/// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
+/// long by nature. It no longer counts against the limit.
+const LEASE_GOALS: u32 = 2;
+
+/// A queue is an overload once the backlog's lateness, times how long the queue has lasted, passes this. Both
+/// count in goals. So a large excess is shed at once, and a small one only if it stays.
+const LATENESS_TOLERANCE: f64 = 0.5;
+/// If no search ends for a whole goal, the cluster has stalled. For this many goals afterwards, a backlog of
+/// up to as many goals' work is no overload.
+const STALL_GRACE_GOALS: u32 = 4;
+/// Shedding ends after this many goals without a refusal.
+const SHEDDING_HOLD_GOALS: u32 = 2;
+/// For how many goals a search may wait. Once shedding has begun, one that waited longer would only be late.
+const QUEUE_TIMEOUT_GOALS: f64 = 5.0;
+const QUEUE_TIMEOUT_GOALS_WHILE_SHEDDING: f64 = 0.25;
+
+/// So many small writes may run on a coordinator, times the searches' headroom, within the two bounds. The
+/// upper bound keeps a flood of large writes waiting in their senders' memory, and not in ours.
 const WRITES_AT_THE_TARGET: f64 = 3.0;
 const LEAST_WRITES: f64 = 16.0;
 const MOST_WRITES: f64 = 2048.0;
-/// A write counts as one more small one for each of these.
+/// A write counts as one more small write for each of these.
 const SMALL_WRITE_BYTES: u64 = 64 << 10;
 /// A write has no deadline, and a client that is kept waiting sends less than one that is refused.
 const WRITE_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Each holds a connection, and searches must still find some.
+/// Each may hold a connection, and some must be left for searches.
 const MAX_WAITING_WRITES: f64 = 1024.0;
 
 /// What a request wants to do.
@@ -54,7 +67,7 @@ pub enum Demand {
 pub(super) struct Request {
     pub account: Account,
     pub demand: Demand,
-    /// No two on a coordinator have the same.
+    /// Unique on its coordinator.
     pub number: u64,
 }
 
@@ -67,7 +80,8 @@ pub(super) enum Decision {
 /// `W` is whatever wakes a request that waits.
 pub(super) struct Policy<W> {
     pub load: Load,
-    /// They share the least number of searches.
+    pub usage: Usage,
+    /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
     goal: Duration,
     reads: Queue<W>,
@@ -75,21 +89,29 @@ pub(super) struct Policy<W> {
     running: BTreeMap<u64, Request>,
     /// When each search stops counting as running, if it has not ended by then.
     leases: VecDeque<(Instant, u64)>,
-    /// Since when some search has always been running, and none has ended.
-    quiet_since: Instant,
-    /// When a stall was last seen, and how many searches a second ended before it.
-    stall: Option<(Instant, f64)>,
+    /// When a search last ended, or none was running.
+    last_progress: Instant,
+    last_stall: Option<Stall>,
+    shedding_until: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Stall {
+    seen_at: Instant,
+    /// The rate before it. For a while after it, the measured rate is too low.
+    served_per_goal: f64,
 }
 
 struct Queue<W> {
     running: Occupancy,
     waiting: Occupancy,
     waiters: FairQueue<(Request, W)>,
-    /// Since when someone has always been waiting.
+    /// Since when the queue has not been empty.
     backlogged_since: Option<Instant>,
 }
 
 impl Request {
+    /// How much it counts against its concurrency limit.
     fn size(self) -> u32 {
         match self.demand {
             Demand::Read => 1,
@@ -110,14 +132,16 @@ impl<W> Policy<W> {
         };
         Self {
             load: Load::new(goal, now),
+            usage: Usage::new(goal, now),
             coordinators: 1,
             goal,
             reads: queue(),
             writes: queue(),
             running: BTreeMap::new(),
             leases: VecDeque::new(),
-            quiet_since: now,
-            stall: None,
+            last_progress: now,
+            last_stall: None,
+            shedding_until: now,
         }
     }
 
@@ -136,68 +160,88 @@ impl<W> Policy<W> {
             Demand::Read => self.search_limit(account, now),
             // Much of a write's cost is outside any scheduler, so writes give way sooner than searches.
             Demand::Write { .. } => {
-                (WRITES_AT_THE_TARGET * self.load.headroom(now)).clamp(LEAST_WRITES, MOST_WRITES)
+                let headroom = self.load.headroom(self.load.mean_wait(now), self.queueing_target(now));
+                (WRITES_AT_THE_TARGET * headroom).clamp(LEAST_WRITES, MOST_WRITES)
             }
         };
         self.queue(demand).running.has_room(account, limit)
     }
 
+    /// How many searches may be running ahead of this account's next one.
     fn search_limit(&self, account: Account, now: Instant) -> f64 {
-        let ending_in_a_lease = self.load.served_per_second(now) * (self.goal * LEASE_GOALS).as_secs_f64();
-        let most = ending_in_a_lease.max(BURST_SEARCHES / self.coordinators as f64);
-        self.load.search_limit(account, now).min(most).max(self.least_searches() as f64)
+        let wait = self.load.mean_wait(now).max(self.usage.mean_wait(account, now));
+        let concurrency = self.load.concurrency_for(wait, self.queueing_target(now), now);
+        let ending_in_a_lease = self.load.served_per_goal(now) * f64::from(LEASE_GOALS);
+        let most = ending_in_a_lease.max(UNPROVEN_SEARCHES / self.coordinators as f64);
+        (concurrency * self.usage.limit_factor(account, now)).min(most).max(self.least_searches() as f64)
     }
 
     fn least_searches(&self) -> usize {
         (LEAST_SEARCHES / self.coordinators).max(1)
     }
 
-    /// A search waits if it can expect to run within the patience. The rate that tells this is too low
-    /// at the start of a burst, so it counts only once a backlog has lasted.
+    fn queueing_target(&self, now: Instant) -> f64 {
+        if self.is_shedding(now) { QUEUEING_TARGET_WHILE_SHEDDING } else { QUEUEING_TARGET }
+    }
+
     fn may_wait(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
-        let queue = self.queue(demand);
-        if demand != Demand::Read {
-            return queue.waiting.has_room(account, MAX_WAITING_WRITES);
+        match demand {
+            Demand::Read => !self.is_shedding(now) && !self.has_standing_queue(now),
+            Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
         }
-        let queue_timeout = self.queue_timeout(now);
-        let backlogged = queue.backlogged_since.map_or(Duration::ZERO, |since| now - since);
-        let rate = self.load.served_per_second(now).max(self.rate_before_stall(now).unwrap_or(0.0));
-        backlogged < queue_timeout.min(self.goal) / 2
-            || queue.waiting.has_room(account, rate * queue_timeout.as_secs_f64())
     }
 
-    /// A burst or a stall is best waited out. In a lasting overload, waiting would only make every
-    /// answer later, so patience falls to nothing as refusals become common.
-    fn queue_timeout(&self, now: Instant) -> Duration {
-        let goals = if self.rate_before_stall(now).is_some() { STALL_MAX_WAIT_GOALS } else { MAX_WAIT_SHARE };
-        self.goal.mul_f64(goals * self.load.calm(now))
+    fn is_shedding(&self, now: Instant) -> bool {
+        now < self.shedding_until
     }
 
-    fn rate_before_stall(&self, now: Instant) -> Option<f64> {
-        self.stall.filter(|&(seen, _)| now < seen + self.goal * STALL_MEMORY_GOALS).map(|(_, rate)| rate)
+    /// Whether the queue of searches is too long, for too long, to be a burst or the remains of a stall.
+    /// It must have lasted a whole goal, since it takes that long to measure the rate after a rise in load.
+    fn has_standing_queue(&self, now: Instant) -> bool {
+        // As in CoDel, a single item is no queue. It may only be behind one costly search.
+        let Some(since) = self.reads.backlogged_since.filter(|_| self.reads.waiting.total() > 1) else {
+            return false;
+        };
+        let lasted_goals = (now - since).div_duration_f64(self.goal);
+        let backlog = f64::from(self.reads.running.total() + self.reads.waiting.total());
+        let lateness_goals = backlog / self.load.served_per_goal(now) - 1.0;
+        let is_left_by_stall = self.last_stall.is_some_and(|stall| {
+            now < stall.seen_at + self.goal * STALL_GRACE_GOALS
+                && backlog <= stall.served_per_goal * f64::from(STALL_GRACE_GOALS)
+        });
+        !is_left_by_stall && lasted_goals > 1.0 && lateness_goals * lasted_goals > LATENESS_TOLERANCE
     }
 
     fn look_for_stall(&mut self, now: Instant) {
         if self.reads.running.total() == 0 {
-            self.quiet_since = now;
-        } else if now > self.quiet_since + self.goal {
-            let rate = self.load.served_per_second(self.quiet_since);
-            if self.load.arrivals_per_second(now) < FLOOD_RATIO * rate && self.load.calm(now) > STALL_CALM {
-                self.stall = Some((now, rate));
-            }
+            self.last_progress = now;
+        } else if now > self.last_progress + self.goal {
+            let served_per_goal = self.load.served_per_goal(self.last_progress);
+            self.last_stall = Some(Stall { seen_at: now, served_per_goal });
         }
     }
 
     /// After this long, a request that still waits is refused.
-    pub fn longest_wait(&self, demand: Demand, now: Instant) -> Duration {
-        if demand == Demand::Read { self.queue_timeout(now) } else { WRITE_QUEUE_TIMEOUT }
+    pub fn queue_timeout(&self, demand: Demand, now: Instant) -> Duration {
+        match demand {
+            Demand::Read if self.is_shedding(now) => self.goal.mul_f64(QUEUE_TIMEOUT_GOALS_WHILE_SHEDDING),
+            Demand::Read => self.goal.mul_f64(QUEUE_TIMEOUT_GOALS),
+            Demand::Write { .. } => WRITE_QUEUE_TIMEOUT,
+        }
+    }
+
+    /// Call for each search that is refused.
+    pub fn note_refused(&mut self, now: Instant) {
+        self.shedding_until = now + self.goal * SHEDDING_HOLD_GOALS;
+        self.load.note_refused(now);
     }
 
     /// Takes the wait of a search that is about to end.
     pub fn note_wait(&mut self, wait: Duration, now: Instant) {
-        self.quiet_since = now;
-        let ran_with_few = self.reads.running.total() as usize <= self.least_searches();
-        self.load.note_wait(wait, ran_with_few, now);
+        self.look_for_stall(now);
+        self.last_progress = now;
+        let is_concurrency_low = self.reads.running.total() as usize <= self.least_searches();
+        self.load.note_wait(wait, is_concurrency_low, now);
     }
 
     pub fn begin(&mut self, request: Request, now: Instant) {
