@@ -8,12 +8,14 @@
 mod admission;
 mod context;
 mod fair_queue;
+mod lane;
 mod phase;
 mod scheduler;
 mod turn;
 
 pub use admission::{Admission, Demand, Permit};
 pub use context::{Account, RequestContext, charged, inherit, timed};
+pub use lane::Lane;
 pub use phase::Phase;
-pub use scheduler::{Lane, Scheduler, lower_thread_priority};
+pub use scheduler::{Scheduler, lower_thread_priority};
 pub use turn::Turn;

@@ -10,31 +10,16 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
+use crate::lane::{BATCH_DELAY, Lane};
 use crate::turn::{EndedTurn, Turn, Work};
 use crate::{Phase, RequestContext, charged};
 
-/// A backlog is thus made of batches, which it fills, and cheap requests get past it.
-const BATCH_DELAY: Duration = Duration::from_millis(300);
+/// If turns wait and no thread of the short lane has begun one for this long, a standby thread runs them.
+/// A turn that should be short can take longer, as when it reads from a slow disk or sorts 10,000 hits.
+const STANDBY_DELAY: Duration = Duration::from_millis(20);
 /// A simulated thread that wakes lets a millisecond pass after this many turns, however cheap they
 /// are, so that messages can reach a search while it scans.
 const PAUSED_TURNS: u32 = 3;
-
-/// A turn can't be interrupted, so long ones have threads of their own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// For work that takes a few milliseconds at most, or that stops when [`Turn::is_over`].
-    Short,
-    /// For short turns that get cheaper by waiting, since they serve all who have come meanwhile. They
-    /// run on the same threads, and count as [`BATCH_DELAY`] younger.
-    Batch,
-    /// For any other, such as indexing a large write. The operating system prefers all other threads.
-    Long,
-}
-
-impl Lane {
-    /// The long lane has so many more threads than cores. Callers whose turns can take minutes keep to them.
-    pub const SPARE_LONG_THREADS: usize = 4;
-}
 
 /// Clones share the threads, which end with the last.
 #[derive(Clone)]
@@ -46,6 +31,8 @@ struct Lanes([Arc<Pool>; 2]);
 struct Pool {
     state: Mutex<State>,
     has_work: Condvar,
+    /// Wakes the standby thread, when there are more turns than idle threads.
+    has_excess_work: Condvar,
     /// What each turn is taken to cost, if the threads are only tasks on a simulated clock.
     simulated_cost: Option<Duration>,
     /// These two change only under the lock.
@@ -56,6 +43,8 @@ struct Pool {
 #[derive(Default)]
 struct State {
     queue: FairQueue<Task>,
+    /// Counts the turns that threads other than the standby thread have begun.
+    turns_begun: u64,
     is_closed: bool,
 }
 
@@ -69,16 +58,16 @@ struct Task {
 impl Scheduler {
     /// Starts the threads for so many cores.
     pub fn new(threads: usize) -> Self {
-        Self(Arc::new(Lanes([(Lane::Short, "turns"), (Lane::Long, "long-turns")].map(|(lane, name)| {
-            let threads = threads + if lane == Lane::Long { Lane::SPARE_LONG_THREADS } else { 0 };
-            let pool = Pool::new(threads, None);
-            for _ in 0..threads {
-                let pool = pool.clone();
-                let thread = std::thread::Builder::new().name(name.into());
-                thread.spawn(move || pool.run_thread(lane)).expect("a node can start its threads");
-            }
-            pool
-        }))))
+        let short = Pool::new(threads, None);
+        short.start_threads(threads, "turns", Pool::run_thread);
+        short.start_threads(1, "standby-turns", Pool::run_standby_thread);
+        let long_threads = threads + Lane::SPARE_LONG_THREADS;
+        let long = Pool::new(long_threads, None);
+        long.start_threads(long_threads, "long-turns", |pool| {
+            lower_thread_priority();
+            pool.run_thread();
+        });
+        Self(Arc::new(Lanes([short, long])))
     }
 
     /// The same policy with no real thread, and the same on every run. Each turn takes `turn_cost`.
@@ -96,7 +85,11 @@ impl Scheduler {
         let pool = self.pool(lane);
         let mut state = pool.state.lock();
         state.push(context, lane, Box::new(work));
-        if pool.idle_threads.load(Relaxed) == 0 {
+        let idle_threads = pool.idle_threads.load(Relaxed);
+        if state.queue.len() > idle_threads {
+            pool.has_excess_work.notify_one();
+        }
+        if idle_threads == 0 {
             return;
         }
         match pool.simulated_cost {
@@ -165,6 +158,7 @@ impl Drop for Lanes {
         for pool in &self.0 {
             pool.state.lock().is_closed = true;
             pool.has_work.notify_all();
+            pool.has_excess_work.notify_all();
         }
     }
 }
@@ -193,6 +187,20 @@ impl State {
     }
 }
 
+impl Task {
+    /// Releases the lock while the turn runs.
+    fn run(self, state: &mut MutexGuard<'_, State>) {
+        let Self { context, work, .. } = self;
+        let ended = MutexGuard::unlocked(state, || {
+            let mut turn = Turn::real(context);
+            // The program ends at a panic. Where one unwinds instead, it must not cost a thread.
+            _ = catch_unwind(AssertUnwindSafe(|| work(&mut turn)));
+            turn.end()
+        });
+        state.settle(ended);
+    }
+}
+
 fn length_of(context: &RequestContext) -> Length {
     if context.local_cpu() > MAX_LEAD { Length::Long } else { Length::Short }
 }
@@ -203,6 +211,7 @@ impl Pool {
         Arc::new(Self {
             state: Mutex::default(),
             has_work: Condvar::new(),
+            has_excess_work: Condvar::new(),
             simulated_cost,
             idle_threads: AtomicUsize::new(if simulated_cost.is_some() { threads } else { 0 }),
             is_backlogged: AtomicBool::new(false),
@@ -218,20 +227,20 @@ impl Pool {
         task.inspect(|task| task.context.add(Phase::Queue, waited))
     }
 
-    fn run_thread(&self, lane: Lane) {
-        if lane == Lane::Long {
-            lower_thread_priority();
+    fn start_threads(self: &Arc<Self>, count: usize, name: &str, run: fn(&Self)) {
+        for _ in 0..count {
+            let pool = self.clone();
+            let thread = std::thread::Builder::new().name(name.into());
+            thread.spawn(move || run(&pool)).expect("a node can start its threads");
         }
+    }
+
+    fn run_thread(&self) {
         let mut state = self.state.lock();
         loop {
-            if let Some(Task { context, work, .. }) = self.next_task(&mut state) {
-                let ended = MutexGuard::unlocked(&mut state, || {
-                    let mut turn = Turn::real(context);
-                    // The program ends at a panic. Where one unwinds instead, it must not cost a thread.
-                    _ = catch_unwind(AssertUnwindSafe(|| work(&mut turn)));
-                    turn.end()
-                });
-                state.settle(ended);
+            if let Some(task) = self.next_task(&mut state) {
+                state.turns_begun += 1;
+                task.run(&mut state);
             } else if state.is_closed {
                 return;
             } else {
@@ -242,7 +251,29 @@ impl Pool {
         }
     }
 
-    /// It lives for as long as there is work.
+    /// Runs turns only while all the other threads are stuck in theirs.
+    fn run_standby_thread(&self) {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            if state.queue.len() == 0 {
+                self.has_excess_work.wait(&mut state);
+            }
+            let turns_begun = state.turns_begun;
+            MutexGuard::unlocked(&mut state, || std::thread::sleep(STANDBY_DELAY));
+            while state.turns_begun == turns_begun
+                && self.idle_threads.load(Relaxed) == 0
+                && let Some(task) = self.next_task(&mut state)
+            {
+                task.run(&mut state);
+            }
+            // The last turn may have queued its continuation, which wakes no thread by itself.
+            if state.queue.len() > 0 {
+                self.has_work.notify_one();
+            }
+        }
+    }
+
+    /// A task that stands in for a thread. It ends when there is no more work.
     async fn run_simulated_thread(self: Arc<Self>, turn_cost: Duration) {
         // Timers count in whole milliseconds, so cheaper turns are added up.
         const TICK: Duration = Duration::from_millis(1);

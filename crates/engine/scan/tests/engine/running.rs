@@ -174,6 +174,17 @@ async fn a_cheap_search_does_not_wait_for_an_expensive_one_to_end_its_turn() {
 }
 
 #[tokio::test]
+async fn a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn() {
+    let (twin, engine) = (twin(), one_thread());
+    let (heavy, gate, _) = start_blocked(&engine, case(&twin, 10_000, 1)).await;
+    let light = case(&twin, 5, 2);
+    let answer = engine.search(light.view.clone(), light.query.clone(), Arc::new(NoAdvice)).await;
+    assert_eq!(answer.unwrap(), light.unadvised());
+    drop(gate);
+    assert!(heavy.await.unwrap());
+}
+
+#[tokio::test]
 async fn dropping_a_search_stops_it() {
     let (twin, engine) = (twin(), one_thread());
     let (long, gate, reports) = start_blocked(&engine, case(&twin, 5, 2)).await;
