@@ -24,7 +24,7 @@ pub(crate) enum Strategy {
 pub(crate) enum Health {
     #[default]
     Healthy,
-    /// It has refused, or has spoken again after it was down, and has yet to pass a check.
+    /// It has failed and has yet to pass a health check, or its weight keeps this search from it.
     Suspect,
     /// It was late or silent and has said nothing since, or the log has not heard of it lately.
     Down,

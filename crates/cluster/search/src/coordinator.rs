@@ -259,7 +259,12 @@ impl<'a> Coordinator<'a> {
             }
         };
         let mut targets: Vec<ShardTarget> = shards.map(target).collect();
-        for node in self.searcher.rounds.prefer_replicas(&mut targets, strategy, self.random) {
+        for node in self.searcher.rounds.prefer_replicas(
+            &mut targets,
+            strategy,
+            self.trace.tolerates_slow_nodes,
+            self.random,
+        ) {
             self.check(node, &targets);
         }
         targets
@@ -269,11 +274,7 @@ impl<'a> Coordinator<'a> {
     fn check(&self, node: NodeId, targets: &[ShardTarget]) {
         let held = targets.iter().filter(|target| target.replicas.contains(&node));
         let alone = held.map(|target| ShardTarget { request: target.request.clone(), replicas: vec![node] });
-        tokio::spawn(self.searcher.rounds.clone().check(
-            node,
-            self.plan(&Task::Chain, alone.collect()),
-            self.trace.tolerates_slow_nodes,
-        ));
+        tokio::spawn(self.searcher.rounds.clone().check(node, self.plan(&Task::Chain, alone.collect())));
     }
 
     fn plan(&self, task: &Task, targets: Vec<ShardTarget>) -> RoundPlan {

@@ -1,7 +1,8 @@
 //! What a coordinator remembers of other nodes between searches, to choose replicas by.
 //!
-//! Each node has one [`Health`], which works as a circuit breaker, and a load score for the choice
-//! among the healthy. A node that has failed is used again only after a check that no search waits for.
+//! Each node has a circuit breaker: after a fault it is asked last, until it has passed a health check
+//! that no search waits for. A node that is often late has a lower [`Weight`], and a load score decides
+//! among the rest.
 
 use std::time::Duration;
 
@@ -13,34 +14,46 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::choice::{Health, NodeStatus};
-use crate::stragglers::GRACE;
+use crate::weight::Weight;
 
-/// How long a check waits for a node to answer its probe, and the pause after one that failed.
+/// For a node that is less late than this, waiting is cheaper than asking another.
+pub(crate) const GRACE: Duration = Duration::from_millis(40);
+/// An answer counts against a node's weight if it took this many times as long as the round's median,
+/// plus [`GRACE`]. That is sooner than a hedge, so the weight settles where the node is seldom hedged.
+const LATE_FACTOR: u32 = 2;
+/// How long a check waits for a node to answer its probe, and the pause after a check that failed.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A node that is short of cores passes any check once it is idle. So if it fails again within this
-/// time, it rests before its next check, for twice as long each time and at most for this long.
-const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
-/// The weight of the latest round in the running means below.
+/// If more than one node in this many has an open circuit, the cause is load, which checks would add to.
+const NODES_PER_OPEN_CIRCUIT: usize = 3;
+/// The weight of the latest round in the running means of lateness and of the usual time.
 const LATEST_SHARE: f32 = 0.25;
-/// A node that was late is forgiven at this pace, or it would never be tried again.
+/// A node's lateness fades at this pace, or it would never be tried again.
 const LATENESS_HALVES_IN: Duration = Duration::from_secs(2);
-/// Load scores are in milliseconds of delay, with one for each shard in flight. This is what the
+/// Load scores are in milliseconds of delay, plus one for each shard in flight. This is what the
 /// frames to and from one more node are worth.
 const FRAMES_SCORE: f32 = 10.0;
 
+/// Why a node's circuit is open. The worse cause is the greater.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    /// It was much later than the others, as any node may be in a burst.
+    Slow,
+    /// It was unreachable, stayed silent or refused, so it may be rejoining or have writes to catch up with.
+    Unready,
+}
+
 #[derive(Default)]
 struct Peer {
-    health: Health,
-    /// `None` while it is healthy, and during a check.
+    open_circuit: Option<Cause>,
+    /// It has said nothing since it was given up.
+    is_silent: bool,
+    is_being_checked: bool,
+    /// Set by a check that failed.
     next_check: Option<Instant>,
-    /// It has refused a search, so it is not enough that it answers a probe.
-    has_refused: bool,
-    /// When it last became healthy, and how long it had rested before.
-    recovered: Option<Instant>,
-    backoff: Duration,
-    /// Shards that it has been asked about from here, and has yet to answer.
+    weight: Weight,
+    /// How many shards this coordinator has asked it about, and has no answer for yet.
     in_flight: u32,
-    /// How many milliseconds after a round's median node it tends to answer, as of when.
+    /// How many milliseconds after a round's median node it tends to answer, and when that was computed.
     lateness: Option<(f32, Instant)>,
 }
 
@@ -49,7 +62,7 @@ pub(crate) struct Peers {
     known: Mutex<HashMap<NodeId, Peer>>,
     /// How long the median node of a round tends to take.
     usual: Mutex<Duration>,
-    /// Rung when a node that was down speaks.
+    /// Notified when a silent node speaks.
     spoke: Notify,
 }
 
@@ -58,68 +71,85 @@ impl Peer {
         let faded = |(ms, at): (f32, Instant)| ms / (now - at).div_duration_f32(LATENESS_HALVES_IN).exp2();
         self.lateness.map_or(0.0, faded)
     }
+
+    /// `draw` is random, from 0 up to 1.
+    fn health(&self, draw: f32, now: Instant) -> Health {
+        if self.is_silent {
+            Health::Down
+        } else if self.open_circuit.is_some() || draw >= self.weight.share(now) {
+            Health::Suspect
+        } else {
+            Health::Healthy
+        }
+    }
+
+    /// Returns whether a check was due, and then takes it to have begun.
+    fn begin_check(&mut self, now: Instant) -> bool {
+        let is_due = (self.is_silent || self.open_circuit.is_some())
+            && !self.is_being_checked
+            && self.next_check.is_none_or(|due| due <= now);
+        self.is_being_checked |= is_due;
+        is_due
+    }
 }
 
 impl Peers {
-    /// How each of `nodes` stands, and those that are due for a check. [`Self::checked`] must follow for each.
+    /// The status of each of `nodes`, and those that are due for a check. [`Self::checked`] must follow
+    /// for each of those. `random` decides whether this search may use a node whose weight is low.
     pub fn statuses(
         &self,
         nodes: &[NodeId],
         seems_alive: impl Fn(NodeId) -> bool,
+        is_overloaded: bool,
+        random: u64,
     ) -> (Vec<NodeStatus>, Vec<NodeId>) {
         let mut peers = self.known.lock();
         let now = Instant::now();
+        let excused = excused_cause(&peers, nodes, is_overloaded);
         let mut to_check = Vec::new();
         let status_of = |&node: &NodeId| {
             let peer = peers.entry(node).or_default();
+            peer.open_circuit.take_if(|cause| Some(*cause) <= excused);
             let seems_alive = seems_alive(node);
-            to_check.extend(peer.next_check.take_if(|due| seems_alive && *due <= now).map(|_| node));
-            let health = if seems_alive { peer.health } else { Health::Down };
+            to_check.extend((seems_alive && peer.begin_check(now)).then_some(node));
+            let health = if seems_alive { peer.health(draw_for(node, random), now) } else { Health::Down };
             NodeStatus { health, load: FRAMES_SCORE + peer.in_flight as f32 + peer.lateness(now) }
         };
         (nodes.iter().map(status_of).collect(), to_check)
     }
 
-    /// In an overload any node may be late, and the others have no room for its work, so none rests.
-    pub fn record_fault(&self, node: NodeId, fault: &AttemptFault, is_in_overload: bool) {
-        let health = match fault {
-            AttemptFault::Slow | AttemptFault::Silent | AttemptFault::Unreachable => Health::Down,
-            AttemptFault::Refused(_) => Health::Suspect,
+    pub fn record_fault(&self, node: NodeId, fault: &AttemptFault) {
+        let cause = match fault {
             AttemptFault::Lost => return,
+            AttemptFault::Slow => Cause::Slow,
+            AttemptFault::Silent | AttemptFault::Unreachable | AttemptFault::Refused(_) => Cause::Unready,
         };
         let mut peers = self.known.lock();
         let peer = peers.entry(node).or_default();
-        if peer.health == Health::Healthy {
-            let has_relapsed =
-                !is_in_overload && peer.recovered.is_some_and(|at| at.elapsed() < LONGEST_BACKOFF);
-            peer.backoff =
-                if has_relapsed { (2 * peer.backoff).clamp(GRACE, LONGEST_BACKOFF) } else { Duration::ZERO };
-            peer.next_check = Some(Instant::now() + peer.backoff);
-        }
-        peer.health = peer.health.max(health);
-        peer.has_refused |= health == Health::Suspect;
+        peer.open_circuit = peer.open_circuit.max(Some(cause));
+        peer.is_silent |= !matches!(fault, AttemptFault::Refused(_));
     }
 
     pub fn heard_from(&self, node: NodeId) {
-        if let Some(peer) = self.known.lock().get_mut(&node).filter(|peer| peer.health == Health::Down) {
-            peer.health = Health::Suspect;
+        if let Some(peer) = self.known.lock().get_mut(&node).filter(|peer| peer.is_silent) {
+            peer.is_silent = false;
             self.spoke.notify_waiters();
         }
     }
 
-    pub fn is_down(&self, node: NodeId) -> bool {
-        self.known.lock().get(&node).is_some_and(|peer| peer.health == Health::Down)
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.known.lock().get(&node).is_some_and(|peer| peer.is_silent)
     }
 
-    pub fn has_refused(&self, node: NodeId) -> bool {
-        self.known.lock().get(&node).is_some_and(|peer| peer.has_refused)
+    pub fn has_open_circuit(&self, node: NodeId) -> bool {
+        self.known.lock().get(&node).is_some_and(|peer| peer.open_circuit.is_some())
     }
 
-    /// Waits a moment for a node that is down to answer its probe, and says whether it has.
+    /// Waits a moment for a silent node to answer its probe, and says whether it has.
     pub async fn await_probe_reply(&self, node: NodeId) -> bool {
         let heard = async {
             let mut spoke = self.spoke.notified();
-            while self.is_down(node) {
+            while self.is_silent(node) {
                 spoke.await;
                 spoke = self.spoke.notified();
             }
@@ -127,20 +157,17 @@ impl Peers {
         timeout(CHECK_INTERVAL, heard).await.is_ok()
     }
 
-    /// `took` is `None` if the check failed. One that took clearly longer than a usual round fails too.
+    /// Ends a check. `took` is `None` if it got no answer. One that took clearly longer than a usual
+    /// round fails too.
     pub fn checked(&self, node: NodeId, took: Option<Duration>) {
-        let has_passed = took.is_some_and(|took| took <= *self.usual.lock() + GRACE);
+        let limit = *self.usual.lock() + GRACE;
+        let cause = took.map_or(Some(Cause::Unready), |took| (took > limit).then_some(Cause::Slow));
         let mut peers = self.known.lock();
         let peer = peers.entry(node).or_default();
-        if has_passed {
-            peer.health = Health::Healthy;
-            peer.has_refused = false;
-            peer.recovered = Some(Instant::now());
-        } else {
-            // A probe that went unanswered has taken that long already.
-            let pause = if peer.health == Health::Down { Duration::ZERO } else { CHECK_INTERVAL };
-            peer.next_check = Some(Instant::now() + pause);
-        }
+        peer.is_being_checked = false;
+        peer.open_circuit = peer.open_circuit.and(cause);
+        // A probe that went unanswered has already taken as long as the pause.
+        peer.next_check = (cause.is_some() && !peer.is_silent).then(|| Instant::now() + CHECK_INTERVAL);
     }
 
     /// Takes nodes, each with a change in its number of shards in flight.
@@ -161,32 +188,49 @@ impl Peers {
         let now = Instant::now();
         for (node, took) in times {
             let peer = peers.entry(node).or_default();
+            peer.weight.note_answer(took > median * LATE_FACTOR + GRACE, now);
             let late_ms = took.saturating_sub(median).as_secs_f32() * 1e3;
             peer.lateness = Some((peer.lateness(now) * (1.0 - LATEST_SHARE) + late_ms * LATEST_SHARE, now));
         }
     }
 }
 
+/// The worst cause that is put down to load, and so leaves a circuit closed. That is one which many of
+/// `nodes` share. Slowness is also excused in an overload.
+fn excused_cause(peers: &HashMap<NodeId, Peer>, nodes: &[NodeId], is_overloaded: bool) -> Option<Cause> {
+    let causes = Vec::from_iter(nodes.iter().filter_map(|node| peers.get(node)?.open_circuit));
+    let most = (peers.len() / NODES_PER_OPEN_CIRCUIT).max(1);
+    let is_common = |cause: &Cause| causes.iter().filter(|&other| other >= cause).count() > most;
+    [Cause::Unready, Cause::Slow].into_iter().find(is_common).max(is_overloaded.then_some(Cause::Slow))
+}
+
+/// A number from 0 up to 1 that differs from node to node. It comes from bits of `random` that matter
+/// little to the choice of replicas.
+fn draw_for(node: NodeId, random: u64) -> f32 {
+    /// 2^16 divided by the golden ratio, which spreads neighbouring nodes evenly.
+    const STEP: u16 = 40_503;
+    f32::from(((random >> 16) as u16).wrapping_add(STEP.wrapping_mul(node.0 as u16))) / 65_536.0
+}
+
 #[cfg(test)]
 mod tests {
-    use tideline_protocol::ShardTarget;
     use tokio::time::advance;
 
     use super::*;
-    use crate::choice::{Holders, Strategy};
 
     const NODE: NodeId = NodeId(1);
     const MS: Duration = Duration::from_millis(1);
 
+    /// The health of [`NODE`], and whether it is due for a check.
     fn status(peers: &Peers) -> (Health, bool) {
-        let (statuses, to_check) = peers.statuses(&[NODE], |_| true);
+        let (statuses, to_check) = peers.statuses(&[NODE], |_| true, false, 0);
         (statuses[0].health, !to_check.is_empty())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_node_is_used_again_only_after_a_prompt_check() {
         let peers = Peers::default();
-        peers.record_fault(NODE, &AttemptFault::Silent, false);
+        peers.record_fault(NODE, &AttemptFault::Silent);
         assert_eq!(status(&peers), (Health::Down, true));
         peers.heard_from(NODE);
         assert_eq!(status(&peers), (Health::Suspect, false));
@@ -197,72 +241,46 @@ mod tests {
         assert_eq!(status(&peers), (Health::Healthy, false));
     }
 
+    /// It passes every check, and is hedged in each round that uses it, of which there are ten a second.
     #[tokio::test(start_paused = true)]
     async fn a_node_that_keeps_failing_after_its_checks_is_left_out_for_most_of_the_time() {
-        let (peers, mut healthy_ms) = (Peers::default(), 0);
-        for ms in 0..10_000 {
-            match status(&peers) {
-                (Health::Healthy, _) if ms % 100 == 0 => peers.record_fault(NODE, &AttemptFault::Slow, false),
-                (Health::Healthy, _) => healthy_ms += 1,
-                (_, true) => peers.checked(NODE, Some(MS)),
-                (_, false) => {}
+        let peers = Peers::default();
+        let mut healthy_ms = 0;
+        for ms in 0..10_000_u64 {
+            let (statuses, to_check) = peers.statuses(&[NODE], |_| true, false, (ms * 40_503) << 16);
+            match statuses[0].health {
+                Health::Healthy if ms % 100 == 0 => {
+                    peers.record_fault(NODE, &AttemptFault::Slow);
+                    peers.note_round(MS, [(NODE, 100 * MS)].into_iter());
+                }
+                Health::Healthy => healthy_ms += 1,
+                _ if to_check.is_empty() => {}
+                _ => {
+                    peers.heard_from(NODE);
+                    peers.checked(NODE, Some(MS));
+                }
             }
             advance(MS).await;
         }
         assert!((1..10_000 / 8).contains(&healthy_ms), "{healthy_ms}");
     }
 
-    const TRIO: [NodeId; 3] = [NodeId(0), NODE, NodeId(2)];
-
-    /// Notes a round of [`TRIO`] that took `gap`, in which [`NODE`] may have come last by that much.
-    async fn round(peers: &Peers, gap: Duration, is_late: bool) {
-        let took = |node| if node == NODE && is_late { MS + gap } else { MS };
-        peers.note_round(MS, TRIO.into_iter().map(|node| (node, took(node))));
-        advance(gap).await;
-    }
-
-    /// How many of 256 searches, of three shards that all of [`TRIO`] hold, would ask `node` first for any.
-    fn uses(peers: &Peers, node: NodeId, strategy: Strategy) -> usize {
-        let asks = |&random: &u64| {
-            let mut targets =
-                [0; 3].map(|_| ShardTarget { request: Default::default(), replicas: TRIO.to_vec() });
-            let holders = Holders::of(&targets);
-            let (statuses, _) = peers.statuses(&holders.nodes, |_| true);
-            holders.choose(&mut targets, &statuses, strategy, NodeId(9), random << 32 | random);
-            targets.iter().any(|target| target.replicas[0] == node)
-        };
-        (0..256).filter(asks).count()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_node_that_keeps_being_late_is_left_out_of_most_searches_even_in_an_overload() {
-        let peers = Peers::default();
-        for _ in 0..5 {
-            round(&peers, 100 * MS, true).await;
-            peers.record_fault(NODE, &AttemptFault::Slow, true);
-            peers.checked(NODE, Some(MS));
-        }
-        for strategy in [Strategy::FewNodes, Strategy::PreferredReplicas] {
-            assert!(uses(&peers, NODE, strategy) < 32, "{strategy:?}");
-        }
-        assert_eq!(
-            [TRIO[0], TRIO[2]].map(|node| uses(&peers, node, Strategy::PreferredReplicas)),
-            [256, 256]
-        );
-        advance(5 * LATENESS_HALVES_IN).await;
-        assert_eq!(uses(&peers, NODE, Strategy::PreferredReplicas), 256, "it is tried again");
-    }
-
     #[tokio::test(start_paused = true)]
     async fn slow_nodes_are_no_excuse_for_an_unready_one() {
-        let (peers, nodes) = (Peers::default(), Vec::from_iter((0..9).map(NodeId)));
-        nodes[..4].iter().for_each(|&node| peers.record_fault(node, &AttemptFault::Slow, true));
-        peers.record_fault(nodes[8], &AttemptFault::Silent, true);
+        let peers = Peers::default();
+        let nodes = Vec::from_iter((0..9).map(NodeId));
+        let unhealthy = || {
+            let (statuses, _) = peers.statuses(&nodes, |_| true, false, 0);
+            Vec::from_iter((0..9).filter(|&place| statuses[place].health != Health::Healthy))
+        };
+        assert!(unhealthy().is_empty());
+        nodes[..4].iter().for_each(|&node| peers.record_fault(node, &AttemptFault::Slow));
+        peers.record_fault(nodes[8], &AttemptFault::Silent);
         nodes.iter().for_each(|&node| peers.heard_from(node));
-        nodes[..4].iter().for_each(|&node| peers.checked(node, Some(MS)));
-        peers.checked(nodes[8], None);
-        let (statuses, _) = peers.statuses(&nodes, |_| true);
-        let unhealthy = (0..9).filter(|&place| statuses[place].health != Health::Healthy);
-        assert_eq!(Vec::from_iter(unhealthy), [8]);
+        advance(250 * MS).await;
+        assert_eq!(unhealthy(), [8]);
+        nodes[..4].iter().for_each(|&node| peers.record_fault(node, &AttemptFault::Silent));
+        nodes.iter().for_each(|&node| peers.heard_from(node));
+        assert!(unhealthy().is_empty());
     }
 }

@@ -24,6 +24,7 @@ mod routes;
 mod stragglers;
 mod tally;
 mod turns;
+mod weight;
 mod worker;
 
 use std::sync::Arc;

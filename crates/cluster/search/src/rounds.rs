@@ -115,10 +115,12 @@ impl Rounds {
         &self,
         targets: &mut [ShardTarget],
         strategy: Strategy,
+        is_overloaded: bool,
         random: u64,
     ) -> Vec<NodeId> {
         let holders = Holders::of(targets);
-        let (statuses, to_check) = self.peers.statuses(&holders.nodes, |node| self.log.seems_alive(node));
+        let seems_alive = |node| self.log.seems_alive(node);
+        let (statuses, to_check) = self.peers.statuses(&holders.nodes, seems_alive, is_overloaded, random);
         holders.choose(targets, &statuses, strategy, self.me, random);
         self.probe(&to_check);
         to_check
@@ -126,30 +128,29 @@ impl Rounds {
 
     /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.
     /// That it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
-    /// In an overload that has to do for one that was only late, since rounds would add to the load.
-    pub async fn check(self: Arc<Self>, node: NodeId, plan: RoundPlan, is_in_overload: bool) {
+    pub async fn check(self: Arc<Self>, node: NodeId, plan: RoundPlan) {
         if !self.peers.await_probe_reply(node).await {
             return self.peers.checked(node, None);
         }
-        if is_in_overload && !self.peers.has_refused(node) {
+        if !self.peers.has_open_circuit(node) {
             return self.peers.checked(node, Some(Duration::ZERO));
         }
-        // Patient, as in an overload: asking again would tell nothing, and add to any queue.
+        // Asking a slow node again would tell nothing, and add to its queue.
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let began = Instant::now();
         let answers = timeout(CHECK_LIMIT, self.run(&trace, Gather::new(plan))).await;
         self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
     }
 
-    /// Sends the probes that no search waits for: to those of `nodes` that are down, and along ways that failed.
+    /// Sends the probes that no search waits for: to those of `nodes` that are silent, and along routes that failed.
     fn probe(&self, nodes: &[NodeId]) {
-        let down = Vec::from_iter(nodes.iter().copied().filter(|&node| self.peers.is_down(node)));
+        let silent = Vec::from_iter(nodes.iter().copied().filter(|&node| self.peers.is_silent(node)));
         let (mut routes, now) = (self.outbox.routes(), Instant::now());
         let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
         let trials =
             routes.trials(trial.round, now).into_iter().filter(|&(node, _)| self.log.seems_alive(node));
         let mut probes = Vec::from_iter(trials.map(|(node, route)| (route, node, trial, Order::Probe)));
-        for node in down {
+        for node in silent {
             routes.still_silent(node, now);
             probes.push((routes.route_to(node), node, nobodys, Order::Probe));
         }
@@ -214,7 +215,7 @@ impl Rounds {
 
     pub fn unreachable(&self, node: NodeId, route: Route) {
         if self.outbox.routes().route_to(node) == route {
-            self.record_fault(node, Some(route), &AttemptFault::Unreachable, false);
+            self.record_fault(node, Some(route), &AttemptFault::Unreachable);
         }
         self.tell_all(|| Event::Unreachable(node, route));
     }
@@ -226,14 +227,14 @@ impl Rounds {
     }
 
     /// There is no telling a relay's silence from that of a node behind it, so both are doubted.
-    fn record_fault(&self, node: NodeId, route: Option<Route>, fault: &AttemptFault, is_in_overload: bool) {
+    fn record_fault(&self, node: NodeId, route: Option<Route>, fault: &AttemptFault) {
         if let (Some(route), AttemptFault::Slow | AttemptFault::Silent | AttemptFault::Unreachable) =
             (route, fault)
         {
-            let may_go_direct = *fault != AttemptFault::Slow && self.peers.is_down(node);
+            let may_go_direct = *fault != AttemptFault::Slow && self.peers.is_silent(node);
             self.outbox.routes().failed(node, route, may_go_direct, Instant::now());
         }
-        self.peers.record_fault(node, fault, is_in_overload);
+        self.peers.record_fault(node, fault);
     }
 }
 
@@ -295,12 +296,7 @@ impl<R: Round> Running<'_, R> {
         faults.dedup();
         for (node, fault) in faults {
             tracing::debug!(%node, ?fault, "a replica gave no answer");
-            self.rounds.record_fault(
-                node,
-                self.latest_route_to(node),
-                &fault,
-                self.trace.tolerates_slow_nodes,
-            );
+            self.rounds.record_fault(node, self.latest_route_to(node), &fault);
         }
         let orders = self.round.dispatch().take_orders();
         if !orders.is_empty() {

@@ -7,12 +7,10 @@ use tideline_model::NodeId;
 use tideline_protocol::Hedge;
 use tokio::time::Instant;
 
-use crate::health::Peers;
+use crate::health::{GRACE, Peers};
 
 /// A node that answers probes is a straggler once it has taken this many times as long as the median.
 const STRAGGLER_FACTOR: u32 = 3;
-/// For a node that is less late than this, waiting is cheaper than asking again.
-pub(crate) const GRACE: Duration = Duration::from_millis(40);
 
 /// Dropping it tells [`Peers`] how each node did.
 pub(crate) struct Stragglers<'a> {
@@ -102,11 +100,31 @@ impl Drop for Stragglers<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::choice::Health;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_keeps_being_late_is_left_out_of_most_searches_even_in_an_overload() {
+        let peers = Peers::default();
+        let nodes = [0, 1, 2].map(NodeId);
+        for _ in 0..5 {
+            let mut round = Stragglers::new(&peers);
+            round.asked(nodes.iter().map(|&node| (node, 1)));
+            (0..2).for_each(|attempt| round.answered(NodeId(attempt), attempt));
+            tokio::time::advance(Duration::from_millis(100)).await;
+        }
+        let uses = |place: usize| {
+            let statuses = (0..256).map(|random| peers.statuses(&nodes, |_| true, true, random << 24).0);
+            statuses.filter(|statuses| statuses[place].health == Health::Healthy).count()
+        };
+        assert_eq!([0, 1].map(uses), [256, 256]);
+        assert!((1..32).contains(&uses(2)), "{}", uses(2));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_node_counts_as_loaded_for_lagging_behind_the_others_and_not_for_the_round_trip() {
         let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
-        let loads = || Vec::from_iter(peers.statuses(&nodes, |_| true).0.iter().map(|it| it.load.round()));
+        let loads =
+            || Vec::from_iter(peers.statuses(&nodes, |_| true, false, 0).0.iter().map(|it| it.load.round()));
         let mut round = Stragglers::new(&peers);
         round.asked(nodes[..3].iter().map(|&node| (node, 1)));
         tokio::time::advance(Duration::from_millis(80)).await;
