@@ -16,6 +16,14 @@ def test_no_two_operations_share_an_id(cluster):
     assert sorted(ids) == sorted(set(ids))
 
 
+def test_every_operation_that_takes_a_key_takes_a_user(cluster):
+    paths = cluster.http.get(cluster.urls[0] + "/openapi.json").json()["paths"]
+    for route, path in paths.items():
+        for operation in path.values():
+            headers = [it["name"] for it in operation.get("parameters", []) if it["in"] == "header"]
+            assert ("Tideline-User" in headers) == (route not in ("/livez", "/readyz")), route
+
+
 def test_the_api_does_what_its_description_says(own_cluster):
     own_cluster.client().create_collection("cases", **SCHEMA).upload(*corpus(100))
     # It would learn the names of the nodes and of `cases` from answers, and then take them away.

@@ -12,7 +12,7 @@ use tideline_state::{ApiKey, ClusterState};
 use super::permissions::Permission;
 use crate::App;
 
-const MAX_USER_BYTES: usize = 256;
+pub(super) const MAX_USER_BYTES: usize = 256;
 
 static EVERYTHING: Grant = Grant::EVERYTHING;
 static NO_COLLECTION: Grant = Grant {

@@ -18,11 +18,14 @@ use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use tideline_api::USER_HEADER;
 use tideline_model::{Error, Result};
 use tideline_scheduler::{Phase, RequestContext, timed};
+use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
+use utoipa::openapi::{ObjectBuilder, Required, Type};
 
 pub use caller::Caller;
-use caller::user_in;
+use caller::{MAX_USER_BYTES, user_in};
 use permissions::{Permission, is_search, required_permission};
 
 use crate::App;
@@ -42,6 +45,21 @@ struct AuthenticatedRequest<'a> {
     is_search: bool,
     may_change: bool,
     entry: AuditEntry,
+}
+
+/// The header that names a user, as OpenAPI describes it. `None` for a route that needs no key and so ignores it.
+pub fn user_parameter(method: &str, route: &str) -> Option<Parameter> {
+    let description = format!(
+        "The person behind a shared key, in up to {MAX_USER_BYTES} bytes of UTF-8. It goes to the audit log, \
+         and the key's share of the cluster's time is divided equally among its users. It grants nothing."
+    );
+    let parameter = ParameterBuilder::new()
+        .name(USER_HEADER)
+        .parameter_in(ParameterIn::Header)
+        .required(Required::False)
+        .description(Some(description))
+        .schema(Some(ObjectBuilder::new().schema_type(Type::String).max_length(Some(MAX_USER_BYTES))));
+    (required_permission(method, route) != Permission::Nothing).then(|| parameter.build())
 }
 
 pub async fn authorize(

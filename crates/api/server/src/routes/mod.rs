@@ -22,6 +22,7 @@ use axum::routing::get;
 use axum::{Router, middleware};
 use tideline_api::{Bounds, ErrorBody, RelatedBody, nearest};
 use tideline_model::{Error, ErrorCode};
+use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{OpenApi, ToSchema};
@@ -29,7 +30,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::App;
-use crate::auth::authorize;
+use crate::auth::{authorize, user_parameter};
 use crate::body::discard;
 use crate::observe::observe;
 use crate::reply::{ErrorResponse, json};
@@ -85,6 +86,7 @@ pub fn router(app: Arc<App>) -> Router {
         .split_for_parts();
     describe_errors(&mut description);
     describe_keys(&mut description);
+    describe_users(&mut description);
     let patterns: Arc<[String]> = description.paths.paths.keys().cloned().collect();
     let description = Arc::new(description);
     router
@@ -100,14 +102,33 @@ pub fn router(app: Arc<App>) -> Router {
 fn describe_errors(description: &mut openapi::OpenApi) {
     let body = Content::new(Some(Ref::from_schema_name(ErrorBody::name())));
     let refusal = ResponseBuilder::new().description("A refusal").content("application/json", body).build();
-    for path in description.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete]
-            .into_iter()
-            .flatten()
-        {
-            operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
+    for (_, _, operation) in operations(description) {
+        operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
+    }
+}
+
+fn describe_users(description: &mut openapi::OpenApi) {
+    for (method, route, operation) in operations(description) {
+        if let Some(parameter) = user_parameter(method, route) {
+            operation.parameters.get_or_insert_default().push(parameter);
         }
     }
+}
+
+/// Each operation, after its method and its route.
+fn operations(description: &mut openapi::OpenApi) -> impl Iterator<Item = (&str, &str, &mut Operation)> {
+    description.paths.paths.iter_mut().flat_map(|(route, path)| {
+        let by_method = [
+            ("GET", &mut path.get),
+            ("PUT", &mut path.put),
+            ("POST", &mut path.post),
+            ("PATCH", &mut path.patch),
+            ("DELETE", &mut path.delete),
+        ];
+        by_method
+            .into_iter()
+            .filter_map(|(method, operation)| Some((method, route.as_str(), operation.as_mut()?)))
+    })
 }
 
 /// Adds bearer authentication to the description. The empty requirement says that a node may also
