@@ -11,6 +11,7 @@ mod http;
 mod layouts;
 mod long_keywords;
 mod membership;
+mod phases;
 mod readiness;
 mod records;
 mod support;

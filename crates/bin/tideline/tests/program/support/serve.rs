@@ -1,5 +1,6 @@
 //! Runs `tideline serve` as a child process, and sends it raw HTTP requests.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -39,9 +40,18 @@ impl Serve {
 
     /// Returns once the process listens, which is before it is ready.
     pub fn spawn(data: &Path, flags: &[&str]) -> Self {
+        Self::spawn_with_log(data, flags, None)
+    }
+
+    /// The node logs to `log`, if there is one.
+    pub fn spawn_with_log(data: &Path, flags: &[&str], log: Option<File>) -> Self {
         let mut command = Command::new(PROGRAM);
         command.args(["serve", "--listen", "127.0.0.1:0", "--threads", "2", "--data"]).arg(data).args(flags);
-        let mut child = command.env("TIDELINE_LOG", "off").stdout(Stdio::piped()).spawn().unwrap();
+        match log {
+            Some(log) => command.env("TIDELINE_LOG", "info").stderr(log),
+            None => command.env("TIDELINE_LOG", "off"),
+        };
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let banner =
             BufReader::new(child.stdout.as_mut().unwrap()).lines().next().expect("a banner").unwrap();
         let url = banner.split([' ', ',']).find(|word| word.starts_with("http://")).unwrap().to_owned();
