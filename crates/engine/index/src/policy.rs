@@ -42,6 +42,22 @@ pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usiz
     pair().or_else(|| tier(false)).or_else(stale).or_else(|| tier(true)).unwrap_or_default()
 }
 
+/// The files that a bulk load left over, to be merged once it has ended. While it runs, files wait
+/// for `fan_in` of their size, so it leaves up to seven in each tier, and each costs every search
+/// some look-ups. The largest input is at most twice all the others together, which bounds how often
+/// a byte can be merged again.
+pub(crate) fn leftovers_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
+    let max_bytes = settings.max_segment_bytes;
+    let is_of_a_load = |size: &Size| size.bytes >= max_bytes / PAIRED_FILE_SHARE && !size.is_history();
+    let mut files = Vec::from_iter((0..segments.len()).filter(|&place| is_of_a_load(&segments[place])));
+    files.sort_by_key(|&place| segments[place].bytes);
+    let sizes = Vec::from_iter(files.iter().map(|&place| segments[place].bytes));
+    let is_even = |&count: &usize| sizes[count - 1] <= 2 * sizes[..count - 1].iter().sum::<u64>();
+    let count = (2..=fitting(sizes.iter().copied(), max_bytes)).rev().find(is_even);
+    files.truncate(count.unwrap_or(0));
+    files
+}
+
 /// Like [`files_to_merge`], for the segments that are only in memory.
 pub(crate) fn recent_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
     let fan_in = settings.fan_in.min(MAX_MEMORY_FAN_IN);
@@ -139,6 +155,18 @@ mod tests {
     fn a_trickle_of_writes_leaves_few_segments() {
         let (merges, segments) = grow(1 << 20, 1_000);
         assert!(merges <= 6.0 && segments <= 8.0, "{merges} merges, {segments} segments");
+    }
+
+    #[test]
+    fn what_a_load_leaves_over_is_merged_unless_one_file_dwarfs_the_rest() {
+        let merged = |megabytes: &[u64]| {
+            let segments = Vec::from_iter(megabytes.iter().map(|size| live(size << 20)));
+            leftovers_to_merge(&segments, &Settings::default())
+        };
+        assert_eq!(merged(&[640, 80, 80, 80, 80, 1]), [1, 2, 3, 4, 0]);
+        assert_eq!(merged(&[640, 80, 80]), [1, 2]);
+        assert_eq!(merged(&[1900, 640, 640]), [1, 2]);
+        assert!(merged(&[640, 80, 1, 1]).is_empty());
     }
 
     #[test]

@@ -23,6 +23,10 @@ const RETRY_MERGE_AFTER: Duration = Duration::from_secs(5);
 /// A bulk load is held back while a replica's unsaved writes are this many times the usual size of a
 /// checkpoint.
 const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
+/// A bulk load has ended if a replica has written no checkpoint for this long, and has fewer bytes than
+/// this to save.
+const LOAD_ENDS_AFTER: Duration = Duration::from_secs(5);
+const UNSAVED_BYTES_OF_A_LOAD: u64 = 4 << 20;
 
 impl Replication {
     /// Writes a checkpoint whenever one is due, and at the latest `checkpoint_age` after the first unsaved
@@ -76,7 +80,7 @@ impl Replication {
 
     pub(super) async fn keep_merging(self: Arc<Self>, replica: Arc<Replica>) {
         loop {
-            replica.grown.notified().await;
+            self.await_growth(&replica).await;
             while let Err(error) = self.merge(&replica).await {
                 self.recover_from(&replica, "merge", error).await;
                 // A new checkpoint ends the pause early, since it may include a purge whose documents must
@@ -84,6 +88,33 @@ impl Replication {
                 _ = timeout(RETRY_MERGE_AFTER, replica.grown.notified()).await;
             }
         }
+    }
+
+    /// Waits for new files. If a bulk load has ended meanwhile, it merges what that left over.
+    async fn await_growth(&self, replica: &Replica) {
+        while replica.serving_index().is_some_and(|index| index.has_leftovers()) {
+            if timeout(LOAD_ENDS_AFTER, replica.grown.notified()).await.is_ok() {
+                return;
+            }
+            let is_quiet = |index: &Arc<Index>| index.unsaved_bytes() < UNSAVED_BYTES_OF_A_LOAD;
+            let Some(index) = replica.serving_index().filter(is_quiet) else { continue };
+            let bytes = index.export().listing().bytes();
+            let space = self.space.clone();
+            let merge = move || index.merge_leftovers(|needs| space.reserve(needs));
+            match self.run_limited(&self.work_limits.merges, bytes, merge).await {
+                Ok(()) => {
+                    self.merges.fetch_add(1, Relaxed);
+                    return;
+                }
+                // Nothing depends on this merge, so without room it waits for the next checkpoint.
+                Err(error) if matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull) => break,
+                Err(error) => {
+                    self.recover_from(replica, "merge", error).await;
+                    break;
+                }
+            }
+        }
+        replica.grown.notified().await;
     }
 
     /// Erases purged documents, and then merges segments for as long as that is worthwhile.

@@ -83,6 +83,28 @@ impl ShardStore {
             }
         }
         let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
+        Self::merge_claimed(claim).map(|()| true)
+    }
+
+    /// Whether a bulk load left files that [`Self::merge_leftovers`] would merge.
+    pub fn has_leftovers(&self) -> bool {
+        !self.claim(true, |sizes| policy::leftovers_to_merge(sizes, &self.settings)).segments.is_empty()
+    }
+
+    /// Merges files for which no merge is due yet. That pays once no more are expected. `reserve` is
+    /// as for [`Self::merge_once_within`].
+    pub fn merge_leftovers<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<()> {
+        let _writing = self.writing.read();
+        check_open(&self.closed)?;
+        let claim = self.claim(true, |sizes| policy::leftovers_to_merge(sizes, &self.settings));
+        if claim.segments.is_empty() {
+            return Ok(());
+        }
+        let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
+        Self::merge_claimed(claim)
+    }
+
+    fn merge_claimed(mut claim: RewriteGuard<'_>) -> Result<()> {
         let inputs = claim.segments.clone();
         let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
         let (present, past) =
@@ -91,7 +113,7 @@ impl ShardStore {
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
             outputs.push(claim.write(&inputs, part, &[], Self::known_or_fitted_basis)?);
         }
-        claim.commit(outputs, Snapshot::default()).map(|()| true)
+        claim.commit(outputs, Snapshot::default())
     }
 
     /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge
