@@ -122,8 +122,15 @@ impl Rounds {
         let seems_alive = |node| self.log.seems_alive(node);
         let (statuses, to_check) = self.peers.statuses(&holders.nodes, seems_alive, is_overloaded, random);
         holders.choose(targets, &statuses, strategy, self.me, random);
+        self.avoid_relays_that_are_down();
         self.probe(&to_check);
         to_check
+    }
+
+    fn avoid_relays_that_are_down(&self) {
+        let is_down = |&relay: &NodeId| self.peers.is_silent(relay) || !self.log.seems_alive(relay);
+        let down = self.log.router().grid().neighbours().filter(is_down).collect();
+        self.outbox.routes().set_relays_down(down);
     }
 
     /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.

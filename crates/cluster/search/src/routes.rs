@@ -30,6 +30,7 @@ pub(crate) enum Route {
 pub(crate) struct Routes {
     grid: Arc<Grid>,
     detours: BTreeMap<NodeId, Detour>,
+    relays_down: Vec<NodeId>,
 }
 
 struct Detour {
@@ -50,7 +51,15 @@ impl Routes {
     }
 
     pub fn route_to(&self, node: NodeId) -> Route {
-        self.detours.get(&node).map_or_else(|| self.usual_route_to(node), |detour| detour.route)
+        let detour = self.detours.get(&node).map(|detour| detour.route);
+        let is_open = |route: &Route| self.routes_to(node).any(|open| open == *route);
+        detour.filter(is_open).unwrap_or_else(|| self.usual_route_to(node))
+    }
+
+    /// Otherwise a node that was merely late would be sent round by the other corner, even if the
+    /// relay there is known to be down.
+    pub fn set_relays_down(&mut self, relays: Vec<NodeId>) {
+        self.relays_down = relays;
     }
 
     /// An attempt that took `route` failed. A node that was merely late is not worth a connection of
@@ -111,8 +120,13 @@ impl Routes {
         }
     }
 
+    /// Leaves out a relay that is down, unless both are. A busy cluster, in which many seem to be, would
+    /// otherwise connect every node to every other.
     fn routes_to(&self, node: NodeId) -> impl Iterator<Item = Route> + Clone {
-        self.grid.relays_to(node).map(Route::Via).chain([Route::Direct])
+        let relays = self.grid.relays_to(node);
+        let is_up = |relay: &NodeId| !self.relays_down.contains(relay);
+        let has_choice = relays.clone().any(|relay| is_up(&relay));
+        relays.filter(move |relay| !has_choice || is_up(relay)).map(Route::Via).chain([Route::Direct])
     }
 
     fn usual_route_to(&self, node: NodeId) -> Route {
@@ -196,5 +210,21 @@ mod tests {
             routes.probe_answered(NodeId(57), answered, now + TRIAL_LIMIT * took);
             assert_eq!(route(&routes, 57), after);
         }
+    }
+
+    #[test]
+    fn a_late_node_is_not_sent_round_by_a_relay_that_is_down() {
+        let mut routes = routes(0, 100);
+        let node = NodeId(55);
+        let [usual, other] = [5, 50].map(|relay| Route::Via(NodeId(relay)));
+        routes.failed(node, usual, false, Instant::now());
+        assert_eq!(routes.route_to(node), other);
+
+        routes.set_relays_down(vec![NodeId(50)]);
+        assert_eq!(routes.route_to(node), usual);
+        routes.failed(node, usual, false, Instant::now());
+        assert_eq!(routes.route_to(node), usual);
+        routes.failed(node, usual, true, Instant::now());
+        assert_eq!(routes.route_to(node), Route::Direct);
     }
 }
