@@ -93,13 +93,34 @@ impl Cluster {
     /// Describes a node that is not ready or a replica that is still moving, if there is one.
     pub fn unsettled(&self) -> Option<String> {
         self.machines.iter().find_map(|(id, machine)| {
-            let node = &machine.process.as_ref()?.node;
-            if !node.is_ready() {
-                return Some(format!("node {id} is not ready: {:?}", node.log.status()));
+            if !machine.is_ready() {
+                return machine.inspect(|node| format!("node {id} is not ready: {:?}", node.log.status()));
             }
-            let cluster_state = node.log.cluster_state();
+            let cluster_state = machine.inspect(|node| node.log.cluster_state())?;
             let (key, shard) = cluster_state.shards().find(|(_, shard)| shard.moving.is_some())?;
             Some(format!("{key} is still moving: {:?}", shard.moving))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Simulated time runs ahead of real time here, so by the real clock the leader's last word would seem new.
+    #[test]
+    fn a_node_is_judged_by_its_simulated_clock() {
+        let network = SimulatedNetwork::new(SeededRng::new(&[0]));
+        let mut cluster = Cluster::of(3, 3, network, Settings::small(), Engine::inline, SeededRng::new(&[1]));
+        let run_until = |cluster: &mut Cluster, end_ms| {
+            while cluster.now_ms < end_ms {
+                cluster.step();
+            }
+        };
+        run_until(&mut cluster, 60_000);
+        assert_eq!(cluster.unsettled(), None);
+        cluster.network.cut.extend([2, 3].map(|other| (NodeId(other), NodeId(1))));
+        run_until(&mut cluster, 70_000);
+        assert!(!cluster.machines[&NodeId(1)].is_ready());
     }
 }

@@ -140,8 +140,7 @@ impl Faults {
     /// Picks a node at random, and the leader more often than the others.
     fn victim(&mut self, cluster: &Cluster) -> NodeId {
         let id = *self.rng.pick(&cluster.ids());
-        let leader =
-            cluster.machines[&id].process.as_ref().and_then(|process| process.node.log.status().leader);
+        let leader = cluster.machines[&id].inspect(|node| node.log.status().leader).flatten();
         leader.filter(|_| self.rng.percent(25)).unwrap_or(id)
     }
 

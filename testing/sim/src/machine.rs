@@ -117,7 +117,15 @@ impl Machine {
         }
     }
 
+    /// Looks at the node by its own clock, if it runs. Outside its runtime, whatever depends on the time would
+    /// be judged by the real clock, and the outcome of a seed would depend on the speed of this machine.
+    pub fn inspect<T>(&self, look: impl FnOnce(&Node) -> T) -> Option<T> {
+        let process = self.process.as_ref()?;
+        let _clock = process.runtime.enter();
+        Some(look(&process.node))
+    }
+
     pub fn is_ready(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.node.is_ready())
+        self.inspect(Node::is_ready) == Some(true)
     }
 }
