@@ -122,3 +122,15 @@ fn a_short_list_that_one_patch_fills_takes_no_more_keywords() {
     let [.., fits, too_many] = &many[..] else { panic!("there are many") };
     assert_eq!([holders(&shard, 2, fits), holders(&shard, 2, too_many)], [1, 0]);
 }
+
+/// The patches themselves are in a file by then, but what they have made of the document stays in memory.
+#[test]
+fn the_log_of_patches_counts_as_memory() {
+    let shard = open(&MemoryDisk::default());
+    apply(&shard, 1, tagged(vec!["first".into()]));
+    shard.checkpoint().unwrap();
+    let before = shard.heap_bytes();
+    apply(&shard, 2, Change::Patch(amendment(&[], &["same"; 60_000])));
+    shard.checkpoint().unwrap();
+    assert!(shard.heap_bytes() > before + 60_000 * 8, "{} after {before}", shard.heap_bytes());
+}
