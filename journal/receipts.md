@@ -5,7 +5,7 @@ the request, the snapshot's hash chain and the hits, so it survives any JSON lib
 search's CPU.
 
 A receipt must let a stranger check an answer years later, must cost under 3% of the search rate, and passes
-through whatever JSON library a law firm has. [docs/guides/reruns.md](../docs/guides/reruns.md) has the format.
+through whatever JSON library a law firm has. [The reference](../docs/reference/receipts.md) has the format.
 
 ## Who signs
 

@@ -89,7 +89,7 @@ pub struct GroupBody {
 }
 
 impl Findings {
-    /// The digest that a receipt holds. It must never change, and `docs/guides/reruns.md` describes
+    /// The digest that a receipt holds. It must never change, and `docs/reference/receipts.md` describes
     /// it for people who verify receipts themselves.
     pub fn digest(&self) -> Digest {
         Digest::of_fields(self.lines().iter().map(String::as_bytes))

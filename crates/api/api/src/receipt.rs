@@ -4,7 +4,7 @@
 //! The signature covers a digest of the values and not the JSON, so the order of keys and the
 //! spacing don't matter. Apart from `request`, which is one string, a receipt has no floats and no
 //! integer above 2^53, so it survives a round trip through any JSON library.
-//! `docs/guides/reruns.md` describes the digests.
+//! `docs/reference/receipts.md` describes the digests.
 
 use std::time::SystemTime;
 

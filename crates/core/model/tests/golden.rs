@@ -67,7 +67,7 @@ fn digests() {
     assert_eq!(chain.to_string(), "56be95ffe0849e271d640c5ff4feaccf162dcf64c3055b97ce02fd07c7b6f557");
 }
 
-/// The expected digest is built step by step, as `docs/guides/reruns.md` describes it.
+/// The expected digest is built step by step, as `docs/reference/receipts.md` describes it.
 #[test]
 fn the_digest_of_a_patch() {
     let operations = [

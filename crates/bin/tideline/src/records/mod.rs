@@ -1,5 +1,5 @@
 //! The commands that keep and prove records: reruns, verification, backups, restores, purges and
-//! legal holds. `docs/guides/reruns.md` explains them.
+//! legal holds. `docs/guides/reruns.md` and `backups-and-purges.md` explain them.
 
 mod archive;
 mod receipt;
