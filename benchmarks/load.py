@@ -27,7 +27,6 @@ USERS, IN_FLIGHT = 500, 300
 # An overload begins as a jump from this share of R.
 USUAL_SHARE, LEAD_IN_SECONDS = 0.7, 3
 PAUSE_SECONDS, PAUSE_EVERY_SECONDS = 1, 1.5
-FIRST_PORT = 7700
 streams = itertools.count(1)
 
 
@@ -36,7 +35,7 @@ class Cluster:
 
     def __init__(self, options, program, folder):
         self.options, self.folder = options, folder
-        hosts = [f"127.0.0.1:{FIRST_PORT + 2 * number}" for number in range(options.nodes)]
+        hosts = [f"127.0.0.1:{options.port + 2 * number}" for number in range(options.nodes)]
         self.is_new = not folder.exists()
         if self.is_new:
             output([program, "cluster", "init", *["--insecure"] * (not options.https), "--folder", folder, *hosts])
@@ -171,6 +170,7 @@ def parse_options():
     parser.add_argument("--cores", type=int, default=2, help="for each node; nodes share them if there are too few")
     parser.add_argument("--load-cores", type=int, default=2, help="for the load generators alone")
     parser.add_argument("--documents", type=int, default=66_000, help="for each node")
+    parser.add_argument("--port", type=int, default=7700, help="of the first node; each takes two")
     parser.add_argument("--highest", type=float, help="R, if an earlier run has found it")
     parser.add_argument("--seconds", type=float, default=15)
     parser.add_argument("--repeats", type=int, default=3)
