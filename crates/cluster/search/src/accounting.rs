@@ -7,7 +7,7 @@ use tideline_protocol::{Requester, Spent};
 use tideline_scheduler::{Account, Permit, Phase, RequestContext};
 use tokio::time::Instant;
 
-use crate::rounds::Trace;
+use crate::trace::Trace;
 
 /// A search that has been admitted. However it ends, admission learns how long it had to wait.
 pub(crate) struct Admitted<'a> {
@@ -26,7 +26,8 @@ impl<'a> Admitted<'a> {
 
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
-        // One that failed for want of a shard says nothing of the load, and must not keep others out.
+        // A search that failed after failovers probably waited for a lost shard. That wait says nothing
+        // about the load, and must not lower the limit for other searches.
         if self.is_served || self.trace.profile().failovers == 0 {
             self.permit.report(&self.context, self.began.elapsed(), self.is_served);
         }
@@ -61,7 +62,8 @@ pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration) -> Spent {
     }
 }
 
-/// Explains a round that `took` so long by the node that answered `last`, since it waited for that one.
+/// Divides a round's time into phases. It uses the times of the node that answered `last`, since that is
+/// the node for which the round waited.
 pub(crate) fn explain_round(context: &RequestContext, took: Duration, last: Spent) {
     context.add(Phase::Network, took.saturating_sub(Duration::from_micros(last.elapsed_us)));
     context.add(Phase::CatchUp, Duration::from_micros(last.catch_up_us));

@@ -4,22 +4,22 @@ use foldhash::{HashMap, HashMapExt};
 use tideline_model::{NodeId, Ranking, ShardQuery};
 use tideline_protocol::ShardTarget;
 
-/// A node's own load counts this much for a shard whose home it is.
+/// The load score of a shard's preferred replica is multiplied by this, so only a large load moves the shard.
 const PREFERRED_DISCOUNT: f32 = 0.25;
-/// A coordinator knows all of its own load and little of others', so it takes its own lightly.
+/// A coordinator's own load score is multiplied by this, since it sees all of its own load and little of others'.
 const OWN_DISCOUNT: f32 = 0.25;
-/// The sweeps of an unhealthy node are shared by about this many others.
+/// The vector scans of an unhealthy node are shared by about this many others.
 const LONGEST_CHAIN: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Strategy {
-    /// For short work, where the frames to and from each node are much of the cost.
+    /// Ask as few nodes as possible. That suits short work, where the frames are much of the cost.
     FewNodes,
-    /// For sweeps of vectors, which are cheaper the more of them meet at one replica.
+    /// Ask each shard's preferred replica. That suits vector scans, which are cheaper the more of them meet.
     PreferredReplicas,
 }
 
-/// The best is first. A node is asked only if no healthier one will do.
+/// The healthiest variant is first. A node is asked only if no healthier one will do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     #[default]
@@ -81,7 +81,8 @@ impl Lists {
 
 impl Holders {
     pub fn of(targets: &[ShardTarget]) -> Self {
-        let (mut nodes, mut places) = (Vec::new(), HashMap::with_capacity(targets.len()));
+        let mut nodes = Vec::new();
+        let mut places = HashMap::with_capacity(targets.len());
         let mut replicas = Lists { numbers: Vec::new(), starts: vec![0] };
         for target in targets {
             for &node in &target.replicas {
@@ -126,8 +127,9 @@ struct Choice<'a> {
 }
 
 impl Choice<'_> {
-    /// Covers the shards as if no node were unhealthy, and then mends the holes. Going round a lost
-    /// node would bring all covers in step, and load two of its neighbours by half as much again.
+    /// Covers the shards as if all nodes were healthy, and then moves the shards of the unhealthy ones. If
+    /// the cover avoided a lost node from the start, all searches would choose alike around it, and two of
+    /// its neighbours would get half as much work again.
     fn few_nodes(&self, me: NodeId) -> Vec<Option<usize>> {
         let is_me = |place: usize| self.holders.nodes[place] == me;
         let status = |place: usize| self.statuses[place].discounted(is_me(place), OWN_DISCOUNT);
@@ -147,10 +149,11 @@ impl Choice<'_> {
     /// A weighted set cover, solved greedily: a shard goes to the node with the lowest load for
     /// each shard that it could take, and that node takes them all.
     ///
-    /// It begins at any shard. From a fixed one, nearly all covers would use the same third of the nodes.
+    /// It begins at a random shard. From a fixed one, nearly all covers would use the same third of the nodes.
     fn cover(&self, status: impl Fn(usize) -> NodeStatus) -> Vec<Option<usize>> {
         let Holders { replicas, holdings, .. } = self.holders;
-        let (mut chosen, first) = (vec![None; replicas.len()], self.draw(replicas.len()));
+        let mut chosen = vec![None; replicas.len()];
+        let first = self.draw(replicas.len());
         for target in (first..chosen.len()).chain(0..first) {
             if chosen[target].is_some() {
                 continue;
@@ -164,10 +167,11 @@ impl Choice<'_> {
         chosen
     }
 
-    /// Homes are dealt out evenly, from the placement alone, so every coordinator has the same.
+    /// Preferred replicas are dealt out evenly and from the placement alone, so all coordinators agree on them.
     fn preferred_replicas(&self) -> Vec<Option<usize>> {
         let Holders { nodes, replicas, .. } = self.holders;
-        let (mut dealt, mut displaced) = (vec![0; nodes.len()], Vec::new());
+        let mut dealt = vec![0; nodes.len()];
+        let mut displaced = Vec::new();
         let choose = |target| {
             let preferred = *replicas.get(target).iter().min_by_key(|&&place| dealt[place])?;
             dealt[preferred] += 1;
@@ -188,7 +192,8 @@ impl Choice<'_> {
     /// This is chained declustering (Hsiao and DeWitt, 1990), with randomness in place of fractions.
     fn decluster(&self, chosen: &mut [Option<usize>], displaced: usize) {
         let holdings = &self.holders.holdings;
-        let (mut target, mut chain) = (displaced, Vec::new());
+        let mut target = displaced;
+        let mut chain = Vec::new();
         for _ in 0..self.draw(LONGEST_CHAIN) {
             let Some(giver) = chosen[target] else { return };
             chain.push(giver);
@@ -202,7 +207,8 @@ impl Choice<'_> {
                 holdings.get(giver).iter().filter(|&&held| held != target && chosen[held] == Some(giver));
             let step = own.find_map(|&held| Some((held, best(self.replicas(held).filter(can_take), bid)?)));
             let Some((passed, taker)) = step else { return };
-            (target, chosen[passed]) = (passed, Some(taker));
+            target = passed;
+            chosen[passed] = Some(taker);
         }
     }
 
@@ -213,13 +219,13 @@ impl Choice<'_> {
         after.iter().chain(before).copied()
     }
 
-    /// Below `limit`, and independent of the order of replicas.
+    /// A random number below `limit`, which is independent of the order of replicas.
     fn draw(&self, limit: usize) -> usize {
         (self.random >> u32::BITS) as usize % limit.max(1)
     }
 }
 
-/// The first of the lowest bidders.
+/// The first of the places with the best status.
 fn best(places: impl Iterator<Item = usize>, bid: impl Fn(usize) -> NodeStatus) -> Option<usize> {
     let bids = places.map(|place| (place, bid(place)));
     bids.reduce(|best, next| if next.1 < best.1 { next } else { best }).map(|(place, _)| place)
@@ -273,7 +279,8 @@ mod tests {
 
     /// The most shards that one of a hundred nodes gets in the mean, if loads differ at random.
     fn heaviest_load(strategy: Strategy, lost: Option<u32>) -> f32 {
-        let (env, mut shards) = (Env::simulated(Arc::new(MemoryDisk::default()), 1), [0; 100]);
+        let env = Env::simulated(Arc::new(MemoryDisk::default()), 1);
+        let mut shards = [0; 100];
         for _ in 0..4000 {
             let status = |node| NodeStatus {
                 health: if Some(node) == lost { Health::Down } else { Health::Healthy },

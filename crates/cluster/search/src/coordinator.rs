@@ -17,14 +17,13 @@ use tideline_transport::{decode, encode};
 
 use crate::Searcher;
 use crate::choice::Strategy;
-use crate::past::Salvage;
-use crate::rounds::Trace;
+use crate::trace::Trace;
 
 /// The first try may leave the statistics to one node. After that they are summed here, and as they
 /// are a function of the snapshot, only a bug or damage makes them fail.
 const STATISTICS_TRIES: u32 = 4;
 
-/// Fusing no more takes a fraction of a millisecond.
+/// Fusing up to this many hits takes a fraction of a millisecond, so it needs no turn of the scheduler.
 const QUICK_FUSION_HITS: usize = 2048;
 
 pub(crate) struct Coordinator<'a> {
@@ -34,12 +33,18 @@ pub(crate) struct Coordinator<'a> {
     pub snapshot: Snapshot,
     /// Admitted. It applies to every round.
     pub scope: Option<Scope>,
-    /// Breaks ties between replicas, the same way in each round.
+    /// A random number that breaks ties between replicas, the same way in each round.
     random: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
     pub access_filter: Option<&'a AccessFilter>,
+}
+
+/// What a receipt remembers of a snapshot that its shards no longer know, because of a purge.
+pub struct Salvage {
+    /// The purged documents counted in these, so text can't be scored without them.
+    pub statistics: Option<StatedStatistics>,
 }
 
 pub(crate) struct Winners {
@@ -116,7 +121,8 @@ impl<'a> Coordinator<'a> {
         }
     }
 
-    /// Two proofs at the window's depth. `after` and the count concern the fused list.
+    /// Proves the text and the vector ranking to the depth of the window, and fuses them. `after` and the
+    /// count apply to the fused list.
     async fn fused(&self, rrf: &Rrf, search: &Search) -> Result<Winners> {
         let side = |ranking| self.ranked(shard_query(ranking, rrf.window, search));
         let text = side(Ranking::Text(rrf.text.clone()));
@@ -169,7 +175,7 @@ impl<'a> Coordinator<'a> {
         let sums = match query.ranking.text() {
             None => Some(Statistics::default()),
             Some(_) if known.is_some() => known,
-            // Such a node's own sums would not hold the values of `related` to anything.
+            // With `related`, the coordinator must supply the sums, so that the proof checks its values.
             Some(_) if is_first_try && is_for_one_node(&targets) && related == 0 => None,
             Some(text) => {
                 let sums = self.statistics(text).await?;
@@ -270,7 +276,7 @@ impl<'a> Coordinator<'a> {
         targets
     }
 
-    /// Asks `node` alone for the cheapest thing that needs its replicas to have caught up.
+    /// Starts a health check. It asks `node` alone for the cheapest thing that needs its replicas to have caught up.
     fn check(&self, node: NodeId, targets: &[ShardTarget]) {
         let held = targets.iter().filter(|target| target.replicas.contains(&node));
         let alone = held.map(|target| ShardTarget { request: target.request.clone(), replicas: vec![node] });
@@ -278,8 +284,10 @@ impl<'a> Coordinator<'a> {
     }
 
     fn plan(&self, task: &Task, targets: Vec<ShardTarget>) -> RoundPlan {
-        let (collection, snapshot) = (self.collection.id, self.snapshot);
-        let (round, lineage) = (self.searcher.rounds.new_id(), self.searcher.log.lineage());
+        let collection = self.collection.id;
+        let snapshot = self.snapshot;
+        let round = self.searcher.rounds.new_id();
+        let lineage = self.searcher.log.lineage();
         RoundPlan {
             round,
             lineage,
@@ -298,6 +306,7 @@ fn is_for_one_node(targets: &[ShardTarget]) -> bool {
 }
 
 fn shard_query(ranking: Ranking, limit: u32, search: &Search) -> ShardQuery {
-    let (statistics, filter) = (Statistics::default(), search.filter.clone());
+    let statistics = Statistics::default();
+    let filter = search.filter.clone();
     ShardQuery { ranking, statistics, filter, after: None, limit, count: search.count }
 }

@@ -72,7 +72,7 @@ impl Reservation {
         self.take(bytes)
     }
 
-    /// For what has a limit of its own.
+    /// Reserves memory beyond the limit for one answer, for data that has a limit of its own.
     pub fn take(&mut self, bytes: usize) -> Result<()> {
         let more = self.held.semaphore().clone().try_acquire_many_owned(bytes as u32);
         self.held.merge(more.map_err(|_| {
@@ -85,7 +85,7 @@ impl Reservation {
 impl Highlighting {
     /// A long turn does the next hit. A short one does as many as it can, which may be none.
     async fn take_turn(mut self, env: &Env, lane: Lane) -> Result<Self> {
-        // A turn that has begun outlives a search that is dropped.
+        // A turn that has begun would outlive a search that is dropped, so it watches this to know when to stop.
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
         let (max_steps, end) = match lane {
@@ -202,7 +202,7 @@ impl Coordinator<'_> {
         Ok(documents)
     }
 
-    /// Replicas at one snapshot hold the same documents, so this takes a bug or damage.
+    /// Replicas at one snapshot hold the same documents, so only a bug or damage can cause this.
     fn vanished(&self, id: &DocId) -> Error {
         let shard = id.shard(self.collection.shard_count());
         Error::new(ErrorCode::ShardUnavailable, format!("a replica of shard {shard} lacks {id}")).at([shard])
@@ -216,7 +216,8 @@ pub(crate) fn page(
     include: Include,
     bytes: usize,
 ) -> Result<Vec<Option<Document>>> {
-    let (mut page, mut size) = (Vec::new(), 0);
+    let mut page = Vec::new();
+    let mut size = 0;
     for id in ids {
         let document = view.document(id)?.map(|document| Document {
             id: document.id,

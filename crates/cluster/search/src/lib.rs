@@ -23,6 +23,7 @@ mod rounds;
 mod routes;
 mod stragglers;
 mod tally;
+mod trace;
 mod turns;
 mod weight;
 mod worker;
@@ -45,27 +46,29 @@ use tideline_transport::{Network, decode, decode_first, encode};
 
 use accounting::Admitted;
 use coordinator::Coordinator;
+pub use coordinator::Salvage;
 pub use counters::Counters;
 use counters::Totals;
-pub use past::{Lifetimes, Salvage};
+pub use past::Lifetimes;
 use relay::{Origin, Relay};
 use requests::{Call, Requests};
-use rounds::{Rounds, Trace};
+use rounds::Rounds;
 use routes::Route;
+use trace::Trace;
 use worker::Worker;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Searches that one node coordinates at once. More are `overloaded`.
+    /// The most searches that one node coordinates at once. Further ones are refused as `overloaded`.
     pub max_searches: usize,
     /// Under a load that would make searches take longer than this, some wait and some are `overloaded`.
     pub latency_goal: Duration,
-    /// Requests of any coordinators that one node works on at once.
+    /// The most requests that one node works on at once, for all coordinators together.
     pub max_attempts: usize,
     /// A shard's answer to a fetch ends with the document that takes it past this size.
     pub fetch_bytes: usize,
-    /// The most that one answer's documents may hold: `k` alone would allow terabytes. All that are
-    /// being fetched may hold twice that.
+    /// The most bytes that one answer's documents may hold, since `k` alone would allow terabytes. All
+    /// answers that are being fetched may hold twice that together.
     pub content_bytes: usize,
     /// The most hits in a frame.
     pub page_hits: usize,
@@ -124,7 +127,7 @@ pub struct Options {
     pub timeout: Duration,
     /// The name to cancel it by.
     pub request_id: Option<String>,
-    /// Someone wants to see the cutoff rise, so nodes report even where that doesn't pay.
+    /// The client wants to see how the cutoff rose, so nodes report their progress even on short scans.
     pub is_watched: bool,
     /// The filter that the asker's key forces. The search's own filter must include it already: this
     /// only keeps the statistics of terms that lie wholly beyond it out of the answer.
@@ -142,7 +145,7 @@ pub struct Searcher {
     network: Arc<dyn Network>,
     log: Arc<Log>,
     requests: Requests,
-    /// Writes and backups that this node coordinates pass it too.
+    /// The admission queue. The writes and backups that this node coordinates also pass through it.
     pub admission: Arc<Admission>,
     content_memory: fetch::ContentMemory,
     rounds: Arc<Rounds>,
@@ -206,8 +209,8 @@ impl Searcher {
         mut options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
-        let mut trace = Trace::default();
-        (trace.is_watched, trace.tolerates_slow_nodes) = (options.is_watched, self.admission.is_overloaded());
+        let tolerates_slow_nodes = self.admission.is_overloaded();
+        let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes, ..Trace::default() };
         let access_filter = options.access_filter.take();
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
@@ -231,7 +234,7 @@ impl Searcher {
             .map_err(|error| past::overtaken(error, asked))
     }
 
-    /// What [`Self::salvage`] is to a search.
+    /// Makes a report from what purges have left of a snapshot, as [`Self::salvage`] does for a search.
     pub async fn salvage_report(
         &self,
         collection: &str,
@@ -248,8 +251,7 @@ impl Searcher {
         options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<ReportResult> {
-        let mut trace = Trace::default();
-        trace.tolerates_slow_nodes = true;
+        let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let work = async {
             // A report takes seconds by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;

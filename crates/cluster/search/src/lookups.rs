@@ -8,7 +8,7 @@ use tideline_protocol::Task;
 use tideline_state::ClusterState;
 
 use crate::coordinator::Coordinator;
-use crate::rounds::Trace;
+use crate::trace::Trace;
 use crate::{Options, Searcher, past};
 
 /// Keeps a long list of ids from filling the streams that searches share.

@@ -13,17 +13,11 @@ use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::Lane;
 
-use crate::coordinator::{Coordinator, Winners};
+use crate::coordinator::{Coordinator, Salvage, Winners};
 
 /// A salvage first asks each shard for this many times its even share of the hits, and some more.
 const SHARE_FACTOR: u32 = 2;
 const SPARE_HITS: u32 = 64;
-
-/// What a receipt remembers of a snapshot, and its shards no longer know.
-pub struct Salvage {
-    /// The purged documents counted in these, so text can't be scored without them.
-    pub statistics: Option<StatedStatistics>,
-}
 
 /// When a collection had any of some documents.
 #[derive(Debug, Default)]
@@ -63,7 +57,8 @@ impl Coordinator<'_> {
                 && sums.holding.iter().flatten().all(|&holding| holding <= sums.documents)
         };
         let known = |text| salvage.statistics.clone().filter(|sums| fits(text, sums)).ok_or_else(unscorable);
-        let (statistics, k) = (query.ranking.text().map(known).transpose()?, query.limit);
+        let statistics = query.ranking.text().map(known).transpose()?;
+        let k = query.limit;
         let mut limit = k.min(SHARE_FACTOR * k / self.collection.shard_count() + SPARE_HITS);
         loop {
             let statistics_used = statistics.as_ref().map(StatedStatistics::for_scoring).unwrap_or_default();
@@ -116,7 +111,7 @@ fn joined(shards: impl Iterator<Item = Remains>, k: u32) -> Remains {
     all
 }
 
-/// A shard's end of a salvage.
+/// Does a shard's part of a salvage.
 pub(crate) async fn scan_remains(
     env: &Env,
     engine: &Engine,
@@ -132,7 +127,8 @@ pub(crate) async fn scan_remains(
     Ok(Remains { found: engine.search(view, query, Arc::new(NoAdvice)).await?, share, purged })
 }
 
-/// A request for the newest snapshot that a purge overtakes need only be sent again.
+/// If a purge overtakes a request for the newest snapshot, the client need only send it again. So this
+/// turns the error into one that invites a retry.
 pub(crate) fn overtaken(error: Error, asked: Option<Snapshot>) -> Error {
     match (error.code, asked) {
         (ErrorCode::SnapshotPurged, None) => {

@@ -51,12 +51,12 @@ impl Relay {
         }
     }
 
-    /// It is copied, or it would keep its whole batch in memory while it waits.
+    /// Forwards a frame. It is copied, since it would otherwise keep its whole batch in memory while it waits.
     pub fn pass(&self, to: NodeId, frame: &[u8]) {
         self.network.send(to, Bytes::copy_from_slice(frame));
     }
 
-    /// Saves the coordinators from waiting for `peer`.
+    /// Tells the coordinators that use this relay that `peer` is unreachable, so that they don't wait for it.
     pub fn link_lost(&self, peer: NodeId) {
         let mut users = self.users.lock();
         users.retain(|&user, used_at| user != peer && used_at.elapsed() < USER_MEMORY);

@@ -18,7 +18,7 @@ pub(crate) struct ReplyChannel {
     cancelled: AtomicBool,
 }
 
-/// The engine's view of a channel.
+/// Gives the scan engine the cutoffs that a channel has received, and sends its reports.
 pub(crate) struct ScanAdvisor {
     pub channel: Arc<ReplyChannel>,
     /// Whether the scan is long enough for a cutoff to repay the frames that it takes.
@@ -42,7 +42,7 @@ impl ReplyChannel {
         self.send_frame(&Frame::Reply(self.attempt, reply));
     }
 
-    /// In as few frames as `page` allows. See [`ReplyBatch::pack`].
+    /// Sends the replies in as few frames as `page` allows. See [`ReplyBatch::pack`].
     pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
         ReplyBatch::pack(self.attempt, replies, page).iter().for_each(|frame| self.send_frame(frame));
     }

@@ -51,7 +51,8 @@ impl Requests {
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
         table.admitted += 1;
-        let (number, token) = (table.admitted, CancellationToken::new());
+        let number = table.admitted;
+        let token = CancellationToken::new();
         table.running.insert(number, (request_id, token.clone()));
         Ok(Registration { requests: self, number, token })
     }
@@ -93,10 +94,11 @@ impl Drop for Registration<'_> {
     }
 }
 
-/// Asks every node. That is dear for the rare cancellation, and free for every other search.
+/// Asks every node. That makes the rare cancellation expensive, but costs other searches nothing.
 pub(crate) async fn cancel_everywhere(log: &Arc<Log>, me: NodeId, request_id: &str) -> bool {
     let call = |node| {
-        let (log, cancel) = (log.clone(), encode(&Call::Cancel { request_id: request_id.to_owned() }));
+        let log = log.clone();
+        let cancel = encode(&Call::Cancel { request_id: request_id.to_owned() });
         // On its own task, so that the first node to find a search doesn't cut the others short.
         tokio::spawn(async move {
             decode(&log.router().call(node, Service::Search, cancel, CANCEL_TIMEOUT).await?)

@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// One move is earned by asking about this many shards.
 const SHARDS_A_MOVE: u32 = 20;
-/// Enough for every search that is under way when a machine fails.
+/// The most moves that can be saved up. That is enough for every search that is under way when a machine fails.
 const MOST_MOVES: u32 = 512;
-/// These are kept for silent nodes, which may never answer.
+/// This many are kept for silent nodes, which may never answer. Hedges for slow nodes can't use them.
 const RESERVED_MOVES: u32 = MOST_MOVES / 2;
 
-/// Counts in shards asked about.
+/// The balance, in shards that have been asked about.
 pub(crate) struct RetryBudget(AtomicU32);
 
 impl Default for RetryBudget {
@@ -35,7 +35,7 @@ impl RetryBudget {
         self.moves() > RESERVED_MOVES
     }
 
-    /// Nearly, since a little is earned all the time.
+    /// Whether it is nearly empty. It is seldom quite empty, since every round earns a little.
     pub fn is_spent(&self) -> bool {
         self.moves() < RESERVED_MOVES / 4
     }
@@ -55,7 +55,8 @@ mod tests {
 
     #[test]
     fn when_every_round_has_stragglers_a_twentieth_of_the_shards_move() {
-        let (budget, mut moved) = (RetryBudget::default(), 0);
+        let budget = RetryBudget::default();
+        let mut moved = 0;
         for _ in 0..1000 {
             budget.earn(400);
             if budget.allows_a_hedge() {

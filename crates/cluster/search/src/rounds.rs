@@ -1,13 +1,13 @@
 //! Drives the coordinator's state machines with frames and ticks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tideline_consensus::Log;
-use tideline_model::{CutoffChange, NodeId, Profile, Result, ShardId};
+use tideline_model::{CutoffChange, NodeId, Result};
 use tideline_protocol::{
     AttemptFault, AttemptId, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan, ShardTarget,
     Spent, TICK,
@@ -24,6 +24,7 @@ use crate::outbox::Outbox;
 use crate::retry_budget::RetryBudget;
 use crate::routes::Route;
 use crate::stragglers::Stragglers;
+use crate::trace::Trace;
 
 /// A frame that finds its round's inbox full is lost, like any other.
 const INBOX_EVENTS: usize = 65_536;
@@ -60,28 +61,17 @@ pub(crate) struct Rounds {
     inboxes: Mutex<BTreeMap<RoundId, mpsc::Sender<Event>>>,
 }
 
-/// What a search's rounds leave behind, also when they are dropped halfway.
-pub(crate) struct Trace {
-    pub is_watched: bool,
-    /// It came while searches were waiting long, or is long by nature. Then a node that is late is most
-    /// likely only busy, so only the shards of silent nodes move.
-    pub tolerates_slow_nodes: bool,
-    began: Instant,
-    profile: Mutex<Profile>,
-    abandoned: Mutex<BTreeSet<ShardId>>,
-}
-
 /// A round under way. Dropping it cancels whatever it still waits for.
 struct Running<'a, R: Round> {
     rounds: &'a Rounds,
     trace: &'a Trace,
     stragglers: Stragglers<'a>,
     round: R,
-    /// By attempt. All its frames take one route, so a probe's answer doesn't overtake an ending.
+    /// One for each attempt. All frames of an attempt take one route, so a probe's answer can't overtake an ending.
     paths: Vec<Path>,
     context: Arc<RequestContext>,
     began: Instant,
-    /// Of the attempt that has ended last.
+    /// The times of the attempt that ended last.
     last_spent: Spent,
 }
 
@@ -152,7 +142,8 @@ impl Rounds {
     /// Sends the probes that no search waits for: to those of `nodes` that are silent, and along routes that failed.
     fn probe(&self, nodes: &[NodeId]) {
         let silent = Vec::from_iter(nodes.iter().copied().filter(|&node| self.peers.is_silent(node)));
-        let (mut routes, now) = (self.outbox.routes(), Instant::now());
+        let mut routes = self.outbox.routes();
+        let now = Instant::now();
         let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
         let trials =
             routes.trials(trial.round, now).into_iter().filter(|&(node, _)| self.log.seems_alive(node));
@@ -187,7 +178,7 @@ impl Rounds {
                 return outcome;
             }
             running.flush();
-            // Replies first, so that no node is called silent while its word waits in the inbox.
+            // Replies first, so that no node is called silent while its reply waits in the inbox.
             tokio::select! {
                 biased;
                 _ = inbox.recv_many(&mut events, EVENTS_A_STEP) => events.drain(..).for_each(|it| running.take(it)),
@@ -233,7 +224,7 @@ impl Rounds {
         }
     }
 
-    /// There is no telling a relay's silence from that of a node behind it, so both are doubted.
+    /// A relay's silence looks like that of the node behind it, so a fault counts against the route and the node.
     fn record_fault(&self, node: NodeId, route: Option<Route>, fault: &AttemptFault) {
         if let (Some(route), AttemptFault::Slow | AttemptFault::Silent | AttemptFault::Unreachable) =
             (route, fault)
@@ -281,12 +272,13 @@ impl<R: Round> Running<'_, R> {
     }
 
     fn tick(&mut self) {
-        let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
+        let budget = &self.rounds.budget;
+        let before = self.round.dispatch().failovers();
         self.round.dispatch().set_long_timeouts(
             budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
         );
         self.round.tick();
-        // Moving work that is merely slow is a luxury. Leaving a node that is silent is not.
+        // Work moves off a slow node only if there is capacity to spare, but off an unresponsive node in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
         if let Some(hedge) = self.stragglers.hedge().filter(|_| !budget.is_spent()) {
             self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive });
@@ -336,7 +328,7 @@ impl<R: Round> Running<'_, R> {
             .send(orders.into_iter().filter_map(|(node, id, order)| Some((route_of(id)?, node, id, order))));
     }
 
-    /// Otherwise the nodes behind a slow relay would take the blame, and lose their shards.
+    /// Stops using relays behind which all nodes were late. Otherwise those nodes would lose their shards.
     fn leave_late_relays(&self) {
         let late = self.stragglers.were_late().zip(&self.paths);
         let routes = late.filter_map(|(was_late, path)| Some((path.route?, was_late)));
@@ -358,32 +350,5 @@ impl<R: Round> Drop for Running<'_, R> {
         self.leave_late_relays();
         explain_round(&self.context, self.began.elapsed(), self.last_spent);
         self.round.add_costs_to(&mut self.trace.profile());
-    }
-}
-
-impl Default for Trace {
-    fn default() -> Self {
-        Self {
-            is_watched: false,
-            tolerates_slow_nodes: false,
-            began: Instant::now(),
-            profile: Mutex::default(),
-            abandoned: Mutex::default(),
-        }
-    }
-}
-
-impl Trace {
-    pub fn profile(&self) -> MutexGuard<'_, Profile> {
-        self.profile.lock()
-    }
-
-    pub fn into_profile(self) -> Profile {
-        self.profile.into_inner()
-    }
-
-    /// The shards that had yet to answer when their round was dropped.
-    pub fn abandoned(&self) -> Vec<ShardId> {
-        self.abandoned.lock().iter().copied().collect()
     }
 }

@@ -63,7 +63,7 @@ impl Routes {
     }
 
     /// An attempt that took `route` failed. A node that was merely late is not worth a connection of
-    /// its own, or a busy cluster would make them all.
+    /// its own, or a busy cluster would connect every pair of nodes.
     pub fn failed(&mut self, node: NodeId, route: Route, may_go_direct: bool, now: Instant) {
         if !self.reroute(node, route, may_go_direct, now) {
             return;
@@ -92,7 +92,7 @@ impl Routes {
         }
     }
 
-    /// A node that has answered nothing is about to be probed again.
+    /// Call before probing a node that is still silent. After [`PROBE_TIMEOUT`] the probes take the next route.
     pub fn still_silent(&mut self, node: NodeId, now: Instant) {
         match self.detours.get(&node) {
             Some(detour) if now < detour.since + PROBE_TIMEOUT => {}
@@ -100,11 +100,13 @@ impl Routes {
         }
     }
 
-    /// The probes to send, all named `round`, so that no search has to find out if a route is back.
+    /// The probes that are due along the usual routes, all named `round`. With them no search has to find out
+    /// whether a route works again.
     pub fn trials(&mut self, round: RoundId, now: Instant) -> Vec<(NodeId, Route)> {
         let mut due = Vec::new();
         for (&node, detour) in self.detours.iter_mut().filter(|(_, it)| now >= it.tried_at + TRIAL_INTERVAL) {
-            (detour.tried_at, detour.trial) = (now, Some(round));
+            detour.tried_at = now;
+            detour.trial = Some(round);
             due.push(node);
         }
         due.into_iter().map(|node| (node, self.usual_route_to(node))).collect()
@@ -172,7 +174,8 @@ mod tests {
 
     #[test]
     fn a_late_node_changes_corners_and_only_a_silent_one_goes_direct() {
-        let (mut routes, now) = (routes(0, 100), Instant::now());
+        let mut routes = routes(0, 100);
+        let now = Instant::now();
         for (may_go_direct, next) in
             [(false, via(50)), (false, via(7)), (true, via(50)), (true, Route::Direct)]
         {
@@ -184,7 +187,8 @@ mod tests {
     #[test]
     fn a_relay_is_avoided_for_failures_that_come_together() {
         for (gap, last) in [(Duration::ZERO, via(90)), (FAILURES_WITHIN, via(7))] {
-            let (mut routes, now) = (routes(0, 100), Instant::now());
+            let mut routes = routes(0, 100);
+            let now = Instant::now();
             (1..=3).for_each(|row| routes.failed(NodeId(row * 10 + 7), via(7), false, now + gap * row));
             assert_eq!(route(&routes, 97), last);
         }
@@ -201,7 +205,8 @@ mod tests {
 
     #[test]
     fn only_a_prompt_answer_to_its_trial_brings_a_route_back() {
-        let (mut routes, mut now) = (routes(0, 100), Instant::now());
+        let mut routes = routes(0, 100);
+        let mut now = Instant::now();
         routes.failed(NodeId(57), via(7), false, now);
         let [trial, other] = [1, 2].map(|number| RoundId { boot_id: 0, number });
         for (answered, took, after) in [(other, 1, via(50)), (trial, 2, via(50)), (trial, 1, via(7))] {

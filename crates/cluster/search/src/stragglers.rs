@@ -122,7 +122,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_node_counts_as_loaded_for_lagging_behind_the_others_and_not_for_the_round_trip() {
-        let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
+        let peers = Peers::default();
+        let nodes = [0, 1, 2, 3].map(NodeId);
         let loads =
             || Vec::from_iter(peers.statuses(&nodes, |_| true, false, 0).0.iter().map(|it| it.load.round()));
         let mut round = Stragglers::new(&peers);

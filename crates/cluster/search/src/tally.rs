@@ -136,7 +136,7 @@ impl Coordinator<'_> {
         }
     }
 
-    /// The shards share the room of a page, so that a round's answers have a bound however many they are.
+    /// The shards divide a page's size among them, so a round's answers are bounded however many shards there are.
     fn tally_sizes(&self) -> TallySizes {
         let TallySizes { commonest, page } = self.searcher.tally_sizes;
         TallySizes { commonest, page: commonest.max(page / self.collection.shard_count()) }
@@ -155,7 +155,8 @@ impl RelatedBudget {
         match (self.values.checked_sub(values.len()), self.bytes.checked_sub(values.key_bytes())) {
             (Some(values), Some(bytes)) => Ok(Self { values, bytes }),
             _ => {
-                let (values, mib) = (Related::MAX_VALUES, Related::MAX_BYTES >> 20);
+                let values = Related::MAX_VALUES;
+                let mib = Related::MAX_BYTES >> 20;
                 let message = format!(
                     "filter: `related` finds more than {values} distinct values, or {mib} MiB of them; narrow its `to`"
                 );
@@ -174,7 +175,7 @@ fn unreadable() -> Error {
     Error::new(ErrorCode::ShardUnavailable, "a shard gave an unreadable tally")
 }
 
-/// A shard's end of a tally.
+/// Does a shard's part of a tally.
 pub(crate) async fn tally(
     env: &Env,
     channel: &Arc<ReplyChannel>,
@@ -182,7 +183,8 @@ pub(crate) async fn tally(
     query: TallyQuery,
 ) -> Result<Vec<Tally>> {
     let has_tokens = query.columns.iter().any(|column| matches!(column.source, TallySource::Tokens(_)));
-    let (channel, task_channel) = (channel.clone(), channel.clone());
+    let task_channel = channel.clone();
+    let channel = channel.clone();
     let count = async move {
         let view = if query.is_salvage { view.remains().0 } else { view };
         view.tally(&query, &mut Pacer::default(), &|| task_channel.is_cancelled()).await
@@ -196,7 +198,8 @@ pub(crate) async fn tally(
 /// A shard's share of the fingerprint of the filter's `related` values. It is 0 if there are none.
 pub(crate) async fn related_share(env: &Env, view: &View, filter: Option<&Filter>) -> Result<u64> {
     let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
-    let (view, filter) = (view.clone(), filter.clone());
+    let view = view.clone();
+    let filter = filter.clone();
     in_turns(env, async move { view.related_share(&filter, &mut Pacer::default()).await }).await
 }
 

@@ -136,7 +136,8 @@ impl Worker {
         let k = if let Task::Scan(query) | Task::ScanWhole(query) = &task { query.limit } else { 0 };
         let scan = NodeScan::new(attempt, &ask, k);
         let channel = Arc::new(ReplyChannel::new(self.network.clone(), coordinator, attempt, scan));
-        let (worker, task_channel) = (self.clone(), channel.clone());
+        let worker = self.clone();
+        let task_channel = channel.clone();
         let began = Instant::now();
         let context = context_for(ask.client);
         let time_left = context.time_left().unwrap_or(Duration::MAX);
@@ -151,7 +152,8 @@ impl Worker {
         if is_quick(view, text) {
             return charged(|| view.statistics(text));
         }
-        let (view, text) = (view.clone(), text.clone());
+        let view = view.clone();
+        let text = text.clone();
         self.env.compute(0, move || view.statistics(&text)).await
     }
 
@@ -162,7 +164,9 @@ impl Worker {
         filter: &Filter,
     ) -> Result<(Statistics, Vec<bool>)> {
         let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
-        let (view, text, filter) = (view.clone(), text.clone(), filter.clone());
+        let view = view.clone();
+        let text = text.clone();
+        let filter = filter.clone();
         let count = move || Ok((view.statistics(&text)?, view.terms_within(&text, &filter)?));
         if is_quick { charged(count) } else { self.env.compute(0, count).await }
     }
@@ -215,12 +219,13 @@ impl LeafTask {
         join_all(parts.into_iter().map(answer)).await;
     }
 
-    /// Call before the last frame, which may end the round.
+    /// Tells the coordinator where this attempt's time went. Call it before the last frame, which may end the round.
     fn report_times(&self) {
         self.channel.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed())));
     }
 
-    /// Left to itself, a replica that is behind would connect to the coordinator for the log.
+    /// Fetches missing log entries through the relay. Otherwise a replica that is behind would open a
+    /// connection of its own to the coordinator.
     async fn catch_up(&self) {
         let needs = self.ask.shard_requests.iter().map(|part| part.needs).max().unwrap_or_default();
         if let Origin { node, route: Route::Via(relay) } = self.channel.coordinator {
@@ -229,7 +234,8 @@ impl LeafTask {
     }
 
     async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
-        let (worker, view) = (&self.worker, self.view(part).await?);
+        let worker = &self.worker;
+        let view = self.view(part).await?;
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
             Task::StatisticsWithin(text, filter) => {
@@ -245,7 +251,8 @@ impl LeafTask {
             }
             Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
             Task::Presence(filter) => {
-                let (ids, filter) = (part.ids.clone(), filter.clone());
+                let ids = part.ids.clone();
+                let filter = filter.clone();
                 encode(&worker.env.compute(0, move || view.presence(&ids, filter.as_ref())).await?)
             }
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await),
@@ -255,7 +262,8 @@ impl LeafTask {
                 encode(&past::scan_remains(&worker.env, &worker.engine, view, query.clone()).await?)
             }
             &Task::Fetch(include) => {
-                let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
+                let ids = part.ids.clone();
+                let bytes = worker.settings.fetch_bytes;
                 encode(&worker.env.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
@@ -289,7 +297,8 @@ impl LeafTask {
     fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&ShardRequest>) {
         let wanted = self.ask.shard_requests.iter().map(|part| (self.key(part), part.needs));
         let views = self.worker.replication.views_at_once(wanted, self.ask.snapshot);
-        let (mut ready, mut others) = (Vec::with_capacity(views.len()), Vec::new());
+        let mut ready = Vec::with_capacity(views.len());
+        let mut others = Vec::new();
         let is_usable = self.check_lineage().is_ok();
         for (part, view) in self.ask.shard_requests.iter().zip(views) {
             match view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok()) {
@@ -338,7 +347,8 @@ impl LeafTask {
         let advisor = Arc::new(ScanAdvisor { channel: self.channel.clone(), reports });
         let results = engine.search_together(views, query.clone(), advisor).await?;
         self.report_times();
-        let (mut replies, mut basis) = (Vec::with_capacity(members.len()), None::<ScoringBasis>);
+        let mut replies = Vec::with_capacity(members.len());
+        let mut basis = None::<ScoringBasis>;
         for (Member { key, view, share }, result) in members.iter().zip(results) {
             let is_same = |basis: &ScoringBasis| basis.snapshot == view.snapshot();
             let own = basis
@@ -375,7 +385,7 @@ impl LeafTask {
         Ok(())
     }
 
-    /// What a peer says was admitted is checked again, or a wrong attribute would pass for damage.
+    /// The coordinator has validated the scope, but it is checked again. Otherwise a wrong attribute would look like damage.
     fn scoped(&self, view: View) -> Result<View> {
         Ok(match view.schema().validate_scope(self.ask.scope.clone())? {
             Some(scope) => view.within(Some(&scope)),

@@ -22,7 +22,7 @@ tokio::task_local! {
 pub struct Account {
     pub key: u64,
     pub user: u64,
-    /// The key's.
+    /// The key's weight.
     pub weight: u32,
 }
 
@@ -33,7 +33,7 @@ impl Account {
 }
 
 impl Default for Account {
-    /// For work that no client has asked for.
+    /// The account of work that no client has asked for.
     fn default() -> Self {
         Self { key: 0, user: 0, weight: 1 }
     }
@@ -50,10 +50,11 @@ pub struct RequestContext {
     /// When the request reached its coordinator, by this node's clock.
     pub arrived: Instant,
     deadline: Mutex<Option<Instant>>,
-    /// It has been admitted as a write, so the searches that it needs are not shed apart from it.
+    /// Set once the request has been admitted as a write. The searches that it makes on the way, such as
+    /// the one for a patch by filter, are then never shed.
     pub(crate) is_write: AtomicBool,
     nanoseconds: [AtomicU64; Phase::ALL.len()],
-    /// Its CPU time on this node, and the part of that which the scheduler has yet to charge.
+    /// The request's CPU time on this node, and the part of that which the scheduler has yet to charge.
     local_cpu_ns: AtomicU64,
     uncharged_ns: AtomicU64,
 }
@@ -63,7 +64,7 @@ impl RequestContext {
         Self::aged(account, Duration::ZERO)
     }
 
-    /// For a request that reached another node `age` ago.
+    /// The context of a request that reached its coordinator, another node, `age` ago.
     pub fn aged(account: Account, age: Duration) -> Arc<Self> {
         let now = Instant::now();
         let arrived = now.checked_sub(age).unwrap_or(now);
@@ -78,7 +79,7 @@ impl RequestContext {
         })
     }
 
-    /// That of the running task. Outside any request, it is a new one of the default account.
+    /// The context of the running task. Outside any request, this makes a new one for the default account.
     pub fn current() -> Arc<Self> {
         CURRENT.try_with(Arc::clone).unwrap_or_else(|_| Self::new(Account::default()))
     }
@@ -88,7 +89,7 @@ impl RequestContext {
         CURRENT.scope(self, work)
     }
 
-    /// A request that makes several searches sets it anew for each.
+    /// Sets the deadline. A request that makes several searches sets it anew for each.
     pub fn set_timeout(&self, timeout: Duration) {
         *self.deadline.lock() = Instant::now().checked_add(timeout);
     }
@@ -101,7 +102,7 @@ impl RequestContext {
         self.nanoseconds[phase as usize].fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
-    /// For time that is spent on this node. It is charged at the end of the request's next turn.
+    /// Adds CPU time that was spent on this node. The scheduler charges it at the end of the request's next turn.
     pub(crate) fn add_cpu(&self, time: Duration) {
         self.add(Phase::Cpu, time);
         self.local_cpu_ns.fetch_add(time.as_nanos() as u64, Relaxed);

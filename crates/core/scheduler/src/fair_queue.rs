@@ -18,11 +18,12 @@ use crate::Account;
 /// search costs a node less than this.
 pub(crate) const MAX_LEAD: Duration = Duration::from_millis(10);
 
-/// Without the two, a user's short searches would wait for the whole of the same user's long one.
+/// A user's short and long requests queue apart. Otherwise the short ones would wait for the whole of an
+/// older long one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Length {
     Short,
-    /// It has had more than the [`MAX_LEAD`] already.
+    /// The request has already had more CPU time than [`MAX_LEAD`].
     Long,
 }
 
@@ -139,11 +140,11 @@ struct Level<B> {
     members: BTreeMap<u64, Member<B>>,
     /// Each member that has a backlog is in one of these two.
     within_share: BTreeSet<(Place, u64)>,
-    /// By what they have used.
+    /// These are ordered by the time that they have used.
     over_share: BTreeSet<(u64, u64)>,
     /// What a member of weight 1 would have had so far, if it always had a backlog.
     fair_ns: u64,
-    /// Of the members that have a backlog.
+    /// The total weight of the members that have a backlog.
     weight: u64,
     members_after_pruning: usize,
 }
@@ -152,7 +153,7 @@ struct Level<B> {
 struct Member<B> {
     backlog: B,
     weight: u64,
-    /// Divided by its weight.
+    /// The time that it has used, divided by its weight.
     used_ns: u64,
 }
 
@@ -172,7 +173,7 @@ impl<B: Backlog> Level<B> {
                 self.within_share.remove(&(head, id));
                 self.over_share.remove(&(member.used_ns, id));
             }
-            // Nobody saves up a share while away.
+            // A member that was idle gets no credit for the time that it left unused.
             None => member.used_ns = member.used_ns.max(self.fair_ns),
         }
         member.weight = weight;
@@ -196,7 +197,7 @@ impl<B: Backlog> Level<B> {
         }
     }
 
-    /// Forgets those who neither wait nor owe, so that made-up user names can't fill the memory.
+    /// Forgets the members that have no backlog and are within their share, so that made-up user names can't fill the memory.
     fn prune(&mut self) {
         if self.members.len() > 2 * self.members_after_pruning + 1 {
             self.members.retain(|_, member| member.backlog.head().is_some() || member.used_ns > self.fair_ns);
@@ -217,7 +218,8 @@ mod tests {
 
     /// The percentage of the time that each gets, if it always has so many turns of such a cost waiting.
     fn shares(senders: &[(Account, usize, Duration)]) -> Vec<u32> {
-        let (mut queue, began) = (FairQueue::default(), Instant::now());
+        let mut queue = FairQueue::default();
+        let began = Instant::now();
         for (sender, &(account, in_flight, _)) in senders.iter().enumerate() {
             (0..in_flight).for_each(|_| _ = queue.push(account, Length::Short, began, sender));
         }
@@ -250,7 +252,8 @@ mod tests {
 
     #[test]
     fn ordinary_users_are_served_oldest_first_and_to_the_end() {
-        let (mut queue, began) = (FairQueue::default(), Instant::now());
+        let mut queue = FairQueue::default();
+        let began = Instant::now();
         let push = |queue: &mut FairQueue<u64>, user| {
             queue.push(account(0, user, 1), Length::Short, began + MS * user as u32, user)
         };
@@ -269,7 +272,8 @@ mod tests {
 
     #[test]
     fn time_that_nobody_else_wanted_is_not_held_against_a_user() {
-        let (mut queue, began) = (FairQueue::default(), Instant::now());
+        let mut queue = FairQueue::default();
+        let began = Instant::now();
         queue.charge(account(0, 1, 1), Length::Short, 60_000 * MS);
         queue.push(account(0, 2, 1), Length::Short, began + MS, "later");
         queue.push(account(0, 1, 1), Length::Short, began, "earlier");
@@ -278,7 +282,8 @@ mod tests {
 
     #[test]
     fn a_long_request_gets_its_turn_however_much_the_short_ones_have_done_for_it() {
-        let (mut queue, began) = (FairQueue::default(), Instant::now());
+        let mut queue = FairQueue::default();
+        let began = Instant::now();
         let user = account(0, 1, 1);
         queue.push(user, Length::Short, began + MS, "short");
         queue.push(user, Length::Long, began, "long");
@@ -288,7 +293,8 @@ mod tests {
 
     #[test]
     fn users_who_have_left_are_forgotten() {
-        let (mut queue, now) = (FairQueue::default(), Instant::now());
+        let mut queue = FairQueue::default();
+        let now = Instant::now();
         for user in 0..10_000 {
             queue.push(account(0, user, 1), Length::Short, now, ());
             queue.pop();

@@ -36,7 +36,7 @@ pub enum Phase {
 }
 
 impl Phase {
-    /// In the order of the variants.
+    /// Every phase with its name, in the order of the variants.
     pub const ALL: [(Phase, &str); 17] = [
         (Phase::Admission, "admission"),
         (Phase::Body, "body"),

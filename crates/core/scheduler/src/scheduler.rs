@@ -21,13 +21,13 @@ const STANDBY_DELAY: Duration = Duration::from_millis(20);
 /// are, so that messages can reach a search while it scans.
 const PAUSED_TURNS: u32 = 3;
 
-/// Clones share the threads, which end with the last.
+/// Clones share the same threads, which end when the last clone is dropped.
 #[derive(Clone)]
 pub struct Scheduler(Arc<Lanes>);
 
 struct Lanes([Arc<Pool>; 2]);
 
-/// The threads of one lane.
+/// A set of threads and their queue.
 struct Pool {
     state: Mutex<State>,
     has_work: Condvar,
@@ -35,7 +35,7 @@ struct Pool {
     has_excess_work: Condvar,
     /// What each turn is taken to cost, if the threads are only tasks on a simulated clock.
     simulated_cost: Option<Duration>,
-    /// These two change only under the lock.
+    /// This field and the next change only under the lock, but can be read without it.
     idle_threads: AtomicUsize,
     is_backlogged: AtomicBool,
 }
@@ -70,12 +70,13 @@ impl Scheduler {
         Self(Arc::new(Lanes([short, long])))
     }
 
-    /// The same policy with no real thread, and the same on every run. Each turn takes `turn_cost`.
+    /// A scheduler for simulations. It has the same policy but no real threads, so it behaves the same on
+    /// every run. Each turn takes `turn_cost` of simulated time.
     pub fn simulated(threads: usize, turn_cost: Duration) -> Self {
         Self(Arc::new(Lanes([(); 2].map(|()| Pool::new(threads, Some(turn_cost))))))
     }
 
-    /// Queues one turn for a request. `work` runs even if the request has ended, and should look first.
+    /// Queues one turn for a request. `work` runs even if the request has ended, so it should check that first.
     pub fn spawn(
         &self,
         context: Arc<RequestContext>,
@@ -122,8 +123,8 @@ impl Scheduler {
         }
     }
 
-    /// For work that costs less than a change of threads. It runs at once on the caller's thread, and
-    /// is charged all the same. While others have to wait long, it takes its turn among them.
+    /// Runs work that costs less than a change of threads. It runs at once on the caller's thread, and is
+    /// charged like a turn. While other turns have to wait long, it queues among them instead.
     pub async fn run_tiny<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let pool = self.pool(Lane::Short);
         if pool.is_backlogged.load(Relaxed) || pool.simulated_cost.is_some() {
@@ -294,8 +295,8 @@ impl Pool {
     }
 }
 
-/// Leaves this thread a tenth of an ordinary one's share of a busy core. That is little enough for
-/// searches not to notice, and enough that they can't stop it. Only Linux has a priority for each thread.
+/// Leaves this thread a tenth of an ordinary thread's share of a busy core. That is little enough for
+/// searches not to notice, and enough that they can't starve it. Only Linux has a priority for each thread.
 pub fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(10);

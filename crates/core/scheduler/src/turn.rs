@@ -7,7 +7,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Lane, Phase, RequestContext};
 
-/// A request that is next waits about this long for a thread. Drawing a turn costs a few microseconds.
+/// Work that can pause does so after this long, which is thus about how long the next request waits for a
+/// thread. Changing turns costs only a few microseconds.
 const TURN_TIME: Duration = Duration::from_micros(500);
 
 pub(crate) type Work = Box<dyn FnOnce(&mut Turn) + Send>;
@@ -62,7 +63,7 @@ impl Turn {
     }
 
     /// Queues `work` for the same request once this turn has been charged. That wakes no other thread.
-    /// It stays on the same set of threads, whatever the lane.
+    /// The work stays on the same set of threads, so `lane` only decides its place in their queue.
     pub fn continue_with(&mut self, lane: Lane, work: impl FnOnce(&mut Turn) + Send + 'static) {
         self.next = Some((lane, Box::new(work)));
     }
@@ -96,7 +97,8 @@ impl Clock {
     fn lap(&mut self) -> (Duration, Duration) {
         match self {
             Clock::Real { lapped_at, cpu_at_lap, .. } => {
-                let (now, cpu) = (Instant::now(), thread_cpu());
+                let now = Instant::now();
+                let cpu = thread_cpu();
                 (
                     now - std::mem::replace(lapped_at, now),
                     cpu.saturating_sub(std::mem::replace(cpu_at_lap, cpu)),

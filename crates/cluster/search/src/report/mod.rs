@@ -17,7 +17,7 @@ use tideline_transport::decode;
 
 use crate::coordinator::Coordinator;
 
-/// Each takes some tens of kilobytes of a shard's answer.
+/// The limit is low because each of them takes some tens of kilobytes of a shard's answer.
 const PATTERNS_A_ROUND: usize = 16;
 /// A shard's answer is one frame on a link that searches share, so however few the shards are, it may
 /// take only this part of what a round may.
@@ -76,7 +76,7 @@ impl Coordinator<'_> {
     async fn term_table(&self, mut report: TermReport, within: Option<Filter>) -> Result<TermTable> {
         let related = self.collect_related(report.filter.as_mut()).await?;
         if related.is_some() {
-            // Only a ranking's proof vouches for the values, so a listing is made for its sake.
+            // Only the proof of a ranking checks the values of `related`, so a listing is run to get that proof.
             self.winners(&Search { filter: report.filter.clone(), ..Search::top(1, Ranking::Listing) })
                 .await?;
         }
@@ -124,7 +124,8 @@ fn with_shares(mut table: TermTable, shares: &[Bytes]) -> Result<TermTable> {
     Ok(table)
 }
 
-/// Any number of reports may run at once, so each must find room. It will once others have ended.
+/// Any number of reports may run at once, so each must reserve its memory. If that fails, a retry will
+/// succeed once other reports have ended.
 fn reserve(env: &Env, bytes: usize) -> Result<Charge> {
     let reserved = env.memory.reserve(bytes as u64, Purpose::Report);
     reserved.map_err(|error| Error::new(ErrorCode::Overloaded, format!("the term report must wait: {error}")))

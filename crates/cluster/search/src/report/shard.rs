@@ -1,4 +1,4 @@
-//! A shard's end of a term report. All of its work is done in short turns, several at a time, and
+//! A shard's part of a term report. All of its work is done in short turns, several at a time, and
 //! stops when the future is dropped.
 
 use std::sync::Arc;

@@ -231,9 +231,12 @@ fn micros(seconds: f64) -> u64 {
 }
 
 fn play(run: Run) -> World {
-    let (mut world, end, mut arrival) = (World::new(run), LEAD_IN + run.seconds, 0.0);
+    let mut world = World::new(run);
+    let end = LEAD_IN + run.seconds;
+    let mut arrival = 0.0;
     for time in (0..).map(|step| STEP * step).take_while(|time| time.as_secs_f64() < end + 1.0) {
-        let (second, now) = (time.as_secs_f64(), world.start + time);
+        let second = time.as_secs_f64();
+        let now = world.start + time;
         while arrival <= second.min(end) {
             world.offer(second, now);
             arrival += world.rng.exponential() / world.rate(arrival);

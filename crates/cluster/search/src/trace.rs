@@ -1,0 +1,45 @@
+//! What all the rounds of one search share: how they should behave, and what they have cost.
+
+use std::collections::BTreeSet;
+
+use parking_lot::{Mutex, MutexGuard};
+use tideline_model::{Profile, ShardId};
+use tokio::time::Instant;
+
+/// Rounds add to it even when they are dropped halfway, so a failed search has its costs too.
+pub(crate) struct Trace {
+    pub is_watched: bool,
+    /// Set if the search came during an overload, or is long by nature. A late node is then most likely
+    /// only busy, so only the shards of unresponsive nodes move.
+    pub tolerates_slow_nodes: bool,
+    pub began: Instant,
+    pub profile: Mutex<Profile>,
+    pub abandoned: Mutex<BTreeSet<ShardId>>,
+}
+
+impl Default for Trace {
+    fn default() -> Self {
+        Self {
+            is_watched: false,
+            tolerates_slow_nodes: false,
+            began: Instant::now(),
+            profile: Mutex::default(),
+            abandoned: Mutex::default(),
+        }
+    }
+}
+
+impl Trace {
+    pub fn profile(&self) -> MutexGuard<'_, Profile> {
+        self.profile.lock()
+    }
+
+    pub fn into_profile(self) -> Profile {
+        self.profile.into_inner()
+    }
+
+    /// The shards that had yet to answer when their round was dropped.
+    pub fn abandoned(&self) -> Vec<ShardId> {
+        self.abandoned.lock().iter().copied().collect()
+    }
+}
