@@ -6,8 +6,10 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{Scope, ScopedJoinHandle};
 
 use bytes::Bytes;
 use tideline_kernels::Isa;
@@ -85,16 +87,48 @@ impl<'a> Merge<'a> {
     }
 
     pub fn write(&self, mut sink: impl Sink) -> Result<Segment> {
+        std::thread::scope(|scope| {
+            let rotating = self.rotate_in_parallel(scope);
+            let rows = self.write_all_but_codes(&mut sink)?;
+            match rotating {
+                Some(thread) => sink.write(&thread.join().unwrap_or_else(|panic| resume_unwind(panic))?)?,
+                None => self.write_codes(|codes| sink.write(codes))?,
+            }
+            sink.end_section()?;
+            sink.finish(rows)
+        })
+    }
+
+    /// Starts to make the codes on a second thread, if this is a checkpoint that rotates its vectors.
+    ///
+    /// A shard writes one checkpoint at a time and a load waits for them, so their speed is the load's.
+    /// Rotating takes over a quarter of that time. Merges run side by side already, and their codes are too
+    /// large to hold. If the system refuses a thread, the codes are made afterwards.
+    fn rotate_in_parallel<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+    ) -> Option<ScopedJoinHandle<'scope, Result<Vec<u8>>>> {
+        if self.basis.is_none() || self.inputs.iter().any(|input| input.file.is_some()) {
+            return None;
+        }
+        let rotate = || {
+            let mut all = Vec::new();
+            self.write_codes(|codes| {
+                all.extend_from_slice(codes);
+                Ok(())
+            })?;
+            Ok(all)
+        };
+        std::thread::Builder::new().name("rotating".into()).spawn_scoped(scope, rotate).ok()
+    }
+
+    fn write_all_but_codes(&self, sink: &mut impl Sink) -> Result<Rows> {
         let mut rows = self.rows();
-        rows.vectors = self.copy_blobs(Section::Vectors, |rows| &rows.vectors, &mut sink)?;
-        rows.records = self.copy_blobs(Section::Records, |rows| &rows.records, &mut sink)?;
+        rows.vectors = self.copy_blobs(Section::Vectors, |rows| &rows.vectors, sink)?;
+        rows.records = self.copy_blobs(Section::Records, |rows| &rows.records, sink)?;
         sink.write(&self.postings()?)?;
         sink.end_section()?;
-        if let Some(dimensions) = self.schema.dimensions {
-            self.write_codes(dimensions, &mut sink)?;
-        }
-        sink.end_section()?;
-        sink.finish(rows)
+        Ok(rows)
     }
 
     fn upserts(&self) -> &[Source] {
@@ -168,7 +202,8 @@ impl<'a> Merge<'a> {
 
     /// Writes the compressed vectors. A vector's codes are reused if its basis stays the same, and
     /// are otherwise computed again from the f32 vector.
-    fn write_codes(&self, dimensions: u32, sink: &mut impl Sink) -> Result<()> {
+    fn write_codes(&self, mut write: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let Some(dimensions) = self.schema.dimensions else { return Ok(()) };
         let sections = self.sections(Section::Vectors);
         let mut vector = Vec::new();
         let mut codes = Vec::new();
@@ -181,11 +216,11 @@ impl<'a> Merge<'a> {
             read.map_err(|error| segment.with_location(error))?;
             let old = readers[input].codes.as_ref().expect("the collection has vectors");
             builder.push_again((!vector.is_empty()).then_some(&vector), old, ordinal, &mut codes);
-            sink.write(&codes)?;
+            write(&codes)?;
             codes.clear();
         }
         builder.finish(&mut codes);
-        sink.write(&codes)
+        write(&codes)
     }
 
     /// Each input's section of vectors or of records, through the map that reads ahead.

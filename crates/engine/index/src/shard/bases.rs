@@ -15,8 +15,8 @@ use tideline_kernels::Isa;
 use tideline_model::{Digest, Result};
 use tideline_vectors::Basis;
 
-use crate::ShardStore;
 use crate::segment::{Segment, Source, Vectors, intern};
+use crate::{RewriteCost, ShardStore};
 
 /// How many vectors are sampled to compare bases, and how many to fit a new one.
 const TRIAL_VECTORS: usize = 256;
@@ -75,7 +75,13 @@ impl ShardStore {
     /// Like [`Self::known_basis`], but fits a new basis if no existing one suits the vectors. A fit
     /// takes a second at 768 dimensions and twenty times as long at 2,048, so only merges call
     /// this, since no write waits for a merge.
-    pub(super) fn known_or_fitted_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
+    ///
+    /// `reserve` is asked for the memory of a fit. If it gives `None`, no basis is fitted.
+    pub(super) fn known_or_fitted_basis<R>(
+        &self,
+        vectors: &Vectors,
+        reserve: impl FnOnce(RewriteCost) -> Result<Option<R>>,
+    ) -> Result<Option<Arc<Basis>>> {
         let least = self.settings.min_vectors_for_basis;
         let in_shard: usize = self.state().segments.iter().map(|segment| segment.vector_count()).sum();
         let is_large = |dimensions: &usize| {
@@ -87,9 +93,13 @@ impl ShardStore {
         };
         let _fitting = self.bases.fitting.lock();
         let best = self.best_known(vectors)?;
-        if best.as_ref().is_some_and(Candidate::suits) || self.bases.postpones_fit(vectors.len()) {
+        if best.as_ref().is_some_and(Candidate::suits) || self.bases.postpones_fit() {
             return Ok(best.map(|best| best.basis));
         }
+        let memory_bytes = Basis::memory_to_fit(dimensions, vectors.len().min(FIT_VECTORS)) as u64;
+        let Some(_reservation) = reserve(RewriteCost { disk_bytes: 0, memory_bytes })? else {
+            return Ok(best.map(|best| best.basis));
+        };
         let fresh = Basis::fit(Isa::best(), dimensions, vectors.sample(FIT_VECTORS)?);
         let cost = fresh.fitted_cost();
         let is_better = best.as_ref().is_none_or(|best| cost * NOTABLE_RATIO < best.cost);
@@ -122,7 +132,10 @@ impl ShardStore {
     /// Finds a file of live documents that has no basis, but would get one if it were rewritten.
     /// Such a file may date from when the shard was small, from a change of embedding model, or
     /// from an older release. Each file is tried only once after each new basis.
-    pub(super) fn file_to_rotate(&self) -> Result<Option<Arc<Segment>>> {
+    pub(super) fn file_to_rotate<R>(
+        &self,
+        reserve: impl Fn(RewriteCost) -> Result<R>,
+    ) -> Result<Option<Arc<Segment>>> {
         let Some(_) = self.dimensions_to_rotate() else { return Ok(None) };
         let round = self.bases.shared.lock().fits_used + 1;
         for segment in self.state().segments.iter() {
@@ -130,10 +143,8 @@ impl ShardStore {
                 segment.file.is_some() && !segment.removals.is_history() && segment.basis().is_none();
             if is_unrotated && segment.basis_round.load(Relaxed) != round {
                 let sources = (0..segment.rows.documents()).map(|ordinal| Source { input: 0, ordinal });
-                if self
-                    .known_or_fitted_basis(&Vectors::new(std::slice::from_ref(segment), sources))?
-                    .is_some()
-                {
+                let vectors = Vectors::new(std::slice::from_ref(segment), sources);
+                if self.known_or_fitted_basis(&vectors, |cost| reserve(cost).map(Some))?.is_some() {
                     return Ok(Some(segment.clone()));
                 }
                 segment.basis_round.store(round, Relaxed);
@@ -149,12 +160,15 @@ impl ShardStore {
 }
 
 impl Bases {
-    /// Whether fitting is still paused after a useless fit. Each call counts `vectors` towards the
-    /// end of the pause.
-    fn postpones_fit(&self, vectors: usize) -> bool {
+    /// Brings the next fit nearer, if the last was of no use. Files that are only looked at don't count,
+    /// or a large shard would be fitted several times after each start.
+    pub(super) fn count_merged(&self, vectors: usize) {
         let mut shared = self.shared.lock();
         shared.vectors_before_next_fit = shared.vectors_before_next_fit.saturating_sub(vectors);
-        shared.vectors_before_next_fit > 0
+    }
+
+    fn postpones_fit(&self) -> bool {
+        self.shared.lock().vectors_before_next_fit > 0
     }
 }
 

@@ -68,13 +68,13 @@ impl ShardStore {
     }
 
     /// Like [`Self::merge_once`], but it first calls `reserve` with the cost, and keeps the result
-    /// until the merge ends.
-    pub fn merge_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<bool> {
+    /// until the merge ends. It calls it again if it has to fit a basis.
+    pub fn merge_once_within<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<bool> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
         if claim.segments.is_empty() {
-            let Some(segment) = self.file_to_rotate()? else { return Ok(false) };
+            let Some(segment) = self.file_to_rotate(&reserve)? else { return Ok(false) };
             // Another merge may have taken the file by now. In that case, that merge gives it a
             // basis.
             claim = self.claim_file(&segment);
@@ -82,8 +82,7 @@ impl ShardStore {
                 return Ok(false);
             }
         }
-        let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
-        Self::merge_claimed(claim).map(|()| true)
+        Self::merge_claimed(claim, reserve).map(|()| true)
     }
 
     /// Whether a bulk load left files that [`Self::merge_leftovers`] would merge.
@@ -93,25 +92,33 @@ impl ShardStore {
 
     /// Merges files for which no merge is due yet. That pays once no more are expected. `reserve` is
     /// as for [`Self::merge_once_within`].
-    pub fn merge_leftovers<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<()> {
+    pub fn merge_leftovers<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let claim = self.claim(true, |sizes| policy::leftovers_to_merge(sizes, &self.settings));
         if claim.segments.is_empty() {
             return Ok(());
         }
-        let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
-        Self::merge_claimed(claim)
+        Self::merge_claimed(claim, reserve)
     }
 
-    fn merge_claimed(mut claim: RewriteGuard<'_>) -> Result<()> {
+    fn merge_claimed<R>(
+        mut claim: RewriteGuard<'_>,
+        reserve: impl Fn(RewriteCost) -> Result<R>,
+    ) -> Result<()> {
+        let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
         let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
         let (present, past) =
             sources(&inputs).partition(|source| live[source.input].contains(source.ordinal));
+        let choose_basis = |shard: &Self, vectors: &Vectors| {
+            shard.bases.count_merged(vectors.len());
+            // The merge goes ahead without a fit if there is no memory for one.
+            shard.known_or_fitted_basis(vectors, |cost| Ok(reserve(cost).ok()))
+        };
         let mut outputs = Vec::new();
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
-            outputs.push(claim.write(&inputs, part, &[], Self::known_or_fitted_basis)?);
+            outputs.push(claim.write(&inputs, part, &[], choose_basis)?);
         }
         claim.commit(outputs, Snapshot::default())
     }
@@ -202,7 +209,7 @@ impl RewriteGuard<'_> {
         inputs: &[Arc<Segment>],
         sources: Vec<Source>,
         purged: &[Source],
-        choose_basis: fn(&ShardStore, &Vectors) -> Result<Option<Arc<Basis>>>,
+        choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<Arc<Basis>>>,
     ) -> Result<Output> {
         let shard = self.shard;
         let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));

@@ -1,12 +1,13 @@
 //! Checks when a shard fits a basis, and which of its files get that basis.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tideline_corpus::{Corpus, Shape};
 use tideline_index::{Bases, Settings, ShardStore, prepare};
-use tideline_model::{Change, Digest, ErrorCode, Snapshot};
+use tideline_model::{Change, Digest, Error, ErrorCode, Snapshot};
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_vectors::Basis;
 
@@ -74,6 +75,36 @@ fn files_from_before_there_were_bases_get_one() {
     let after = digests(&shard);
     assert!(before == [None; 3] && after[0].is_some() && after == [after[0]; 3]);
     assert_eq!(shard.view(shard.applied()).digest(), content);
+}
+
+#[test]
+fn a_fit_waits_until_there_is_memory_for_it() {
+    let disk = MemoryDisk::default();
+    save_files(&open(&disk, usize::MAX).unwrap(), &corpus(2, Shape::Embedding), 0..3);
+    let shard = open(&disk, 4000).unwrap();
+    let refused = shard.merge_once_within(|cost| -> tideline_model::Result<()> {
+        assert!(cost.disk_bytes == 0 && cost.memory_bytes > FILE_DOCUMENTS * 192 * 4, "{cost:?}");
+        Err(Error::new(ErrorCode::MemoryFull, "no memory for a fit"))
+    });
+    assert_eq!(refused.unwrap_err().code, ErrorCode::MemoryFull);
+    assert_eq!(digests(&shard), [None; 3]);
+    while shard.merge_once().unwrap() {}
+    assert!(digests(&shard).iter().all(Option::is_some));
+}
+
+#[test]
+fn a_useless_basis_is_fitted_only_once_after_a_start() {
+    let disk = MemoryDisk::default();
+    save_files(&open(&disk, usize::MAX).unwrap(), &corpus(4, Shape::Plain), 0..6);
+    // After a useless fit the next waits for 3,200 vectors, which these files would exceed twice.
+    let shard = open(&disk, 400).unwrap();
+    let fits = Cell::new(0);
+    let count_fit = |_| {
+        fits.set(fits.get() + 1);
+        Ok(())
+    };
+    assert!(!shard.merge_once_within(count_fit).unwrap());
+    assert_eq!(fits.get(), 1);
 }
 
 #[test]

@@ -16,9 +16,19 @@ const HELD_OUT_EVERY: usize = 16;
 const BATCH: usize = 512;
 /// This share of the mean strength is added in every direction, so that no axis vanishes in a round.
 const RIDGE: f32 = 1.0 / 64.0;
+/// The most square matrices that are in memory together, which is while the dual is computed.
+const MATRICES_AT_ONCE: usize = 8;
 const LANES: usize = 64;
 
 impl Basis {
+    /// About the most bytes that a sample of so many `vectors` and a [fit](Self::fit) on it take together.
+    pub fn memory_to_fit(dimensions: usize, vectors: usize) -> usize {
+        let width = width(dimensions);
+        // The vectors that are held out are also rotated, in `f64` and with two copies in `f32`.
+        let rows = vectors + 4 * vectors.div_ceil(HELD_OUT_EVERY) + 2 * BATCH + MATRICES_AT_ONCE * width;
+        rows * width * size_of::<f32>()
+    }
+
     /// The sample should have ten vectors or more for each dimension, in any order.
     pub fn fit(isa: Isa, dimensions: usize, mut sample: Vec<Vec<f32>>) -> Self {
         let mut places = 0..;
