@@ -22,6 +22,7 @@ pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) 
     }
     let runtime = builder.enable_all().build()?;
     runtime.spawn(return_free_memory());
+    tideline_scheduler::call_on_idle_threads(release_pages_of_this_thread);
     let outcome = runtime.block_on(task);
     // Don't wait for blocking work. A merge or a copy that is in progress can be abandoned as
     // safely as in a crash.
@@ -48,6 +49,13 @@ pub async fn return_memory_promptly_when_short(memory: Memory) {
             release_free_pages().await;
         }
     }
+}
+
+/// Hands the empty pages of this thread's heap to the allocator, so that [`release_free_pages`] finds them.
+#[allow(unsafe_code)]
+fn release_pages_of_this_thread() {
+    // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
+    unsafe { libmimalloc_sys::mi_collect(false) }
 }
 
 #[allow(unsafe_code)]

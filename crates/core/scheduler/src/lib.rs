@@ -17,5 +17,5 @@ pub use admission::{Admission, Demand, Permit};
 pub use context::{Account, RequestContext, charged, inherit, timed};
 pub use lane::Lane;
 pub use phase::Phase;
-pub use scheduler::{Scheduler, lower_thread_priority};
+pub use scheduler::{Scheduler, call_on_idle_threads, lower_thread_priority};
 pub use turn::Turn;

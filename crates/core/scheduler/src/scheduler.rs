@@ -1,8 +1,8 @@
 //! A node's threads for CPU work. They take turns from a [`FairQueue`], and charge each turn to it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -20,6 +20,9 @@ const STANDBY_DELAY: Duration = Duration::from_millis(20);
 /// A simulated thread that wakes lets a millisecond pass after this many turns, however cheap they
 /// are, so that messages can reach a search while it scans.
 const PAUSED_TURNS: u32 = 3;
+const IDLE_HOOK_EVERY: Duration = Duration::from_secs(4);
+
+static IDLE_HOOK: OnceLock<fn()> = OnceLock::new();
 
 /// Clones share the same threads, which end when the last clone is dropped.
 #[derive(Clone)]
@@ -246,8 +249,11 @@ impl Pool {
                 return;
             } else {
                 self.idle_threads.fetch_add(1, Relaxed);
-                self.has_work.wait(&mut state);
+                let has_been_idle = self.has_work.wait_for(&mut state, IDLE_HOOK_EVERY).timed_out();
                 self.idle_threads.fetch_sub(1, Relaxed);
+                if has_been_idle && let Some(hook) = IDLE_HOOK.get() {
+                    MutexGuard::unlocked(&mut state, hook);
+                }
             }
         }
     }
@@ -293,6 +299,15 @@ impl Pool {
         }
         self.idle_threads.fetch_add(1, Relaxed);
     }
+}
+
+/// Makes the threads of all schedulers call `hook` every few seconds while they are idle. Only the first call
+/// has an effect.
+///
+/// An allocator that keeps a heap for each thread needs this: memory that other threads have freed goes back
+/// to the system only when the thread that allocated it next looks.
+pub fn call_on_idle_threads(hook: fn()) {
+    _ = IDLE_HOOK.set(hook);
 }
 
 /// Leaves this thread a tenth of an ordinary thread's share of a busy core. That is little enough for
