@@ -265,7 +265,11 @@ impl Work for Scan<'_> {
     #[inline(always)]
     fn run<L: Lanes>(mut self, simd: L) {
         let requests = self.starts.len();
-        let in_flight = (SUMS_IN_FLIGHT / requests).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT);
+        // The processor fetches unfiltered rows ahead by itself, and more hints only crowd its own.
+        let in_flight = match self.wanted.has_unfiltered_request() {
+            true => MIN_IN_FLIGHT,
+            false => (SUMS_IN_FLIGHT / requests).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT),
+        };
         let mut sums = vec![Sums::default(); in_flight * requests];
         let mut cursors = Vec::with_capacity(in_flight);
         for sums in sums.chunks_mut(requests) {

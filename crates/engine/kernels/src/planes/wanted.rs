@@ -47,6 +47,10 @@ impl<'a> Wanted<'a> {
         Self { everywhere, rows_everywhere, filtered, by_any }
     }
 
+    pub fn has_unfiltered_request(&self) -> bool {
+        self.everywhere.requests != 0
+    }
+
     /// Also fills in the `rows` of each request.
     #[inline(always)]
     pub fn of_stripe(&self, stripe: usize, rows: &mut [u16; MAX_REQUESTS]) -> Left {
