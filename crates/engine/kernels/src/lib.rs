@@ -16,15 +16,18 @@ mod planes;
 mod portable;
 mod query;
 mod reading;
+mod rounding;
 mod tiles;
 
+pub use lanes::{PLANE_DIMENSIONS, QueryPlane};
 pub use matrix::Matrix;
 pub use planes::{
-    MEASURES, PLANE_DIMENSIONS, PlaneQuery, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, Scales,
-    StripeMeasures, StripePlane, Survivors, round_up,
+    MEASURES, PlaneQuery, PlaneRequest, PlaneRows, STRIPE_ROWS, Scales, StripeMeasures, StripePlane,
+    Survivors,
 };
 pub use query::Query;
 pub use reading::{READ_ROWS, Reading};
+pub use rounding::round_up;
 pub use tiles::Multiplier;
 use tiles::{Kernel, Tiles};
 
@@ -81,7 +84,7 @@ impl Isa {
         Self::available().next().expect("portable code runs anywhere")
     }
 
-    /// Fastest first.
+    /// The instruction sets of this processor, the fastest first.
     pub fn available() -> impl Iterator<Item = Self> {
         let kinds = [
             #[cfg(target_arch = "x86_64")]
@@ -98,7 +101,7 @@ impl Isa {
         kinds.into_iter().filter(|&(_, present)| present).map(|(kind, _)| Self(kind))
     }
 
-    /// How many of so many queries share a register.
+    /// How many queries share a register, when there are this many in all.
     #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
     fn pack_width(self, queries: usize) -> usize {
         match self.0 {

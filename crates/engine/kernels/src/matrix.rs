@@ -1,7 +1,7 @@
 //! Multiplies vectors with a matrix in `f32`, in an order whose rounding error is known and small.
 
-use crate::lanes::{LANES, Lanes, Work};
-use crate::{Isa, PLANE_DIMENSIONS};
+use crate::Isa;
+use crate::lanes::{LANES, Lanes, PLANE_DIMENSIONS, Work};
 
 /// A panel is this many neighbouring columns, which are stored together.
 const PANEL_COLUMNS: usize = PLANE_DIMENSIONS;
@@ -42,7 +42,7 @@ impl<'a, T: Copy + Into<f32>> Matrix<'a, T> {
         Self { rows, entries }
     }
 
-    /// Adds `vector × matrix` to the totals, for each of the vectors. Both lie one after another.
+    /// Adds `vector × matrix` to the totals, for each of the vectors. Both the vectors and the totals are stored one after another.
     pub fn add_products(&self, isa: Isa, vectors: &[f32], totals: &mut [f32]) {
         let columns = self.entries.len() / self.rows;
         assert_eq!(vectors.len() * columns, totals.len() * self.rows, "each vector has its totals");

@@ -46,7 +46,7 @@ pub fn code_dot(codes: &[u8], query: &[i16]) -> i32 {
 }
 
 pub fn reaching(values: &[f32], threshold: f32) -> u64 {
-    // Most often none does, and this test is easy to vectorize.
+    // Most often no value reaches the threshold, and this test is easy to vectorize.
     if !values.iter().fold(false, |any, &value| any | (value >= threshold)) {
         return 0;
     }
@@ -65,11 +65,12 @@ pub fn exact_dot(a: &[f32], b: &[f32]) -> f64 {
     end_dot(lanes, a, b)
 }
 
-/// Adds what did not fill the lanes, and then the lanes. Apart, or the compiler keeps the lanes of
+/// Adds what did not fill the lanes, and then the lanes. It is a function of its own, or the compiler keeps the lanes of
 /// the loop above in memory and adds them one by one.
 #[inline(never)]
 pub fn end_dot(mut lanes: [f64; LANES], a: &[f32], b: &[f32]) -> f64 {
-    let (a_rest, b_rest) = (a.as_chunks::<LANES>().1, b.as_chunks::<LANES>().1);
+    let a_rest = a.as_chunks::<LANES>().1;
+    let b_rest = b.as_chunks::<LANES>().1;
     for (lane, (&a, &b)) in lanes.iter_mut().zip(a_rest.iter().zip(b_rest)) {
         *lane += f64::from(a) * f64::from(b);
     }

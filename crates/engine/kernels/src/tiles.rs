@@ -18,7 +18,7 @@ use crate::{Isa, LINE_BYTES, Query, prefetch_address};
 pub const TILE_ROWS: usize = 4;
 /// Tiles that stay in the first-level cache while all queries pass by.
 const GROUP_TILES: usize = 4;
-/// The next group is fetched during this many rounds. Any further ones are spared the trouble.
+/// The next group is prefetched during this many rounds. Later rounds run without prefetch instructions.
 const MAX_FETCHING_ROUNDS: usize = 3;
 
 pub type Line = [u8; LINE_BYTES];
@@ -65,7 +65,7 @@ pub struct Multiplier {
     pack_width: usize,
     pack_pieces: usize,
     packed: Vec<Aligned>,
-    /// For each query, those of the latest rows and some padding.
+    /// For each query, its sums with the latest rows, and some padding.
     sums: Vec<Aligned>,
     rows: usize,
 }
@@ -92,13 +92,15 @@ impl Multiplier {
         }
     }
 
-    /// Takes other queries, which have one length. That costs about as much as eight rows do.
+    /// Replaces the queries, which must all have one length. That costs about as much as multiplying eight rows.
     pub fn load(&mut self, queries: &[&Query]) {
         let (bytes, pieces) = queries.first().map_or((0, 0), |it| (it.code_bytes, it.pieces.len()));
         assert!(queries.iter().all(|it| it.isa == self.isa && it.code_bytes == bytes), "queries are alike");
         let width = self.isa.pack_width(queries.len());
-        (self.row_lines, self.packs) = (bytes / LINE_BYTES, queries.len().div_ceil(width));
-        (self.pack_width, self.pack_pieces) = (width, pieces * width);
+        self.row_lines = bytes / LINE_BYTES;
+        self.packs = queries.len().div_ceil(width);
+        self.pack_width = width;
+        self.pack_pieces = pieces * width;
         let packed = resized::<Piece>(&mut self.packed, self.packs * self.pack_pieces);
         for (pack, queries) in packed.chunks_mut(self.pack_pieces.max(1)).zip(queries.chunks(width)) {
             for (place, query) in queries.iter().enumerate() {
@@ -122,7 +124,7 @@ impl Multiplier {
     }
 }
 
-/// What was in it may stay.
+/// Makes room for `length` values. The old content is not cleared.
 fn resized<T: Pod>(buffer: &mut Vec<Aligned>, length: usize) -> &mut [T] {
     buffer.resize(buffer.len().max((length * size_of::<T>()).div_ceil(LINE_BYTES)), Aligned::zeroed());
     &mut cast_slice_mut(buffer)[..length]
@@ -143,12 +145,15 @@ impl<'a> Tiles<'a> {
     /// `K` is the kernel of the multiplier's instruction set, and of its packs' width.
     #[inline(always)]
     pub unsafe fn run<K: Kernel>(mut self) {
-        let (packs, quarter) = (self.multiplier.packs, padded(self.rows.len()) / TILE_ROWS);
+        let packs = self.multiplier.packs;
+        let quarter = padded(self.rows.len()) / TILE_ROWS;
         if packs == 0 || quarter == 0 {
             return;
         }
-        let (rounds, lines) = (packs.div_ceil(K::PACKS), self.multiplier.row_lines);
-        let (round_packs, larger_rounds) = (packs / rounds, packs % rounds);
+        let rounds = packs.div_ceil(K::PACKS);
+        let lines = self.multiplier.row_lines;
+        let round_packs = packs / rounds;
+        let larger_rounds = packs % rounds;
         let round_lines = lines.div_ceil(rounds.min(MAX_FETCHING_ROUNDS));
         let mut group = self.group(self.rows, 0);
         for first in (0..quarter).step_by(GROUP_TILES) {
@@ -177,10 +182,11 @@ impl<'a> Tiles<'a> {
         }
     }
 
-    /// Starts at place `first` of each quarter. Past the end the last row stands in, so that it is full.
+    /// Starts at place `first` of each quarter. The last row is repeated to fill a group that runs past the end.
     #[inline(always)]
     fn group(&self, rows: &[u32], first: usize) -> Group<'a> {
-        let (lines, quarter) = (self.multiplier.row_lines, padded(rows.len()) / TILE_ROWS);
+        let lines = self.multiplier.row_lines;
+        let quarter = padded(rows.len()) / TILE_ROWS;
         let mut group = Group::default();
         for (place, tile) in (first..).zip(&mut group) {
             for (number, row) in tile.iter_mut().enumerate() {
@@ -211,7 +217,8 @@ impl<'a> Tiles<'a> {
             // SAFETY: `load` checked the queries and aligned the packs, and `group` cut the rows to match.
             lanes.write(unsafe { K::multiply::<N>(tile, packs, fetch) });
         }
-        let (quarter, place) = (padded(*rows) / TILE_ROWS / GROUP_TILES, round.first / GROUP_TILES);
+        let quarter = padded(*rows) / TILE_ROWS / GROUP_TILES;
+        let place = round.first / GROUP_TILES;
         let sums: &mut [[i32; GROUP_TILES]] = cast_slice_mut(sums);
         for i in 0..N {
             for row in 0..TILE_ROWS {
@@ -226,7 +233,7 @@ impl<'a> Tiles<'a> {
     }
 }
 
-/// A group's turn with some of the packs.
+/// The multiplication of one group with some of the packs.
 struct Round<'a> {
     group: &'a Group<'a>,
     /// The group's place in each quarter.

@@ -51,7 +51,8 @@ fn noise(seed: u64, place: usize) -> u64 {
 
 /// The row's bound after each plane.
 fn plain_bounds(rows: PlaneRows, query: &PlaneQuery, row: usize) -> Vec<f32> {
-    let (stripe, lane) = (row / STRIPE_ROWS, row % STRIPE_ROWS);
+    let stripe = row / STRIPE_ROWS;
+    let lane = row % STRIPE_ROWS;
     let terms =
         query.factors.iter().zip(rows.measures[stripe]).map(|(factor, measure)| factor * measure[lane]);
     let mut sum = query.constant + terms.sum::<f32>();
@@ -107,7 +108,7 @@ proptest! {
         let rows = PlaneRows { measures: &measures, planes: &planes };
         for isa in Isa::available() {
             let queries: Vec<_> = (seed..).take(choices.len()).map(|seed| query(isa, seed)).collect();
-            // Each least is the lowest bound of some row, which must then just survive.
+            // Each threshold is the lowest bound of some row, which must then just survive.
             let requests = queries.iter().zip(&choices).map(|(query, (wanted, row))| {
                 let threshold = plain_bounds(rows, query, *row).into_iter().fold(f32::INFINITY, f32::min);
                 PlaneRequest { query, wanted, threshold }
@@ -151,7 +152,12 @@ fn check_worst_rows(values: &[f64; PLANE_DIMENSIONS]) {
         let rows = PlaneRows { measures: &[StripeMeasures::zeroed()], planes: &[plane] };
         // A whole stripe, and then four rows that go alone.
         for wanted in [u16::MAX, 0b1111] {
-            check_scan(isa, rows, &[PlaneRequest { query: &query, wanted: &[wanted], threshold: f32::MIN }]);
+            // One request, two and an odd one out are each multiplied by other instructions.
+            for count in 1..=3 {
+                let wanted = [wanted];
+                let request = |_| PlaneRequest { query: &query, wanted: &wanted, threshold: f32::MIN };
+                check_scan(isa, rows, &Vec::from_iter((0..count).map(request)));
+            }
         }
     }
 }

@@ -39,7 +39,7 @@ enum Coded {
 pub struct RotatedQueries(Mutex<Vec<Arc<prefix::CodedQuery>>>);
 
 pub struct Request<'a> {
-    /// Made by the block that is swept.
+    /// It must have been coded by the block that is swept.
     pub coded: &'a CodedQuery,
     /// Document `d` is wanted if bit `d % 64` of word `d / 64` is set. Missing words are 0.
     pub wanted: &'a [u64],
@@ -95,7 +95,7 @@ impl<'a> Block<'a> {
         })
     }
 
-    /// Calls `visit` with a request's place and bounds. It returns that request's threshold from then on.
+    /// Calls `visit` with a request's place and bounds. It returns the threshold for that request from then on.
     ///
     /// Each request sees each document that it wants and that has a vector once, unless the document's
     /// score is below a threshold that the request has had.

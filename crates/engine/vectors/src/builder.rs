@@ -47,7 +47,7 @@ impl Builder {
         self.add(vector, None, out);
     }
 
-    /// Likewise, for a vector that is this `document` of other `codes`. If they have the same basis, its code is
+    /// Like [`Self::push`], for a vector that is already this `document` of other `codes`. If they have the same basis, its code is
     /// copied, which saves rotating it again.
     pub fn push_again(&mut self, vector: Option<&[f32]>, codes: &Codes, document: u32, out: &mut Vec<u8>) {
         let block = codes.basis().map(|_| codes.block(document / BLOCK_ROWS));

@@ -18,14 +18,14 @@ pub struct Head {
 pub struct Codes {
     head: Head,
     blocks: Bytes,
-    /// Of each block.
+    /// Where each block starts in `blocks`.
     starts: Vec<usize>,
     dimensions: usize,
     documents: u32,
 }
 
 impl Head {
-    /// So many of the first bytes tell its length.
+    /// The length of the head can be read from this many of its first bytes.
     pub const PEEK_BYTES: usize = 8;
 
     /// `start` is the start of the codes. It may be damaged, so the result can be beyond their end.
@@ -78,7 +78,7 @@ impl Codes {
         self.head.basis.as_ref()
     }
 
-    /// Without the basis, which is shared.
+    /// The memory that the codes take, not counting the basis, which segments share.
     pub fn heap_bytes(&self) -> usize {
         self.blocks.len()
     }

@@ -17,7 +17,7 @@ const LANES: usize = 16;
 /// Adding this rounds a small `f64` to an integer, and leaves it in the low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 
-/// `along` and `step` are what an `f32` holds.
+/// A row's measures. `along` and `step` have been rounded to `f32`, as they will be stored.
 pub struct SplitRow {
     pub along: f64,
     pub step: f64,
@@ -59,7 +59,8 @@ pub fn split_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [i8]) -> Split
             let step = f64::from((largest(&left) / MAX_CODE) as f32);
             take_codes(&mut left, step, codes);
             let squares = codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(i32::from(code).pow(2)));
-            let (kept, lost) = (step * f64::from(squares).sqrt(), dot(&left, &left).sqrt());
+            let kept = step * f64::from(squares).sqrt();
+            let lost = dot(&left, &left).sqrt();
             SplitRow { along, step, whole, kept, lost, skew }
         },
     )
@@ -67,7 +68,8 @@ pub fn split_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [i8]) -> Split
 
 impl SplitQuery {
     pub fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
-        let (along, whole) = (isa.exact_dot(query, axis), isa.exact_dot(query, query).sqrt());
+        let along = isa.exact_dot(query, axis);
+        let whole = isa.exact_dot(query, query).sqrt();
         isa.vectorize(
             #[inline(always)]
             || {
@@ -81,7 +83,8 @@ impl SplitQuery {
         isa.vectorize(
             #[inline(always)]
             || {
-                let (mut values, per_size) = (vec![0.0; self.left.len()], inverse_or_zero(self.size));
+                let mut values = vec![0.0; self.left.len()];
+                let per_size = inverse_or_zero(self.size);
                 values.iter_mut().zip(&self.left).for_each(|(value, x)| *value = (x * per_size) as f32);
                 let (integers, unit) = Query::near(isa, &mut values);
                 let step = self.size * f64::from(unit);

@@ -9,9 +9,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{LANES, Lanes, Work};
+use super::{LANES, Lanes, PLANE_DIMENSIONS, QueryPlane, Work};
 use crate::avx2::pinned;
-use crate::planes::{PLANE_DIMENSIONS, QueryPlane};
 use crate::tiles::Line;
 
 const RUN_WORDS: usize = 4;

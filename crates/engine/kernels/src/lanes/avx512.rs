@@ -2,8 +2,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{LANES, Lanes, Work};
-use crate::planes::QueryPlane;
+use super::{LANES, Lanes, QueryPlane, Work};
 use crate::tiles::Line;
 
 /// Only [`run`] makes one.

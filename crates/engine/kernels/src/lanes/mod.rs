@@ -1,23 +1,76 @@
 //! Sixteen lanes on each instruction set, so that the scan by planes and the matrix product are written once.
 //!
-//! Some of these fuse a multiplication with an addition, and some round twice. So they serve bounds that
-//! allow for either, and never a score.
+//! Some instruction sets fuse a multiplication with an addition, and others round twice. So these operations
+//! are used only for bounds that allow for either, and never for a score.
 
 #[cfg(target_arch = "x86_64")]
-pub mod avx2;
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod portable;
 
-use crate::planes::QueryPlane;
+use crate::query::round;
+use crate::rounding::round_up;
 use crate::tiles::Line;
-use crate::{Isa, Kind};
+use crate::{CODE_BIAS, Isa, Kind, LINE_BYTES};
 
 pub const LANES: usize = 16;
+/// A plane of a code is one cache line.
+pub const PLANE_DIMENSIONS: usize = LINE_BYTES;
+const MAX_CODE: f64 = 127.0;
 
-/// Holding one proves that the processor has its instructions.
+/// One plane of a query.
+#[derive(Clone, Copy)]
+#[repr(C, align(16))]
+pub struct QueryPlane {
+    pub(crate) codes: [i8; PLANE_DIMENSIONS],
+    /// What a sum of products starts from, which cancels the bias in the rows' codes.
+    pub(crate) start: i32,
+    pub(crate) step: f32,
+    pub tail: f32,
+}
+
+impl QueryPlane {
+    /// Codes `values` with as many levels as the instruction set can multiply exactly. The tail is left 0.
+    #[inline(always)]
+    pub fn near(isa: Isa, values: &[f64; PLANE_DIMENSIONS]) -> Self {
+        let least_step = match isa.0 {
+            #[cfg(target_arch = "x86_64")]
+            crate::Kind::Avx2 => avx2::least_step(values),
+            _ => {
+                f64::from_bits(values.iter().fold(0, |most, value| most.max(value.abs().to_bits())))
+                    / MAX_CODE
+            }
+        };
+        let step = round_up(least_step);
+        let per_step = if step > 0.0 { 1.0 / f64::from(step) } else { 0.0 };
+        let mut codes = [0; PLANE_DIMENSIONS];
+        for (code, value) in codes.iter_mut().zip(values) {
+            *code = round((value * per_step) as f32).1;
+        }
+        let sum: i32 = codes.iter().map(|&code| i32::from(code)).sum();
+        Self { codes, start: -i32::from(CODE_BIAS) * sum, step, tail: 0.0 }
+    }
+
+    pub fn codes(&self) -> &[i8; PLANE_DIMENSIONS] {
+        &self.codes
+    }
+
+    /// Four neighbouring codes, which multiply the same four dimensions of each row.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub(crate) fn word(&self, number: usize) -> i32 {
+        bytemuck::cast(self.codes.as_chunks::<4>().0[number])
+    }
+
+    pub fn step(&self) -> f32 {
+        self.step
+    }
+}
+
+/// The operations on sixteen lanes. A value of such a type proves that the processor has its instructions.
 pub trait Lanes: Copy {
     /// Whether the registers can hold 24 `Floats`. Otherwise they hold six.
     const IS_WIDE: bool = false;
@@ -50,7 +103,7 @@ pub trait Lanes: Copy {
     /// `a × b + c`.
     fn mul_add(self, a: Self::Floats, b: Self::Floats, c: Self::Floats) -> Self::Floats;
 
-    /// A bit for each lane.
+    /// A bit for each lane, set if its value is at least the threshold.
     fn at_least(self, values: Self::Floats, threshold: f32) -> u16;
 
     fn load_rows(self, rows: [&Line; LANES]) -> Self::Rows;

@@ -3,9 +3,8 @@ use std::array;
 
 use bytemuck::cast;
 
-use super::{LANES, Lanes, Work};
+use super::{LANES, Lanes, QueryPlane, Work};
 use crate::neon::add_products;
-use crate::planes::QueryPlane;
 use crate::tiles::Line;
 
 /// Only [`run`] makes one.

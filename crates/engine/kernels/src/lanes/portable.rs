@@ -1,7 +1,6 @@
 use std::array;
 
-use super::{LANES, Lanes};
-use crate::planes::QueryPlane;
+use super::{LANES, Lanes, QueryPlane};
 use crate::tiles::Line;
 
 #[derive(Clone, Copy)]

@@ -21,14 +21,12 @@ use bytemuck::{Pod, Zeroable};
 use scan::Scan;
 use wanted::{MAX_REQUESTS, places};
 
-use crate::query::round;
-use crate::{CODE_BIAS, Isa, LINE_BYTES};
+use crate::Isa;
+use crate::lanes::{PLANE_DIMENSIONS, QueryPlane};
 
-pub const PLANE_DIMENSIONS: usize = LINE_BYTES;
 pub const STRIPE_ROWS: usize = 16;
 /// How many measures a row has, apart from its steps and tails.
 pub const MEASURES: usize = 4;
-const MAX_CODE: f64 = 127.0;
 
 /// Each measure, for each row of a stripe.
 pub type StripeMeasures = [[f32; STRIPE_ROWS]; MEASURES];
@@ -38,7 +36,7 @@ pub type StripeMeasures = [[f32; STRIPE_ROWS]; MEASURES];
 #[repr(C)]
 pub struct StripePlane {
     pub scales: [Scales; STRIPE_ROWS],
-    /// Each is the code plus [`CODE_BIAS`].
+    /// Each is the code plus [`crate::CODE_BIAS`].
     pub codes: [[u8; PLANE_DIMENSIONS]; STRIPE_ROWS],
 }
 
@@ -48,7 +46,7 @@ pub struct StripePlane {
 pub struct Scales(u32);
 
 impl Scales {
-    /// Rounds both up. They are finite and not negative.
+    /// Rounds both up. They must be finite and not negative.
     #[inline(always)]
     pub fn at_least(step: f32, tail: f32) -> Self {
         let upper_half = |value: f32| value.to_bits().div_ceil(1 << 16);
@@ -66,61 +64,12 @@ impl Scales {
     }
 }
 
-/// Rows by planes.
+/// The rows of one block, stored plane by plane.
 #[derive(Clone, Copy)]
 pub struct PlaneRows<'a> {
     pub measures: &'a [StripeMeasures],
     /// The first plane of every stripe, then the second of every stripe, and so on.
     pub planes: &'a [StripePlane],
-}
-
-/// One plane of a query.
-#[derive(Clone, Copy)]
-#[repr(C, align(16))]
-pub struct QueryPlane {
-    pub(crate) codes: [i8; PLANE_DIMENSIONS],
-    /// What a sum of products starts from, which takes the rows' bias out again.
-    pub(crate) start: i32,
-    step: f32,
-    pub tail: f32,
-}
-
-impl QueryPlane {
-    /// Codes `values` with as many levels as the instruction set can multiply exactly. The tail is left 0.
-    #[inline(always)]
-    pub fn near(isa: Isa, values: &[f64; PLANE_DIMENSIONS]) -> Self {
-        let least_step = match isa.0 {
-            #[cfg(target_arch = "x86_64")]
-            crate::Kind::Avx2 => crate::lanes::avx2::least_step(values),
-            _ => {
-                f64::from_bits(values.iter().fold(0, |most, value| most.max(value.abs().to_bits())))
-                    / MAX_CODE
-            }
-        };
-        let step = round_up(least_step);
-        let per_step = if step > 0.0 { 1.0 / f64::from(step) } else { 0.0 };
-        let mut codes = [0; PLANE_DIMENSIONS];
-        for (code, value) in codes.iter_mut().zip(values) {
-            *code = round((value * per_step) as f32).1;
-        }
-        let sum: i32 = codes.iter().map(|&code| i32::from(code)).sum();
-        Self { codes, start: -i32::from(CODE_BIAS) * sum, step, tail: 0.0 }
-    }
-
-    pub fn codes(&self) -> &[i8; PLANE_DIMENSIONS] {
-        &self.codes
-    }
-
-    /// Four neighbouring codes, which multiply the same four dimensions of each row.
-    #[cfg(target_arch = "x86_64")]
-    #[inline(always)]
-    pub(crate) fn word(&self, number: usize) -> i32 {
-        bytemuck::cast(self.codes.as_chunks::<4>().0[number])
-    }
-
-    pub fn step(&self) -> f32 {
-        self.step
-    }
 }
 
 pub struct PlaneQuery {
@@ -146,7 +95,7 @@ pub struct Survivors<'a> {
     pub stripe: usize,
     /// A bit for each of those rows.
     pub rows: u16,
-    /// After the last plane. Those of other rows mean nothing.
+    /// The bounds after the last plane. Those of rows that did not survive mean nothing.
     pub bounds: &'a [f32; STRIPE_ROWS],
 }
 
@@ -175,23 +124,5 @@ impl Isa {
             let mut visit = |it: Survivors| visit(Survivors { request: first + it.request, ..it });
             self.run(Scan::new(rows, requests, &mut visit));
         }
-    }
-}
-
-/// The lowest `f32` that is at least `value`.
-#[inline(always)]
-pub fn round_up(value: f64) -> f32 {
-    let nearest = value as f32;
-    if f64::from(nearest) < value { nearest.next_up() } else { nearest }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::round_up;
-
-    #[test]
-    fn only_what_an_f32_cannot_hold_is_rounded_up() {
-        let values = [0.0, 1e-300, 1.0f64.next_down(), 1.0, 1.0f64.next_up()];
-        assert_eq!(values.map(round_up), [0.0, 0.0f32.next_up(), 1.0, 1.0, 1.0f32.next_up()]);
     }
 }

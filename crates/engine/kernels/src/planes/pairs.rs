@@ -12,7 +12,7 @@ const ROUND_PAIRS: usize = 48;
 pub struct Pair {
     pub row: u32,
     pub request: u16,
-    /// The one that is multiplied next.
+    /// The plane that is multiplied next.
     pub plane: u16,
     /// The bound so far, without the tails.
     pub sum: f32,
@@ -70,7 +70,8 @@ impl Pairs {
 
 impl Pair {
     fn report(&self, inputs: &mut Inputs) {
-        let (stripe, lane) = (self.row as usize / STRIPE_ROWS, self.row as usize % STRIPE_ROWS);
+        let stripe = self.row as usize / STRIPE_ROWS;
+        let lane = self.row as usize % STRIPE_ROWS;
         let bounds = &[self.sum; STRIPE_ROWS];
         inputs.report(Survivors { request: self.request.into(), stripe, rows: 1 << lane, bounds });
     }

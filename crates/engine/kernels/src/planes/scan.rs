@@ -20,7 +20,7 @@ use crate::lanes::{Lanes, Work};
 use crate::prefetch;
 use crate::tiles::Line;
 
-/// Stripes in flight, times requests. Their sums take 64 bytes each, and should stay in the first-level cache.
+/// The number of stripes in flight, times the number of requests. Their sums take 64 bytes each, and should stay in the first-level cache.
 const SUMS_IN_FLIGHT: usize = 256;
 const MIN_IN_FLIGHT: usize = 4;
 const MAX_IN_FLIGHT: usize = 16;
@@ -44,7 +44,7 @@ struct Start {
 /// A stripe in flight.
 struct Cursor<'a> {
     stripe: usize,
-    /// The one that is multiplied next.
+    /// The plane that is multiplied next.
     plane: usize,
     left: Left,
     /// For each request that is left, the rows that it still wants, and their bounds so far without the tails.
@@ -239,7 +239,7 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Does one plane of the cursor's stripe, and starts to fetch what it does next. False if that is nothing.
+    /// Does one plane of the cursor's stripe, and starts to fetch its next. False if the cursor has no work left.
     #[inline(always)]
     fn take_turn<L: Lanes>(&mut self, simd: L, cursor: &mut Cursor) -> bool {
         if cursor.plane > 0 {

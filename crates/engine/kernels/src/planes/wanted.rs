@@ -3,10 +3,12 @@
 use super::PlaneRequest;
 
 pub const MAX_REQUESTS: usize = u64::BITS as usize;
-/// Putting a plane in registers costs as much as this many pairs do alone, and each request as much as one more.
+
+/// Putting a plane in registers costs as much as multiplying this many (row, request) pairs one by one, and
+/// each request that is then multiplied costs as much as one more pair.
 const PAIRS_PER_PLANE: u32 = 4;
 
-/// What of a stripe is not ruled out yet.
+/// The requests, rows and (row, request) pairs of a stripe that are not ruled out yet.
 #[derive(Clone, Copy, Default)]
 pub struct Left {
     /// A bit for each request that wants some row, and for each row that some request wants.
@@ -17,7 +19,7 @@ pub struct Left {
 
 /// Which rows the requests want. Most requests want them all, and then no stripe has to look that up.
 pub struct Wanted<'a> {
-    /// What the requests that want every row leave of each stripe.
+    /// The requests that want every row, as they begin each stripe.
     everywhere: Left,
     rows_everywhere: [u16; MAX_REQUESTS],
     /// The other requests, each with its place.

@@ -16,10 +16,10 @@ use crate::{Isa, LINE_BYTES, prefetch};
 /// Rows that are read at a time.
 pub const READ_ROWS: usize = 4;
 
-/// Of one and the same sight of a row's bytes.
+/// What was computed from a single read of a row's bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reading {
-    /// As [`Isa::exact_dot`] gives it.
+    /// The dot product with the query, exactly as [`Isa::exact_dot`] gives it.
     pub dot: f64,
     pub checksum: u32,
     /// The size of its largest component, or NaN if one is.

@@ -18,7 +18,7 @@
 
 use tideline_kernels::{Isa, Matrix};
 
-/// Each squares the distance from the inverse, which begins well below a half for a fitted basis.
+/// Each round squares the distance from the inverse, which begins well below a half for a fitted basis.
 const MAX_NEWTON_ROUNDS: usize = 6;
 /// Rounding leaves entries of the residual about this large, however many rounds there are.
 const CONVERGED: f32 = 1e-6;

@@ -10,7 +10,7 @@ use crate::layout::width;
 use crate::split::{inverse_or_zero, mean_direction, take_axis};
 
 const ROUNDS: usize = 8;
-/// One vector in so many is left out of the fit, to tell what it costs for others.
+/// One vector in this many is left out of the fit, to measure its cost on vectors that it has not seen.
 const HELD_OUT_EVERY: usize = 16;
 /// Vectors whose moments are added at a time.
 const BATCH: usize = 512;
@@ -44,7 +44,8 @@ impl Basis {
     }
 }
 
-/// Of what the axis leaves of each vector, scaled to length 1 so that an outlier counts no more than another.
+/// The second moments of what the axis leaves of each vector. Each is scaled to length 1 first, so that an
+/// outlier counts no more than another vector.
 /// The result is square, a row after another, and padded with zeros.
 fn second_moments(isa: Isa, axis: &[f32], sample: &[Vec<f32>]) -> Vec<f32> {
     let width = width(axis.len());
@@ -65,7 +66,7 @@ fn second_moments(isa: Isa, axis: &[f32], sample: &[Vec<f32>]) -> Vec<f32> {
     moments
 }
 
-/// One after another, the strongest first, each padded with zeros.
+/// The axes are returned one after another, the strongest first, each padded with zeros.
 fn principal_axes(isa: Isa, dimensions: usize, moments: &[f32]) -> Vec<f32> {
     let width = width(dimensions);
     let strength = |dimension: usize| moments[dimension * width + dimension];

@@ -29,7 +29,7 @@ use crate::split::{dot, inverse_or_zero, take_axis};
 const LINE_FLOATS: usize = 16;
 const MIN_STEP: f32 = 1.0 / (1 << 20) as f32;
 const MAX_STEP: f32 = 1.0 / 64.0;
-/// A fitted basis has a thirtieth of this.
+/// A basis from a fit has about a thirtieth of this distortion.
 const MAX_SOUND_DISTORTION: f64 = 1.0 / 64.0;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -40,7 +40,7 @@ pub struct Basis {
     dimensions: usize,
     lines: Vec<Line>,
     digest: Digest,
-    /// Only coding rows needs it.
+    /// It is computed on first use, since only the coding of rows needs it.
     dual: OnceLock<Dual>,
 }
 
@@ -57,7 +57,7 @@ pub struct Rotated {
 }
 
 impl Basis {
-    /// With one plane there is no prefix.
+    /// A code of a single plane would have no prefix to stop after.
     pub const MIN_DIMENSIONS: usize = 2 * PLANE_DIMENSIONS;
     /// A rotation's cost grows with the square of the dimensions, and a fit's with their cube.
     pub const MAX_DIMENSIONS: usize = 32 * PLANE_DIMENSIONS;
@@ -110,7 +110,7 @@ impl Basis {
         cast_slice(&self.lines)
     }
 
-    /// Of its bytes.
+    /// The digest of its stored bytes, which identifies it.
     pub fn digest(&self) -> Digest {
         self.digest
     }
@@ -153,7 +153,7 @@ impl Basis {
         self.dual().distortion
     }
 
-    /// For rows, whose part along the axis is stored as an `f32`.
+    /// Rotates rows. A row's part along the axis is rounded first, since it is stored as an `f32`.
     pub(crate) fn rotate(&self, isa: Isa, rows: &[Vec<f32>]) -> Vec<Rotated> {
         let along = |row: &[f32]| f64::from(isa.exact_dot(row, self.axis()) as f32);
         let mut rows: Vec<_> = rows.iter().map(|row| self.split(isa, row, along(row))).collect();
@@ -172,7 +172,7 @@ impl Basis {
         query
     }
 
-    /// Its values are the rest, and are yet to be rotated.
+    /// Takes the axis out of a vector. The result's values have yet to be rotated.
     fn split(&self, isa: Isa, vector: &[f32], along: f64) -> Rotated {
         assert_eq!(vector.len(), self.dimensions, "vectors of one collection have one length");
         let whole = isa.exact_dot(vector, vector).sqrt();
@@ -211,7 +211,7 @@ impl Basis {
     }
 }
 
-/// Each is multiplied at length 1, so that `f32` neither overflows nor loses anything that matters to underflow.
+/// Each vector is scaled to length 1 for the multiplication, so that `f32` neither overflows nor loses anything that matters to underflow.
 fn rotate_rests<T: Copy + Into<f32>>(isa: Isa, matrix: Matrix<T>, vectors: &mut [Rotated]) {
     let Some(width) = vectors.first().map(|vector| vector.values.len()) else { return };
     let mut units = Vec::with_capacity(vectors.len() * width);

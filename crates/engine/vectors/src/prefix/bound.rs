@@ -155,7 +155,7 @@ impl CodedQuery {
         PlaneRequest { query: &self.rough, wanted: bytemuck::cast_slice(wanted), threshold }
     }
 
-    /// The lower and the upper one, of the row in this `lane` of a stripe.
+    /// The lower and the upper bound of the row in this `lane` of a stripe.
     #[inline]
     pub(super) fn close_bounds<'a>(
         &self,
@@ -196,7 +196,7 @@ impl CodedQuery {
     }
 }
 
-/// Apart, or the compiler adds the sums of the loop above one by one.
+/// A function of its own, or the compiler adds the sums of the loop above one by one.
 #[inline(never)]
 fn total(sums: [f32; SUMS]) -> f64 {
     let half = |sums: &[f32]| sums.iter().map(|&sum| f64::from(sum)).sum::<f64>();

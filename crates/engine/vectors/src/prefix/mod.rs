@@ -100,8 +100,10 @@ impl Encoder {
     /// A row's code depends only on its vector and the basis.
     pub fn copy(&mut self, source: &Rows, source_row: usize) {
         let row = self.add_row();
-        let (stripe, lane) = (row / STRIPE_ROWS, row % STRIPE_ROWS);
-        let (source_stripe, source_lane) = (source_row / STRIPE_ROWS, source_row % STRIPE_ROWS);
+        let stripe = row / STRIPE_ROWS;
+        let lane = row % STRIPE_ROWS;
+        let source_stripe = source_row / STRIPE_ROWS;
+        let source_lane = source_row % STRIPE_ROWS;
         for (measure, old) in self.measures[stripe].iter_mut().zip(&source.planes.measures[source_stripe]) {
             measure[lane] = old[source_lane];
         }

@@ -23,7 +23,7 @@
 //! So estimate ± radius encloses the `f64` that the score is rounded from. Rounding to `f32` is
 //! monotone, so the rounded ends enclose the score, subnormal or not.
 //!
-//! **Two looks.** That is the *close* bound. Its `d` has 12 bits, so `|f|` is next to nothing. A sweep first
+//! **Two bounds.** That is the *close* bound. Its `d` has 12 bits, so `|f|` is next to nothing. A sweep first
 //! takes a *rough* one of every row, with the coarser `d` that its kernel wants, and in `f32`. No term of
 //! that can overflow, and each is rounded at most nine times. Their sizes add up to less than
 //! `3|q|(|β| + |e| + |sc| + slack)`, so `2^-18` of a third of that covers the errors twice over.
@@ -44,7 +44,7 @@ pub struct CodedQuery {
     split: SplitQuery,
     pub(crate) integers: Query,
     rough: Rough,
-    /// Many blocks have no row that needs it.
+    /// It is made on first use, since many blocks have no row that needs a close bound.
     close: OnceCell<QueryCode<Vec<i16>>>,
 }
 
@@ -88,7 +88,7 @@ impl CodedQuery {
         Self { isa, split, integers, rough, close: OnceCell::new() }
     }
 
-    /// False only if no rough bound reaches `threshold`, since rounding is monotone. It takes half the work.
+    /// False only if no rough bound reaches `threshold`, since rounding is monotone. It takes half the work of computing them.
     #[inline(always)]
     pub(crate) fn may_reach<const N: usize>(
         &self,
@@ -96,7 +96,8 @@ impl CodedQuery {
         columns: &Columns<N>,
         threshold: f32,
     ) -> bool {
-        let (rough, radius) = (self.rough, self.rough.radius(columns.largest));
+        let rough = self.rough;
+        let radius = self.rough.radius(columns.largest);
         let rows = sums.iter().zip(&columns.along).zip(&columns.step);
         let reaches =
             |((&sum, &along), &step)| u32::from(rough.estimate(along, step, sum) + radius >= threshold);
@@ -107,16 +108,18 @@ impl CodedQuery {
     /// `sums` are this query's products with the codes of the rows in `columns`.
     #[inline(always)]
     pub(crate) fn rough_uppers<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, out: &mut [f32]) {
-        let (rough, Columns { along, step, sizes: [lost, kept, slack], .. }) = (self.rough, columns);
+        let rough = self.rough;
+        let Columns { along, step, sizes: [lost, kept, slack], .. } = columns;
         for i in 0..N.min(sums.len()).min(out.len()) {
             out[i] = rough.estimate(along[i], step[i], sums[i]) + rough.radius([lost[i], kept[i], slack[i]]);
         }
     }
 
-    /// The lower and the upper one.
+    /// The lower and the upper bound.
     #[inline]
     pub(crate) fn close_bounds(&self, row: &Measures, codes: &[u8]) -> [f32; 2] {
-        let (query, code) = (&self.split, self.close.get_or_init(|| self.split.close_code(self.isa)));
+        let query = &self.split;
+        let code = self.close.get_or_init(|| self.split.close_code(self.isa));
         let [along, step, lost, kept, slack] =
             [row.along, row.step, row.lost, row.kept, row.slack].map(f64::from);
         let product = f64::from(self.isa.code_dot(codes, &code.integers));
@@ -145,10 +148,14 @@ impl<const N: usize> Columns<N> {
 
     #[inline(always)]
     pub fn gather<'a>(&mut self, rows: impl ExactSizeIterator<Item = &'a Measures>) {
-        let (count, [lost, kept, slack]) = (N.min(rows.len()), &mut self.sizes);
+        let count = N.min(rows.len());
+        let [lost, kept, slack] = &mut self.sizes;
         for (i, row) in (0..N).zip(rows) {
-            (self.along[i], self.step[i], lost[i], kept[i], slack[i]) =
-                (row.along, row.step, row.lost, row.kept, row.slack);
+            self.along[i] = row.along;
+            self.step[i] = row.step;
+            lost[i] = row.lost;
+            kept[i] = row.kept;
+            slack[i] = row.slack;
         }
         for i in 0..count {
             slack[i] += ROUGH_ROUNDING * (self.along[i].abs() + lost[i] + kept[i] + slack[i]);

@@ -100,7 +100,7 @@ impl Encoder {
         self.measures.push(bound::encode_row(self.isa, vector, axis, &mut self.codes[start..]));
     }
 
-    /// There is at least one row.
+    /// The block must have at least one row.
     pub fn end_block(&mut self, out: &mut Vec<u8>) {
         if self.axis.is_none() {
             self.choose_axis();

@@ -19,13 +19,13 @@ const MIN_SHARED_ROWS: u32 = WINDOW_ROWS as u32 / 8;
 const SAVED_WORDS: usize = 16 * WINDOW_WORDS;
 
 pub struct Request<'a> {
-    /// Made by the block that is swept.
+    /// It must have been coded by the block that is swept.
     pub coded: &'a CodedQuery,
     /// Row `r` is wanted if bit `r % 64` of word `r / 64` is set. Missing words are 0.
     pub wanted: &'a [u64],
 }
 
-/// Rough upper bounds on one request's scores for some rows, which ascend. It may not want them all.
+/// Rough upper bounds on one request's scores for some rows, which ascend. The request need not want them all.
 pub struct UpperBounds<'a> {
     isa: Isa,
     wanted: &'a [u64],
@@ -50,7 +50,8 @@ impl Rows<'_> {
             #[inline(always)]
             || batches(requests),
         );
-        let (mut multiplier, mut loaded) = (Multiplier::new(isa), &[][..]);
+        let mut multiplier = Multiplier::new(isa);
+        let mut loaded = &[][..];
         let mut columns = Columns::<WINDOW_ROWS>::new();
         for (number, Batch { rows, requests: places }) in batches.iter().enumerate() {
             if places != loaded {
@@ -73,13 +74,14 @@ impl Rows<'_> {
                 },
             );
             for (query, &place) in places.iter().enumerate() {
-                let (Request { coded, wanted }, sums) = (&requests[place], multiplier.sums(query));
+                let Request { coded, wanted } = &requests[place];
+                let sums = multiplier.sums(query);
                 visit(place, UpperBounds { isa, wanted, rows, coded, sums, columns: &columns });
             }
         }
     }
 
-    /// If the rows, which ascend, have no gaps.
+    /// The measures of these ascending rows as one slice, if the rows have no gaps.
     fn measures_of_run(&self, rows: &[u32]) -> Option<&[Measures]> {
         let run = &self.measures[*rows.first()? as usize..=*rows.last()? as usize];
         (run.len() == rows.len()).then_some(run)
@@ -112,13 +114,14 @@ impl UpperBounds<'_> {
     /// Puts each wanted row's bound in `out[row - first_row]`. It makes room by adding minus infinities.
     pub fn copy_to(&self, out: &mut Vec<f32>, first_row: u32) {
         let Self { isa, wanted, rows, coded, sums, columns } = *self;
-        let (first, last) = (rows[0] as usize, rows[rows.len() - 1] as usize);
+        let first = rows[0] as usize;
+        let last = rows[rows.len() - 1] as usize;
         let first_row = first_row as usize;
         out.resize(out.len().max((last + 1).saturating_sub(first_row)), f32::NEG_INFINITY);
         isa.vectorize(
             #[inline(always)]
             || {
-                // The rows are among the wanted ones, or the other way round, so counting tells.
+                // The rows are among the wanted ones, or the other way round, so equal counts mean equal sets.
                 let words = first / WORD_ROWS..=last / WORD_ROWS;
                 let count: u32 = words.map(|number| word(wanted, number).count_ones()).sum();
                 if count as usize != rows.len() {
@@ -139,9 +142,11 @@ impl UpperBounds<'_> {
 #[inline(always)]
 fn batches(requests: &[Request]) -> Vec<Batch> {
     let words = requests.iter().map(|request| request.wanted.len()).max().unwrap_or(0);
-    let (mut batches, mut saved) = (Vec::new(), vec![Vec::new(); requests.len()]);
+    let mut batches = Vec::new();
+    let mut saved = vec![Vec::new(); requests.len()];
     for first in (0..words).step_by(WINDOW_WORDS) {
-        let (mut shared, mut union) = (Batch::default(), [0; WINDOW_WORDS]);
+        let mut shared = Batch::default();
+        let mut union = [0; WINDOW_WORDS];
         for (place, request) in requests.iter().enumerate() {
             let wanted: [u64; WINDOW_WORDS] = std::array::from_fn(|i| word(request.wanted, first + i));
             if wanted.iter().map(|word| word.count_ones()).sum::<u32>() >= MIN_SHARED_ROWS {

@@ -78,7 +78,8 @@ fn blocks_of_every_length_are_read_back() {
 #[test]
 fn a_shared_sweep_shows_each_request_its_own_rows_once() {
     const ROWS: usize = 1500;
-    let (isa, chance) = (Isa::best(), &mut Chance::seed_from_u64(3));
+    let isa = Isa::best();
+    let chance = &mut Chance::seed_from_u64(3);
     for (round, count) in (0..20).chain([70]).cycle().take(210).enumerate() {
         let with_vector = [1.0, 1.0, 0.9, 0.2][round % 4];
         let rows: Vec<Row> =
@@ -96,14 +97,16 @@ fn a_shared_sweep_shows_each_request_its_own_rows_once() {
         let threshold = f32::NEG_INFINITY;
         let requests =
             coded_queries.iter().zip(&choices).map(|(coded, wanted)| Request { coded, wanted, threshold });
-        let (mut seen, mut copied) = (vec![0; all.len()], vec![vec![f32::NAN; ROWS]; count]);
+        let mut seen = vec![0; all.len()];
+        let mut copied = vec![vec![f32::NAN; ROWS]; count];
         block.sweep(isa, &Vec::from_iter(requests), |query, bounds| {
             bounds.reaching(0.5, |row, _| seen[query * ROWS + row as usize] += 1);
             bounds.copy_to(&mut copied[query], 0);
             threshold
         });
         for (i, (&upper, copied)) in all.iter().zip(copied.concat()).enumerate() {
-            let (wanted, row) = (&choices[i / ROWS], i % ROWS);
+            let wanted = &choices[i / ROWS];
+            let row = i % ROWS;
             let is_wanted = wanted.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1);
             let is_shown = is_wanted && rows[row].is_some();
             assert_eq!(seen[i], i32::from(is_shown && copied >= 0.5));
@@ -126,7 +129,8 @@ fn a_common_direction_does_not_loosen_the_bounds() {
         let rows: Vec<Row> = (0..500).map(|_| Some(vector())).collect();
         check_both(&rows, &[vector(), vector()], "leaning")
     };
-    let (upright, leaning) = (gap(0.0), gap(20.0));
+    let upright = gap(0.0);
+    let leaning = gap(20.0);
     // A rotation makes uniform components normal, and those lose more to a code.
     let kinds =
         [1.0, 1.25].into_iter().flat_map(|allowance| Isa::available().map(move |isa| (isa, allowance)));

@@ -66,7 +66,8 @@ fn forged_codes_are_refused_or_do_no_harm() {
 }
 
 fn assert_no_nan(codes: &Codes, rows: usize) {
-    let (isa, block) = (Isa::best(), codes.block(0));
+    let isa = Isa::best();
+    let block = codes.block(0);
     let coded_queries = [code_query(isa, block, &[1e12; 70])];
     let close = (0..rows as u32).flat_map(|row| block.close_bounds(&coded_queries[0], row));
     assert!(close.chain(rough_uppers(isa, block, rows, &coded_queries).concat()).all(f32::is_finite));

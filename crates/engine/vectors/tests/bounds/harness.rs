@@ -115,7 +115,8 @@ pub fn uniform(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
 /// Many of these are coded with no loss at all, which leaves only rounding between bound and score.
 pub fn awkward(chance: &mut Chance, common: &[f32]) -> Vec<f32> {
     const SIZES: [f32; 9] = [0.0, 1e-45, 3e-43, 1e-38, 1e-22, 1.0, 1.0, 3e5, 1e12];
-    let (size, kind) = (*SIZES.choose(chance).unwrap(), chance.random_range(0..8));
+    let size = *SIZES.choose(chance).unwrap();
+    let kind = chance.random_range(0..8);
     let component = |&common: &f32| match kind {
         0 => size * common,
         1 => size * (common + 1e-6 * chance.random_range(-1.0..1.0)),

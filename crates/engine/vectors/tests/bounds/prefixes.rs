@@ -103,7 +103,8 @@ fn bounds_hold_for_subnormal_rows_and_a_query_along_the_axis() {
 /// Here a term is rounded most often.
 #[test]
 fn bounds_hold_with_the_most_planes() {
-    let (basis, chance) = (identity(Basis::MAX_DIMENSIONS), &mut Chance::seed_from_u64(1));
+    let basis = identity(Basis::MAX_DIMENSIONS);
+    let chance = &mut Chance::seed_from_u64(1);
     let common = uniform(chance, Basis::MAX_DIMENSIONS);
     let rows: Vec<Row> = (0..24).map(|_| Some(awkward(chance, &common))).collect();
     let queries: Vec<_> = rows.iter().flatten().take(8).cloned().collect();
@@ -114,10 +115,12 @@ fn bounds_hold_with_the_most_planes() {
 fn an_outlier_loosens_no_other_bound_and_does_not_take_the_basis() {
     let chance = &mut Chance::seed_from_u64(2);
     let mut rows: Vec<Row> = (0..2000).map(|_| Some(falling(chance, 256))).collect();
-    let (basis, query) = (fit(256, &rows), falling(chance, 256));
+    let basis = fit(256, &rows);
+    let query = falling(chance, 256);
     let shown = |rows: &[Row]| {
         let codes = build(256, rows, Some(&basis));
-        let (block, wanted) = (codes.block(0), bitset(rows.len(), |row| row % 16 != 5));
+        let block = codes.block(0);
+        let wanted = bitset(rows.len(), |row| row % 16 != 5);
         let request =
             Request { coded: &code_query(Isa::best(), block, &query), wanted: &wanted, threshold: 1.5 };
         let mut shown = Vec::new();

@@ -2,9 +2,12 @@
 //!
 //! It is stored in pieces of 16 bytes:
 //!
-//! - four `i32` that a row's sums start from, which take its bias out again;
+//! - four `i32` that a row's sums start from, which cancel the bias in the row's codes;
 //! - a byte for each dimension;
-//! - for AVX2 only, eight `i16` weights for each [run](crate::avx2) of pieces.
+//! - for AVX2 only, eight `i16` weights for each [run](avx2) of pieces.
+
+#[cfg(target_arch = "x86_64")]
+pub mod avx2;
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice_mut};
 
@@ -19,7 +22,7 @@ const ROUNDER: f32 = (3 << 22) as f32;
 #[repr(C, align(16))]
 pub struct Piece(pub [i8; PIECE_BYTES]);
 
-/// Only [`Query::near`] makes one, so its sums cannot overflow.
+/// Only [`Query::near`] can make one, and it chooses codes whose sums cannot overflow.
 pub struct Query {
     pub(crate) isa: Isa,
     pub(crate) code_bytes: usize,
@@ -40,7 +43,7 @@ impl Query {
         let mut pieces = vec![Piece::zeroed(); 1 + code_bytes / PIECE_BYTES];
         let step = match isa.0 {
             #[cfg(target_arch = "x86_64")]
-            crate::Kind::Avx2 => crate::avx2::code(values, &mut pieces),
+            crate::Kind::Avx2 => avx2::code(values, &mut pieces),
             _ => {
                 let codes: &mut [i8] = cast_slice_mut(&mut pieces[1..]);
                 for (value, code) in values.iter_mut().zip(codes) {
@@ -55,13 +58,13 @@ impl Query {
     }
 }
 
-/// The nearest integer, twice.
+/// The nearest integer, both as a float and as a byte.
 #[inline(always)]
 pub fn round(value: f32) -> (f32, i8) {
     (value + ROUNDER - ROUNDER, integer(value) as i8)
 }
 
-/// Unlike a cast, this vectorizes.
+/// The nearest integer. Unlike a cast, this can be vectorized.
 #[inline(always)]
 fn integer(value: f32) -> i32 {
     (value + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i32
