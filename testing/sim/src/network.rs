@@ -126,7 +126,7 @@ impl SimulatedNetwork {
     /// Turns a cutoff or a probe into a cutoff that the coordinator never sent.
     fn forge(&mut self, frame: &mut Bytes) {
         let mut forged = decode(frame);
-        let Some(Frame::Order(_, order) | Frame::Spread(Multicast { order, .. })) = &mut forged else {
+        let Some(Frame::Order(_, order) | Frame::Multicast(Multicast { order, .. })) = &mut forged else {
             return;
         };
         if let Order::Cutoff(_) | Order::Probe = order {

@@ -4,14 +4,12 @@
 //! that is still behind after such a reply fetches the rest here, in calls of bounded size. It gets further
 //! pages if its source still has the commands, and otherwise the whole cluster state piece by piece.
 //!
-//! One task does this for the whole node, so the download goes on even if the request that needed it gives
-//! up.
+//! One task does this for the whole node, so the download goes on even if the request that needed it gives up.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
-
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::context::Context;
@@ -64,6 +62,7 @@ struct Download {
 }
 
 impl Download {
+    /// Fetches from `source` until this node has reached the position `head`.
     async fn reach(&mut self, source: NodeId, head: Snapshot) -> Result<()> {
         while self.context.tail.position() < head {
             let position = self.context.tail.position();
@@ -111,8 +110,7 @@ impl Download {
     }
 }
 
-/// The source's side. It replies with a page of commands if it still has them, and otherwise with a piece of
-/// an export.
+/// The source's side. It replies with a page of commands if it still has them, and otherwise with a piece of an export.
 pub async fn answer(
     context: &Arc<Context>,
     CatchUpRequest { position, fetching }: CatchUpRequest,

@@ -28,8 +28,7 @@ pub struct Config {
 /// Sizes and intervals. None of them bears on safety.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The least number of entries between two Raft snapshots. As many entries are kept behind the last
-    /// snapshot.
+    /// The least number of entries between two Raft snapshots. As many entries are kept behind the last snapshot.
     pub raft_snapshot_entries: u64,
     /// The most that one call carries of a Raft snapshot, a cluster state or a list of commands. A single
     /// command that is larger is still sent whole.

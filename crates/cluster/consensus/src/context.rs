@@ -16,10 +16,10 @@ use crate::Config;
 use crate::export::StateExport;
 use crate::liveness::Liveness;
 use crate::message::LogRequest;
-
 use crate::tail::LogTail;
 use crate::types::Membership;
 
+/// Each task of the log holds this. The fields that change have locks of their own.
 pub struct Context {
     pub me: NodeId,
     pub env: Env,

@@ -20,8 +20,7 @@ use crate::tree::path_to_leader;
 /// A poll is answered after this long even if there is nothing new.
 const LONG_POLL_HOLD: Duration = Duration::from_millis(750);
 const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A source that brings no new announcement for this long is replaced. Either it is cut off, or there is no
-/// leader.
+/// A source that brings no new announcement for this long is replaced. Either it is cut off, or there is no leader.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1250);
 /// The pause after a poll that brought commands. Without it, every write would cause a call from every node.
 /// A node that needs a command sooner pulls it.
@@ -29,8 +28,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 const PULL_TIMEOUT: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
-/// The parent's side of a poll. It waits until there is something new for the child, or until the hold is
-/// over.
+/// The parent's side of a poll. It waits until there is something new for the child, or until the hold is over.
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
     let mut changes = context.tail.changes();
@@ -105,6 +103,7 @@ pub async fn keep_following(context: Arc<Context>) {
     }
 }
 
+/// The child's side of the polls.
 struct Follower {
     context: Arc<Context>,
     /// How many sources in a row have failed.

@@ -24,8 +24,7 @@ use crate::{Log, catch_up};
 
 /// No attempt begins later than this after the request was made. It is long enough for an election.
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
-/// The timeout of the first attempt. It doubles each time that it runs out, which adapts to slow disks and
-/// links.
+/// The timeout of the first attempt. It doubles each time that it runs out, which adapts to slow disks and links.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(2000);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long each route is given before the next one is tried as well.
@@ -39,6 +38,7 @@ const BUSY_BATCH: usize = 3;
 const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
 
+/// The channel on which a caller of [`Log::read_index`] waits for its result.
 pub type ReadWaiter = oneshot::Sender<Result<Arc<ClusterState>>>;
 
 /// A request to the leader, shared by its attempts on all routes.
@@ -72,8 +72,7 @@ impl Log {
         Ok(outcomes)
     }
 
-    /// A linearizable read: returns a cluster state that includes every command that was committed before
-    /// this call.
+    /// A linearizable read: returns a cluster state that includes every command that was committed before this call.
     pub async fn read_index(&self) -> Result<Arc<ClusterState>> {
         let overloaded = || Error::new(ErrorCode::Overloaded, "too many requests are waiting for the log");
         let (reader, cluster_state) = oneshot::channel();
@@ -197,8 +196,7 @@ impl Log {
         None
     }
 
-    /// Makes one attempt. It succeeds only once this node has also caught up with the state that the reply
-    /// came from.
+    /// Makes one attempt. It succeeds only once this node has also caught up with the state that the reply came from.
     async fn attempt(
         &self,
         route: NodeId,

@@ -18,7 +18,6 @@ mod config;
 mod context;
 mod export;
 mod follow;
-
 mod leader_requests;
 mod liveness;
 pub mod message;
@@ -68,8 +67,7 @@ pub struct Log {
     routes: routes::LeaderRoutes,
 }
 
-/// What a node has heard about the cluster. It may be out of date, so nothing but reports and routing may
-/// depend on it.
+/// What a node has heard about the cluster. It may be out of date, so nothing but reports and routing may depend on it.
 #[derive(Clone, Debug, Default)]
 pub struct LogStatus {
     pub leader: Option<NodeId>,
@@ -81,8 +79,7 @@ pub struct LogStatus {
 }
 
 impl Log {
-    /// Starts the node's background tasks and returns at once. The node then joins the cluster and catches
-    /// up.
+    /// Starts the node's background tasks and returns at once. The node then joins the cluster and catches up.
     pub fn start(env: Env, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
         let context = Arc::new(Context::new(env, network, config));
         let (readers, waiting) = mpsc::channel(leader_requests::MAX_WAITING_READS);
@@ -136,8 +133,7 @@ impl Log {
         self.context.liveness.leader().map(|leader| leader.node)
     }
 
-    /// Fetches the commands that `source` has and this node lacks. It may bring nothing, so the caller must
-    /// check.
+    /// Fetches the commands that `source` has and this node lacks. It may bring nothing, so the caller must check.
     pub async fn pull_from(&self, source: NodeId) {
         let _guard = self.context.pulling.lock().await;
         follow::pull(&self.context, source).await;
@@ -168,8 +164,7 @@ impl Log {
         }
     }
 
-    /// Lets this voter's recovery go on from the best log of a bare majority. Only an operator may ask for
-    /// this.
+    /// Lets this voter's recovery go on from the best log of a bare majority. Only an operator may ask for this.
     ///
     /// Acknowledged writes may be lost, so the nodes that kept running through the outage stop, and rejoin
     /// when they are started again.

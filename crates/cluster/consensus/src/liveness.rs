@@ -139,8 +139,7 @@ impl Liveness {
         }
     }
 
-    /// The nodes that this one has heard of lately, each with the time since then. They are passed up the
-    /// tree.
+    /// The nodes that this one has heard of lately, each with the time since then. They are passed up the tree.
     pub fn recently_heard(&self) -> Vec<(NodeId, Duration)> {
         let heard_at = self.heard_at.lock();
         let now = Instant::now();

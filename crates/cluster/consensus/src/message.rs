@@ -13,11 +13,11 @@ use tideline_routing::ForwardedCall;
 use tideline_state::{Command, Outcome};
 
 use crate::liveness::{Announcement, Edition};
-
 use crate::recovery::{RecoveryRequest, VoterReport};
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
 
+/// A call to `Service::Log`.
 #[derive(Serialize, Deserialize)]
 pub enum LogRequest {
     /// A long poll. The reply is [`Followed`], and comes once there is news or a while has passed.
@@ -51,6 +51,7 @@ pub enum LogRequest {
     CatchUp(CatchUpRequest),
 }
 
+/// A child's poll of its parent in the tree of followers.
 #[derive(Serialize, Deserialize)]
 pub struct Follow {
     pub position: Snapshot,
@@ -60,6 +61,7 @@ pub struct Follow {
     pub heard: Vec<(NodeId, Duration)>,
 }
 
+/// The reply to a poll: any new commands, and the parent's announcement if that is newer than the child's.
 #[derive(Serialize, Deserialize)]
 pub struct Followed {
     pub update: LogUpdate,
@@ -67,6 +69,7 @@ pub struct Followed {
     pub announcement: Option<Arc<Announcement>>,
 }
 
+/// Asks for whatever comes after `position`, from a node that is far behind.
 #[derive(Serialize, Deserialize)]
 pub struct CatchUpRequest {
     pub position: Snapshot,
@@ -91,14 +94,14 @@ pub enum CatchUpReply {
 pub enum LeaderRequest {
     /// Appends each command as an entry of its own. They all share one sync and one round to the voters.
     Commit(Vec<Arc<Command>>),
-    /// Confirms with a majority that the leader still leads, so that its cluster state is known to be up to
-    /// date.
+    /// Confirms with a majority that the leader still leads, so that its cluster state is known to be up to date.
     Read,
 }
 
 /// The outcome of each command, and the update that brings the asker's cluster state up to the leader's.
 pub type LeaderReply = Result<(Vec<Outcome>, LogUpdate), LeaderError>;
 
+/// Why a [`LeaderRequest`] brought no outcome. What matters is whether it may still take effect.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LeaderError {
     /// The node is not the leader. It put nothing in the log.
@@ -151,6 +154,7 @@ pub struct Suspicion {
     pub objects: bool,
 }
 
+/// A piece of the file that holds a Raft snapshot.
 #[derive(Serialize, Deserialize)]
 pub struct Chunk {
     pub vote: Vote,

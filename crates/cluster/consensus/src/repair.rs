@@ -1,8 +1,7 @@
 //! The leader's repair loop. Once a second it proposes the ticks that are due, and moves votes and replicas
 //! off nodes that are dead or leaving.
 //!
-//! Each round plans from the current cluster state alone, so a new leader takes over wherever the last one
-//! stopped.
+//! Each round plans from the current cluster state alone, so a new leader takes over wherever the last one stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +23,7 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A learner may become a voter once it is within this many entries of the end of the log.
 const CAUGHT_UP_ENTRIES: u64 = 256;
 
+/// What the loop remembers from one round to the next. It is lost with the lead, which only costs time.
 struct Repair<'a> {
     context: &'a Context,
     raft: &'a Raft,

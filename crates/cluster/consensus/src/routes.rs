@@ -20,6 +20,7 @@ pub struct LeaderRoutes {
     for_commits: Mutex<Option<Detour>>,
 }
 
+/// A route to `leader` that answered before the usual one did.
 #[derive(Clone, Copy)]
 struct Detour {
     route: NodeId,

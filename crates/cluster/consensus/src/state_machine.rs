@@ -23,6 +23,8 @@ const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
 /// A running instance of openraft over this state machine.
 pub type Raft = openraft::Raft<Types, StateMachine>;
 
+/// Applies the committed entries, and publishes each resulting cluster state to the log tail. A clone of it
+/// builds a Raft snapshot in the background.
 #[derive(Clone)]
 pub struct StateMachine {
     env: Env,

@@ -1,5 +1,4 @@
-//! This node's newest cluster state, and the last commands that led to it, which are kept for nodes that are
-//! behind.
+//! This node's newest cluster state, and the last commands that led to it, which are kept for nodes that are behind.
 //!
 //! Only committed commands ever get here. So it doesn't matter which source brings one first: Raft itself,
 //! the node that this one follows, or the leader's reply to a request.
@@ -13,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Lineage, Snapshot};
 use tideline_routing::Router;
 use tideline_state::{ClusterState, Command};
-
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -39,6 +37,7 @@ impl LogUpdate {
     }
 }
 
+/// The one place where a node's cluster state advances.
 pub struct LogTail {
     /// It is told of every change to the nodes.
     router: Arc<Router>,
@@ -48,6 +47,7 @@ pub struct LogTail {
     recent: Mutex<Recent>,
 }
 
+/// The commands that are kept for other nodes.
 #[derive(Default)]
 struct Recent {
     /// The lineage of the first cluster state that this process received. It never changes after that.

@@ -23,8 +23,7 @@ pub fn path_to_leader(
     let mut index = tree.iter().position(|&node| node == me).unwrap_or(tree.len());
     let mut path = Vec::new();
     while index >= roots {
-        // The first level below the voters is assigned to them in turn, so that even a small cluster uses
-        // every voter.
+        // The first level below the voters is assigned to them in turn, so that even a small cluster uses every voter.
         let rank = index - roots;
         index = if rank < roots * fan_out { rank % roots } else { rank / fan_out };
         path.push(tree[index]);

@@ -27,10 +27,10 @@ pub type Membership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type RaftSnapshot = alias::SnapshotOf<Types, bytes::Bytes>;
 
-/// Stands in for the leader in the log's first entry, and for the candidate in a fence. Real nodes are
-/// numbered from 1.
+/// Stands in for the leader in the log's first entry, and for the candidate in a fence. Real nodes are numbered from 1.
 pub const NOBODY: NodeId = NodeId(0);
 
+/// A command as the payload of a Raft entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal(pub Arc<Command>);
 

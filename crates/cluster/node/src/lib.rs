@@ -54,6 +54,7 @@ impl Settings {
     }
 }
 
+/// A running node. As its network's [`Handler`], it passes each call and frame to the right component.
 pub struct Node {
     pub env: Env,
     pub log: Arc<Log>,
@@ -149,8 +150,7 @@ impl Node {
         attributes: BTreeMap<String, AttributeKind>,
     ) -> Result<Arc<Collection>> {
         let collection = self.collection(name).await?;
-        // The rules would refuse a bad request too, but only after up to 64 MiB of names had been written to
-        // the log.
+        // The rules would refuse a bad request too, but only after up to 64 MiB of names had been written to the log.
         collection.schema.with_attributes(&attributes)?;
         self.commit(Command::AddAttributes { collection: collection.id, attributes }).await?;
         self.log.cluster_state().collection_by_id(collection.id).cloned()

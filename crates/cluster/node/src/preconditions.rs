@@ -18,6 +18,7 @@ use crate::Node;
 /// thread, so it must be quick.
 const MAX_LOCAL_LOOK_UPS: usize = 16;
 
+/// What has to be checked for one write. It is worked out once, because the check may be repeated.
 pub(crate) struct Preconditions<'a> {
     node: &'a Node,
     collection: &'a str,

@@ -180,8 +180,7 @@ impl Node {
         self.replication.first_answer(target.collection, key).await.unwrap_or(Err(error))
     }
 
-    /// Commits the write, provided that the documents in `required` exist and that the access filter allows
-    /// it.
+    /// Commits the write, provided that the documents in `required` exist and that the access filter allows it.
     async fn commit_write(
         &self,
         target: WriteTarget<'_>,

@@ -8,14 +8,13 @@ use tideline_model::{RankKey, Score, ShardId};
 
 use crate::ScanProgress;
 
-/// A cutoff costs a frame for each node. So the next one is sent only when this many times as much has been
-/// scanned.
+/// A cutoff costs a frame for each node. So the next one is sent only when this many times as much has been scanned.
 const GROWTH: u64 = 3;
 
+/// Collects the progress reports of one scan.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct CutoffEstimator {
-    /// The latest report of each node, under its first shard. A report that arrives twice therefore counts
-    /// once.
+    /// The latest report of each node, under its first shard. A report that arrives twice therefore counts once.
     reports: BTreeMap<ShardId, ScanProgress>,
     /// The number of scores in all reports.
     scores: usize,

@@ -49,8 +49,7 @@ pub trait Round {
 
     fn add_costs_to(&self, profile: &mut Profile);
 
-    /// Returns the cutoff if it has risen since the last call, for the search's profile. The caller fills in
-    /// the time.
+    /// Returns the cutoff if it has risen since the last call, for the search's profile. The caller fills in the time.
     fn take_rise(&mut self) -> Option<CutoffChange> {
         None
     }
@@ -78,6 +77,7 @@ pub struct RoundPlan {
     pub targets: Vec<ShardTarget>,
 }
 
+/// One shard of a round, and the nodes that could answer for it.
 #[derive(Clone, Debug)]
 pub struct ShardTarget {
     pub request: ShardRequest,
@@ -114,6 +114,8 @@ impl Attempt {
     }
 }
 
+/// Keeps track of which replica is being asked for each shard. It sends nothing itself: the caller collects
+/// the orders with [`Self::take_orders`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Dispatch {
     round: RoundId,
@@ -203,8 +205,7 @@ impl Dispatch {
         self.abandon(|attempt| attempt.node == node, &AttemptFault::Unreachable);
     }
 
-    /// Says that the relay to `nodes` has failed. That is not their fault, so they may be asked again by
-    /// another route.
+    /// Says that the relay to `nodes` has failed. That is not their fault, so they may be asked again by another route.
     pub fn relay_lost(&mut self, nodes: &[NodeId]) {
         self.abandon(|attempt| nodes.contains(&attempt.node), &AttemptFault::Lost);
     }
@@ -314,6 +315,8 @@ impl Dispatch {
         shards.iter().for_each(|&shard| self.strike(shard, &AttemptFault::Lost));
     }
 
+    /// Starts an attempt on `node`. `turns` says how often the node has already failed these shards, and
+    /// lengthens the timeout.
     fn open(&mut self, node: NodeId, shards: Vec<ShardId>, turns: u32) {
         let number = self.attempts_made;
         self.attempts_made += 1;

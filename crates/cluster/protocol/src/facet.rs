@@ -1,5 +1,4 @@
-//! The coordinator's end of a facet: what to ask the shards in each round, and why the resulting counts are
-//! exact.
+//! The coordinator's end of a facet: what to ask the shards in each round, and why the resulting counts are exact.
 //!
 //! An attribute may have millions of values, so each shard first sends only its commonest ones, together with
 //! a count that none of its other values exceeds. The sum of those counts is the *slack*. No value's true
@@ -94,14 +93,12 @@ impl FacetCount {
     }
 }
 
-/// Asks for the first `limit` values. Every key has at least one byte, so all of them come after the empty
-/// key.
+/// Asks for the first `limit` values. Every key has at least one byte, so all of them come after the empty key.
 pub fn first_page(limit: u32) -> TallySelection {
     TallySelection::After { key: Vec::new(), limit }
 }
 
-/// Adds the shards' answers to `asked` to the exact counts, and returns the request for the next page, if
-/// there is one.
+/// Adds the shards' answers to `asked` to the exact counts, and returns the request for the next page, if there is one.
 ///
 /// A shard that stopped at the page's limit may hold any key after its last. So only the keys up to the
 /// lowest such stop are complete, and the rest are asked for again.

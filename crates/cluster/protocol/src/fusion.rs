@@ -3,8 +3,7 @@
 use foldhash::HashMap;
 use tideline_model::{RankKey, score};
 
-/// Fuses two proven rankings, each of which has its best hit first. Returns every document of either, best
-/// first.
+/// Fuses two proven rankings, each of which has its best hit first. Returns every document of either, best first.
 pub fn fuse(constant: u32, text: Vec<RankKey>, vector: Vec<RankKey>) -> Vec<RankKey> {
     let mut text_ranks: HashMap<&str, u32> = text.iter().map(|key| key.id.as_str()).zip(1..).collect();
     let mut vector_ranks = vec![None; text.len()];

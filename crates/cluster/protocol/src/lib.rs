@@ -6,8 +6,7 @@
 //! a request to one node for some of its shards.
 //!
 //! In a scan, the coordinator may send a *cutoff*, which advises the nodes that hits ranking after it are
-//! unlikely to be needed. Each shard ends with a *floor*, which promises that it has sent every hit up to
-//! that key.
+//! unlikely to be needed. Each shard ends with a *floor*, which promises that it has sent every hit up to that key.
 //!
 //! ```text
 //! coordinator                               node
@@ -22,8 +21,7 @@
 //!
 //! [`Dispatch`] gets every shard answered by one of its replicas. [`Gather`] and [`Ranker`] are the two kinds
 //! of round that are built on it. Only [`prove`], and the floor that [`NodeScan`] ends with, decide what is
-//! served. A mistake anywhere else can only cost time. `docs/explanation/safety/searches.md` has the
-//! argument.
+//! served. A mistake anywhere else can only cost time. `docs/explanation/safety/searches.md` has the argument.
 
 mod cutoff_estimator;
 mod dispatch;
@@ -32,7 +30,6 @@ mod frame;
 mod fusion;
 mod gather;
 mod key_set;
-
 mod node_scan;
 mod proof;
 mod quota;

@@ -6,24 +6,22 @@ use tideline_model::{RankKey, Score, ShardHits, ShardId, Statistics};
 use crate::quota::quota;
 use crate::{AttemptId, Ending, NodeRequest, Pruning, Reply, ScanProgress, ScoringBasis};
 
-/// Progress is reported each time that this many times as much is done, which is at 1/32, 1/8 and 1/2 of the
-/// scan.
+/// Progress is reported each time that this many times as much is done, which is at 1/32, 1/8 and 1/2 of the scan.
 const REPORT_GROWTH: u8 = 4;
 /// The last cutoff is the k-th best score of half the corpus, so it lets about this many times k hits
 /// through. If the quotas already let fewer through, cutoffs can save nothing, and no progress is reported.
 const LAST_CUTOFF_EXCESS: f64 = 2.0;
 
-/// Progress that is reported only because someone is watching is skipped if a report could have more scores
-/// than this.
+/// Progress that is reported only because someone is watching is skipped if a report could have more scores than this.
 const MAX_WATCHED_HITS: u32 = 1000;
 
+/// The protocol's state for one attempt's scan. The scan itself is run by `tideline-scan`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct NodeScan {
     attempt: AttemptId,
     pruning: Pruning,
     limit: u32,
-    /// The progress so far, and the shard under whose name it is reported. It is `None` if reports would be
-    /// of no use.
+    /// The progress so far, and the shard under whose name it is reported. It is `None` if reports would be of no use.
     report: Option<(ShardId, ScanProgress)>,
 }
 
@@ -102,8 +100,7 @@ impl NodeScan {
         let ending = Ending { attempt: self.attempt, basis, share, floor, hits: hits.len() as u32, count };
         let mut hits = hits.into_iter();
         let mut replies = Vec::new();
-        // A repair is sent as one frame, however large, so that it can't fail again because of a lost or late
-        // page.
+        // A repair is sent as one frame, however large, so that it can't fail again because of a lost or late page.
         while hits.len() > page && matches!(self.pruning, Pruning::Advised { .. }) {
             replies.push(Reply::Hits(shard, hits.by_ref().take(page).collect(), basis));
         }

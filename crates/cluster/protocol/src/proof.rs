@@ -66,8 +66,7 @@ fn clears(kth: Option<&RankKey>, ending: &Ending) -> bool {
 }
 
 impl ShardResult {
-    /// Returns the shard's ending, provided that it belongs to this attempt and that every frame had this
-    /// basis.
+    /// Returns the shard's ending, provided that it belongs to this attempt and that every frame had this basis.
     fn ending_on(&self, basis: ScoringBasis) -> Option<&Ending> {
         let is_on_basis = self.bases.iter().eq([&basis]);
         self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && is_on_basis)

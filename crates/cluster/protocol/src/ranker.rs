@@ -13,10 +13,10 @@ use crate::{
     prove,
 };
 
-/// If an ending arrives before some of its hits, those are waited for this long before the shard is asked
-/// again.
+/// If an ending arrives before some of its hits, those are waited for this long before the shard is asked again.
 const OVERTAKEN_TICKS: u32 = 2;
 
+/// What a [`Ranker`] is to find.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RankingGoal {
     pub k: u32,
@@ -26,6 +26,7 @@ pub struct RankingGoal {
     pub side: RankingKind,
 }
 
+/// How a scan ends, unless it fails with an error.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Ranked {
     /// The exact hits. There is a `count` if every shard counted its matches.
@@ -34,6 +35,7 @@ pub enum Ranked {
     WrongStatistics,
 }
 
+/// The round that finds the exact best k hits of one ranking.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ranker {
     dispatch: Dispatch,
@@ -64,6 +66,7 @@ impl Ranker {
         }
     }
 
+    /// Adds hits to a shard's result. Whatever an earlier attempt had sent is dropped first.
     fn record(
         &mut self,
         shard: ShardId,

@@ -68,8 +68,7 @@ impl Replicas {
         Self(nodes.into_iter().map(fresh).collect())
     }
 
-    /// Returns the node to ask and how many turns it has used up, or `None` if all replicas have been given
-    /// up.
+    /// Returns the node to ask and how many turns it has used up, or `None` if all replicas have been given up.
     pub fn next(&self) -> Option<(NodeId, u32)> {
         let turns = self.0.iter().map(|replica| (replica.node, replica.strikes / STRIKES_PER_TURN));
         turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
@@ -87,8 +86,7 @@ impl Replicas {
         }
     }
 
-    /// Of the reasons why the replicas failed, returns the one that tells the client most about when to try
-    /// again.
+    /// Of the reasons why the replicas failed, returns the one that tells the client most about when to try again.
     pub fn verdict(&self) -> ErrorCode {
         use ErrorCode::*;
         let given = |code: &ErrorCode| self.0.iter().any(|replica| replica.last_fault == *code);

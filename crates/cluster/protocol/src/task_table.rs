@@ -15,6 +15,7 @@ const LEASE_TICKS: u32 = 3 * RENEWAL_TICKS;
 
 /// The work of one attempt. Dropping it must stop the work.
 pub trait RunningTask {
+    /// Passes a new cutoff to the work.
     fn advise(&mut self, cutoff: &RankKey);
 }
 
@@ -38,8 +39,7 @@ impl<J: RunningTask> TaskTable<J> {
         Self { leases: BTreeMap::new(), max_attempts }
     }
 
-    /// Carries out an order, and returns the replies to send. `start` is called to begin the work of a new
-    /// request.
+    /// Carries out an order, and returns the replies to send. `start` is called to begin the work of a new request.
     pub fn handle_order(
         &mut self,
         from: NodeId,

@@ -39,6 +39,7 @@ pub(crate) struct Group {
 type Reply<T> = oneshot::Sender<Result<T>>;
 type CommitCall = (Command, Reply<Outcome>);
 
+/// One write's request to one node, which may be sent together with those of other writes.
 pub(crate) struct StoreCall {
     pub node: NodeId,
     pub store: Store,
@@ -82,8 +83,7 @@ impl Replication {
     ///
     /// If each client waits for one answer before it sends its next write, all the clients fit in one group,
     /// which begins when the last of them is back. So a lone client never waits, and neither does a write
-    /// after a lull. When writes come from many independent clients, the groups grow until the time limit
-    /// ends them.
+    /// after a lull. When writes come from many independent clients, the groups grow until the time limit ends them.
     pub(crate) async fn keep_grouping(self: Arc<Self>, mut waiting_writes: mpsc::Receiver<WaitingWrite>) {
         let wait = self.settings.group_wait;
         let mut expected = 1;

@@ -1,5 +1,4 @@
-//! Reads a collection's writes back from its shards, in order and a page at a time. Backups are made this
-//! way.
+//! Reads a collection's writes back from its shards, in order and a page at a time. Backups are made this way.
 
 use std::collections::BTreeMap;
 

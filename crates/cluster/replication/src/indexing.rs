@@ -14,8 +14,7 @@ use tideline_state::ChainLink;
 use crate::Replication;
 use crate::parts::{Part, ShardChanges};
 
-/// Deletes and purges that need no more memory than this are never refused, since they are how an operator
-/// makes room.
+/// Deletes and purges that need no more memory than this are never refused, since they are how an operator makes room.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
 
 /// Where a part came from, which decides whether it may be refused.

@@ -113,8 +113,7 @@ struct WorkLimits {
     applying: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
-    /// For the checkpoints for which no memory could be reserved. They must run anyway, but only one at a
-    /// time.
+    /// For the checkpoints for which no memory could be reserved. They must run anyway, but only one at a time.
     tight_checkpoints: Semaphore,
     merges: Semaphore,
     copies: Semaphore,
@@ -159,8 +158,7 @@ impl Replication {
         node
     }
 
-    /// Returns a view of this node's replica at snapshot `at`. It waits briefly if the replica is merely
-    /// behind.
+    /// Returns a view of this node's replica at snapshot `at`. It waits briefly if the replica is merely behind.
     ///
     /// `needs` is the write that the replica must have applied first. The coordinator takes it from
     /// [`tideline_state::ShardState::needed_for`].
@@ -230,8 +228,7 @@ impl Replication {
     pub fn is_ready(&self) -> bool {
         let cluster_state = self.log.cluster_state();
         let replica_table = self.replica_table.borrow();
-        // A node stays ready while a replica is being moved to it, and during the first moments of a new
-        // collection.
+        // A node stays ready while a replica is being moved to it, and during the first moments of a new collection.
         let is_owed = |shard_ref| {
             cluster_state
                 .shard(shard_ref)
@@ -274,8 +271,7 @@ impl Replication {
         }
     }
 
-    /// Looks a replica up. If its collection is so new that the table doesn't know it yet, this waits for the
-    /// table.
+    /// Looks a replica up. If its collection is so new that the table doesn't know it yet, this waits for the table.
     async fn await_replica(&self, shard_ref: ShardRef) -> Result<Arc<Replica>> {
         let mut replica_table = self.replica_table.subscribe();
         let knows =

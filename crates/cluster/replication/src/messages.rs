@@ -13,6 +13,7 @@ use tideline_transport::Service;
 
 use crate::parts::Part;
 
+/// A call to `Service::Replication` or `Service::Copy`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Asks the node to sync the parts of some writes. The reply has a `Result<Incarnation>` for each write,
@@ -20,8 +21,7 @@ pub(crate) enum Request {
     Store(Vec<Store>),
     /// Asks for the part with this name. The reply is a `Supply<Bytes>`.
     Part(Digest),
-    /// Asks for a checkpoint that includes the write `through`. The reply is a `Supply` of the list of its
-    /// files.
+    /// Asks for a checkpoint that includes the write `through`. The reply is a `Supply` of the list of its files.
     Export { shard: ShardRef, through: Snapshot },
     /// Asks for a piece of a file of that checkpoint. The reply is a `Result<Bytes>`.
     Chunk { shard: ShardRef, file: Digest, offset: u64 },
@@ -40,8 +40,7 @@ pub(crate) struct Store {
     /// The node must keep the parts until a commit with this expiry would be refused.
     pub expires: Snapshot,
     pub parts: Vec<Part>,
-    /// Whether the whole write is small. Its parts are then indexed only after the commit, together with
-    /// other writes.
+    /// Whether the whole write is small. Its parts are then indexed only after the commit, together with other writes.
     pub is_small: bool,
     /// Whose share of the CPU is charged for indexing a large write.
     pub account: Option<Account>,

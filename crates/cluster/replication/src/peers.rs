@@ -75,8 +75,7 @@ impl Replication {
         self.transcode(reply.len() as u64, move || decode(&reply)).await
     }
 
-    /// Runs the encoding or decoding of `bytes` bytes: in place if they are few, and otherwise on a blocking
-    /// thread.
+    /// Runs the encoding or decoding of `bytes` bytes: in place if they are few, and otherwise on a blocking thread.
     pub(crate) async fn transcode<T: Send + 'static>(
         &self,
         bytes: u64,

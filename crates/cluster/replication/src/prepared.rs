@@ -16,8 +16,7 @@ use crate::indexing::ReadyPart;
 /// replica got the part in another way.
 const MAX_AGE: Duration = Duration::from_secs(30);
 
-/// A cache of parts that are ready to be applied. A part that is missing here is simply read from the disk
-/// again.
+/// A cache of parts that are ready to be applied. A part that is missing here is simply read from the disk again.
 pub(crate) struct PreparedCache {
     limit_bytes: u64,
     content: Mutex<Content>,

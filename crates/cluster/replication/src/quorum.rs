@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId};
 use tideline_state::{Collection, Incarnation, ShardState};
 
+/// The state of one round. The rules for commits apply the same test again, against the cluster state at that moment.
 pub(crate) struct QuorumTracker<'a> {
     collection: &'a Collection,
     /// For each node, the shards whose parts it is sent.

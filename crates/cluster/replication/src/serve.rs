@@ -82,8 +82,7 @@ impl Replication {
     }
 
     /// Checks that the disk would still have room for a checkpoint after taking this part. Only a checkpoint
-    /// allows parts to be deleted, so if parts took the room that it needs, the disk would stay full for
-    /// good.
+    /// allows parts to be deleted, so if parts took the room that it needs, the disk would stay full for good.
     async fn await_space_to_checkpoint(&self, part: &Part, all_bytes: u64) -> Result<()> {
         let Some(replica) = self.replica(part.shard) else { return Ok(()) };
         let unsaved_bytes = replica.await_checkpoints(&self.settings).await + part.size();
@@ -114,8 +113,7 @@ impl Replication {
         }
     }
 
-    /// Pins a checkpoint that includes the write `through` for the peer `to`, and returns the list of its
-    /// files.
+    /// Pins a checkpoint that includes the write `through` for the peer `to`, and returns the list of its files.
     async fn export(&self, to: NodeId, shard_ref: ShardRef, through: Snapshot) -> Supply<FileListing> {
         let Some(replica) = self.replica(shard_ref) else { return Supply::Unknown };
         let index = match replica.index_through(through) {

@@ -8,8 +8,7 @@ use tideline_state::{Backlog, ShardState};
 const MIB: u64 = 1 << 20;
 
 pub(crate) const COPIES_AT_ONCE: usize = 4;
-/// A call's timeout grows by this much for each byte that it carries, which allows for a link of 1 MB a
-/// second.
+/// A call's timeout grows by this much for each byte that it carries, which allows for a link of 1 MB a second.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 
 /// None of these settings bears on safety, and nodes need not agree on them.

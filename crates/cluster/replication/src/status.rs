@@ -27,6 +27,7 @@ pub struct ReplicaStatus {
     pub lag: Backlog,
 }
 
+/// Where a replica is on its way from being opened to serving searches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaPhase {
     /// The collection has just been created. Searches wait for the moment that it takes to open the replica.
@@ -40,8 +41,7 @@ pub enum ReplicaPhase {
         total_bytes: u64,
     },
     Serving,
-    /// Data that the replica needs is damaged or missing on every replica. It keeps asking, in case a disk
-    /// comes back.
+    /// Data that the replica needs is damaged or missing on every replica. It keeps asking, in case a disk comes back.
     Lost(Error),
 }
 

@@ -73,8 +73,7 @@ impl Replication {
     /// Starts a replica for each shard that is placed on this node or was left on its disk, and updates each
     /// replica's goal when its shard changes.
     ///
-    /// A node may hold tens of thousands of replicas, so it looks only at those of the collections that have
-    /// changed.
+    /// A node may hold tens of thousands of replicas, so it looks only at those of the collections that have changed.
     async fn keep_replica_table(self: &Arc<Self>, incarnation: Incarnation, mut on_disk: Vec<ShardRef>) {
         let mut changes = self.log.changes();
         let mut before = Arc::<ClusterState>::default();

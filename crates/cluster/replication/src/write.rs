@@ -121,8 +121,7 @@ impl Replication {
         }
     }
 
-    /// Returns the outcome of an earlier write with this key and fingerprint, or `None` if none was
-    /// committed.
+    /// Returns the outcome of an earlier write with this key and fingerprint, or `None` if none was committed.
     pub async fn first_answer(&self, collection: &str, key: IdempotencyKey<'_>) -> Option<Result<Snapshot>> {
         let id = self.log.cluster_state().collection(collection).ok()?.id;
         let nothing = Split { fingerprint: key.fingerprint, ..Split::default() };
@@ -134,6 +133,8 @@ impl Replication {
         u128::from(self.env.random()) << 64 | u128::from(self.env.random())
     }
 
+    /// Stores the parts and commits them. If the commit is refused because too few copies still count, or
+    /// because the parts have expired, it stores them again.
     pub(crate) async fn store_and_commit(
         self: &Arc<Self>,
         id: CollectionId,

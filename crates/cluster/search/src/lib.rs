@@ -331,7 +331,7 @@ impl Searcher {
             Some(Frame::Batch(attempt, batch)) => {
                 self.rounds.deliver_batch(origin.node, attempt, batch, bytes.len())
             }
-            Some(Frame::Spread(spread)) => self.relay.spread(peer, spread),
+            Some(Frame::Multicast(multicast)) => self.relay.multicast(peer, multicast),
             Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Route::Via(peer)),
             Some(Frame::Relayed { .. }) | None => tracing::debug!(%peer, "dropped a malformed search frame"),
         }

@@ -30,15 +30,19 @@ impl Outbox {
 
     /// Each relay gets one frame for all like orders.
     pub fn send(&self, orders: impl IntoIterator<Item = (Route, NodeId, AttemptId, Order)>) {
-        let mut spreads = BTreeMap::new();
+        let mut multicasts = BTreeMap::new();
         for (route, node, attempt, order) in orders {
             match route {
                 Route::Direct => self.network.send(node, encode(&Frame::Order(attempt, order))),
-                Route::Via(relay) => Multicast::add(spreads.entry(relay).or_default(), node, attempt, order),
+                Route::Via(relay) => {
+                    Multicast::add(multicasts.entry(relay).or_default(), node, attempt, order)
+                }
             }
         }
-        for (relay, spreads) in spreads {
-            spreads.into_iter().for_each(|spread| self.network.send(relay, encode(&Frame::Spread(spread))));
+        for (relay, multicasts) in multicasts {
+            multicasts
+                .into_iter()
+                .for_each(|multicast| self.network.send(relay, encode(&Frame::Multicast(multicast))));
         }
     }
 }

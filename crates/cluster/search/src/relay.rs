@@ -44,9 +44,9 @@ impl Relay {
         Self { network, users: Mutex::default() }
     }
 
-    pub fn spread(&self, coordinator: NodeId, spread: Multicast) {
+    pub fn multicast(&self, coordinator: NodeId, multicast: Multicast) {
         self.users.lock().insert(coordinator, Instant::now());
-        for (node, attempt, order) in spread.into_orders() {
+        for (node, attempt, order) in multicast.into_orders() {
             self.network.send(node, relayed(coordinator, node, &Frame::Order(attempt, order)));
         }
     }

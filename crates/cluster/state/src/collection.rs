@@ -20,6 +20,7 @@ pub struct CollectionSpec {
     pub replicas: Option<u32>,
 }
 
+/// A named set of documents with one schema, divided into a fixed number of shards.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Collection {
     /// The position that created the collection. One that is dropped and made again therefore has a new id.

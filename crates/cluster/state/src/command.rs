@@ -27,8 +27,7 @@ pub enum Command {
     },
     /// Removes a node for good. It is refused while the node holds a replica.
     RemoveNode(NodeId),
-    /// Gives a node that has just started a new [`Incarnation`], provided that `replaces` is still its latest
-    /// one.
+    /// Gives a node that has just started a new [`Incarnation`], provided that `replaces` is still its latest one.
     Register {
         node: NodeId,
         replaces: Option<Incarnation>,
@@ -62,8 +61,7 @@ pub enum Command {
         collection: CollectionId,
         replicas: u32,
     },
-    /// Commits a write whose parts are stored on their replicas. The command's position becomes the write's
-    /// number.
+    /// Commits a write whose parts are stored on their replicas. The command's position becomes the write's number.
     Commit(Commit),
     /// Tells how far the checkpoints of a node's replicas go, so that older writes can be trimmed from the
     /// shards' queues.
@@ -129,8 +127,7 @@ pub enum Command {
     CreateKey(Arc<ApiKey>),
     /// Revokes the API key with this name. It succeeds if the key is revoked already.
     RevokeKey(String),
-    /// Creates a collection. The outcome is the collection's id, also if it existed already with these
-    /// settings.
+    /// Creates a collection. The outcome is the collection's id, also if it existed already with these settings.
     CreateCollection {
         spec: CollectionSpec,
         /// The position that the sender had just read. The command is refused if a collection of this name
@@ -180,8 +177,7 @@ impl Command {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RestoreBatch {
     pub commit: Commit,
-    /// The collection's hash chain before these writes. It makes the batch take effect only once, and only in
-    /// its turn.
+    /// The collection's hash chain before these writes. It makes the batch take effect only once, and only in its turn.
     pub after: Digest,
     /// The collection's hash chain after these writes.
     pub head: ChainLink,

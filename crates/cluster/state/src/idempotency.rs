@@ -26,6 +26,7 @@ pub struct IdempotencyTable {
     generations: VecDeque<Arc<Generation>>,
 }
 
+/// The keys that were first used within one hour.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Generation {
     /// All the keys of this generation were committed before this tick.
@@ -57,8 +58,7 @@ impl IdempotencyTable {
         Ok(effective)
     }
 
-    /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different
-    /// write.
+    /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different write.
     fn recall(&self, commit: &Commit) -> Option<Outcome> {
         let &(digest, number) = self.generations.iter().find_map(|each| each.writes.get(&commit.key))?;
         if *digest != shorten(commit.fingerprint.unwrap_or(commit.digest)) {

@@ -5,8 +5,7 @@ use tideline_model::{NodeId, Snapshot, Version};
 
 /// One start of a node, named by the position of the command that registered it.
 ///
-/// A node may come back with an old or empty disk. So what it confirmed in an earlier incarnation no longer
-/// counts.
+/// A node may come back with an old or empty disk. So what it confirmed in an earlier incarnation no longer counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub Snapshot);
 
@@ -24,6 +23,7 @@ pub struct NodeSpec {
     pub zone: String,
 }
 
+/// A member of the cluster, whether or not it is running.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeState {
     pub spec: NodeSpec,

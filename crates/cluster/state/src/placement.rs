@@ -11,8 +11,7 @@ pub struct Placer<'a> {
     candidates: Vec<Candidate<'a>>,
 }
 
-/// The order in which a new collection's replicas are handed to the nodes. A *lap* gives every node one
-/// replica.
+/// The order in which a new collection's replicas are handed to the nodes. A *lap* gives every node one replica.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PlacementOrder {
     /// Each lap begins one node later than the last. All nodes are then linked by the shards that they share,

@@ -90,6 +90,7 @@ enum Reason {
     Full,
 }
 
+/// Plans one round of moves. It counts each planned move in the loads, so that the next is planned on top of it.
 struct Planner<'a> {
     state: &'a ClusterState,
     placer: Placer<'a>,

@@ -89,6 +89,8 @@ impl ClusterState {
         self.skipped += position.0.saturating_sub(at.0);
     }
 
+    /// Creates the collection for an archive, and skips the position past all of the archive's snapshots.
+    /// Repeating the command for the same archive changes nothing.
     pub(crate) fn begin_restore(
         &mut self,
         at: Snapshot,
@@ -114,6 +116,8 @@ impl ClusterState {
         Ok(at)
     }
 
+    /// Appends a batch of archived writes, if it continues the collection's hash chain. A duplicate of the
+    /// last batch changes nothing.
     pub(crate) fn restore(&mut self, at: Snapshot, restore: &RestoreBatch) -> Outcome {
         let RestoreBatch { commit, after, head, shard_heads } = restore;
         let collection = self.collection_by_id(commit.collection)?;

@@ -21,8 +21,7 @@ use crate::{
 const DEFAULT_SHARDS: std::ops::RangeInclusive<u32> = 4..=32;
 
 impl ClusterState {
-    /// Applies the command at position `at`. If the command changes nothing, the state's position stays as it
-    /// was.
+    /// Applies the command at position `at`. If the command changes nothing, the state's position stays as it was.
     ///
     /// This doesn't look at idempotency keys. Voters call [`crate::IdempotencyTable::apply`], which does.
     pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
@@ -128,6 +127,7 @@ impl ClusterState {
         Ok(at)
     }
 
+    /// Gives a node a new incarnation. A duplicate of its latest registration gets the same incarnation again.
     fn register(
         &mut self,
         at: Snapshot,
@@ -253,6 +253,7 @@ impl ClusterState {
         at
     }
 
+    /// Gives the write the number `at`, extends the hash chains, and adds each part to its shard's queue.
     fn commit(&mut self, at: Snapshot, commit: &Commit) -> Outcome {
         let collection = self.collection_by_id(commit.collection)?;
         collection.require_whole()?;

@@ -24,6 +24,7 @@ impl fmt::Display for ShardRef {
     }
 }
 
+/// One shard's replicas and its queue of writes. The documents themselves are in `tideline-index`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardState {
     /// The replicas that searches may ask. The new replica of a move joins them only when the move ends.
@@ -47,8 +48,7 @@ pub struct ReplicaAssignment {
     pub node: NodeId,
     /// The position that gave the shard to this node.
     pub since: Snapshot,
-    /// The last write in the replica's checkpoint, or `None` if the node has not reported since it last
-    /// started.
+    /// The last write in the replica's checkpoint, or `None` if the node has not reported since it last started.
     pub durable: Option<Snapshot>,
 }
 
@@ -63,8 +63,7 @@ pub struct Move {
     pub through: Snapshot,
 }
 
-/// A write's number, and the hash chain up to and including that write. The default stands for no writes at
-/// all.
+/// A write's number, and the hash chain up to and including that write. The default stands for no writes at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChainLink {
     pub number: Snapshot,

@@ -2,8 +2,7 @@
 //!
 //! A large cluster is laid out as a square grid, and a node talks only to the nodes in its row and its
 //! column. So it has about 2 √N connections, which all its searches and small calls share. It reaches any
-//! other node through a relay, which is at one of the two remaining corners of the rectangle that the two
-//! nodes span.
+//! other node through a relay, which is at one of the two remaining corners of the rectangle that the two nodes span.
 //!
 //! The sender names the relay, and replies retrace the path, so nodes need not agree on the grid.
 
@@ -19,8 +18,7 @@ pub struct Grid {
 }
 
 impl Grid {
-    /// Lays out `nodes`, which must be in ascending order. A cluster of no more than `direct_nodes` gets an
-    /// empty grid.
+    /// Lays out `nodes`, which must be in ascending order. A cluster of no more than `direct_nodes` gets an empty grid.
     pub fn new(me: NodeId, nodes: Vec<NodeId>, direct_nodes: usize) -> Self {
         match nodes.binary_search(&me) {
             Ok(my_index) if nodes.len() > direct_nodes => {

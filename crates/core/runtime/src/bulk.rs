@@ -1,5 +1,4 @@
-//! Low-priority threads for bulk work, so that checkpoints and merges don't take the cores that searches
-//! need.
+//! Low-priority threads for bulk work, so that checkpoints and merges don't take the cores that searches need.
 
 use std::ops::Deref;
 use std::sync::LazyLock;

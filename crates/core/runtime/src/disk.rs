@@ -5,8 +5,7 @@ use std::io;
 use bytes::Bytes;
 use tideline_model::{Error, ErrorCode};
 
-/// A folder of append-only files, with paths like `shards/3/manifest`. Subfolders are created as they are
-/// needed.
+/// A folder of append-only files, with paths like `shards/3/manifest`. Subfolders are created as they are needed.
 ///
 /// After a power loss, a file keeps the bytes before its last `sync`, and may keep any prefix of the rest. In
 /// the same way, a folder keeps the creations, renames and removals before its last `sync_folder`, and may
@@ -23,8 +22,7 @@ pub trait Disk: Send + Sync {
     /// stay valid if the file is removed, but the file must not be cut by `reopen` while they are in use.
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
-    /// Like `map`, for a file that is read in small pieces in no order. Touching a page does not read its
-    /// neighbours.
+    /// Like `map`, for a file that is read in small pieces in no order. Touching a page does not read its neighbours.
     fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
         self.map(path)
     }
@@ -46,8 +44,7 @@ pub trait Disk: Send + Sync {
     /// Removes a file, or a folder with all that is in it. It succeeds if there is nothing at `path`.
     fn remove(&self, path: &str) -> io::Result<()>;
 
-    /// Returns the sorted names of the files and folders directly in `folder`. An absent folder counts as
-    /// empty.
+    /// Returns the sorted names of the files and folders directly in `folder`. An absent folder counts as empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
 
     /// Makes the earlier creations, renames and removals in `folder` durable.
@@ -64,8 +61,7 @@ pub trait Disk: Send + Sync {
         }
     }
 
-    /// Replaces a small file atomically and durably, so that a crash leaves either the old content or the
-    /// new.
+    /// Replaces a small file atomically and durably, so that a crash leaves either the old content or the new.
     fn replace(&self, path: &str, content: &[u8]) -> io::Result<()> {
         let draft = format!("{path}.draft");
         let mut file = self.create(&draft)?;

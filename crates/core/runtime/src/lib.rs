@@ -1,8 +1,7 @@
 //! What a node needs from its machine: a disk, memory, threads to block on, and random numbers.
 //!
 //! Cluster code reaches all of these only through [`Env`], and reads the time only through `tokio::time`.
-//! That is what allows the simulation to run the same code on one thread, and to replay a run exactly from
-//! its seed.
+//! That is what allows the simulation to run the same code on one thread, and to replay a run exactly from its seed.
 
 mod account;
 mod bulk;
@@ -121,8 +120,7 @@ impl Env {
         self.blocking_on(0, work).await
     }
 
-    /// Like [`Self::blocking`], for work on about `bytes` bytes. Large work runs at a lower priority than
-    /// searches.
+    /// Like [`Self::blocking`], for work on about `bytes` bytes. Large work runs at a lower priority than searches.
     pub async fn blocking_on<T: Send + 'static>(
         &self,
         bytes: u64,

@@ -40,8 +40,7 @@ impl Maps {
         Self { in_use: IN_USE.load(Relaxed), limit: *LIMIT }
     }
 
-    /// Whether new documents should be refused, so that merges and erasures still get maps for their new
-    /// files.
+    /// Whether new documents should be refused, so that merges and erasures still get maps for their new files.
     pub fn are_scarce(self) -> bool {
         self.in_use >= self.limit / 8 * 7
     }

@@ -63,8 +63,7 @@ struct Content {
     bytes: Vec<u8>,
     /// How many of the bytes are durable.
     synced: usize,
-    /// The ranges that a failed sync has dropped. As on Linux, they can still be read, but no later sync
-    /// saves them.
+    /// The ranges that a failed sync has dropped. As on Linux, they can still be read, but no later sync saves them.
     dropped: Vec<Range<usize>>,
 }
 

@@ -55,8 +55,7 @@ fn sync_tree(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
-/// Maps the file, or reads it to the heap if it is too small to deserve one of the scarce maps. See
-/// [`crate::maps`].
+/// Maps the file, or reads it to the heap if it is too small to deserve one of the scarce maps. See [`crate::maps`].
 #[allow(unsafe_code)]
 fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
     let mut file = fs::File::open(path)?;
@@ -68,8 +67,7 @@ fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
         }
         Access::Map => {}
     }
-    // SAFETY: the folder is locked against other nodes, and this one never rewrites or cuts a file
-    // that it maps.
+    // SAFETY: the folder is locked against other nodes, and this one never rewrites or cuts a file that it maps.
     let map = unsafe { Mmap::map(&file) }?;
     advice.map_or(Ok(()), |advice| map.advise(advice))?;
     Ok(Bytes::from_owner(DeferredUnmap(Some(CountedMap::new(map)))))

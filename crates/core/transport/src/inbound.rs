@@ -22,8 +22,7 @@ use crate::{
     STREAM_WINDOW_BYTES, Service, dispatch,
 };
 
-/// This only frees the connections of peers that have vanished. Callers notice silence much sooner, by their
-/// own pings.
+/// This only frees the connections of peers that have vanished. Callers notice silence much sooner, by their own pings.
 const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Accepting fails when the process has no file descriptor left. Without a pause, tonic would try again at

@@ -32,8 +32,7 @@ use tideline_model::{NodeId, Version};
 pub use local::{LocalHub, LocalNetwork};
 pub use outbound::TlsNetwork;
 
-/// The size limit of a call, a reply or a batch of frames. A write of 64 MiB must fit, with room for its
-/// encoding.
+/// The size limit of a call, a reply or a batch of frames. A write of 64 MiB must fit, with room for its encoding.
 const MAX_MESSAGE_BYTES: usize = 512 << 20;
 /// The HTTP/2 flow-control windows, which both ends of a connection use.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -92,8 +91,7 @@ pub trait Network: Send + Sync {
         timeout: Duration,
     ) -> Result<Bytes, NoReply>;
 
-    /// Queues a search frame for the long-lived stream to `to`. Frames may be lost, late, repeated
-    /// or reordered.
+    /// Queues a search frame for the long-lived stream to `to`. Frames may be lost, late, repeated or reordered.
     ///
     /// A frame to this node itself may be handled before the call returns, which saves a change of
     /// tasks. So the caller must hold no lock that [`Handler::frame`] takes.

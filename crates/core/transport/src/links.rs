@@ -62,8 +62,7 @@ impl Peer {
 }
 
 impl Links {
-    /// Registers a stream that `from` has opened. Returns this node's end of it, and the batches to send
-    /// back.
+    /// Registers a stream that `from` has opened. Returns this node's end of it, and the batches to send back.
     pub fn accept(&self, from: NodeId) -> (Arc<StreamEnd>, impl Stream<Item = Batch> + use<>) {
         let end = StreamEnd::new(self.queued_bytes.clone());
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());

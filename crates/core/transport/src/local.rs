@@ -29,8 +29,7 @@ impl LocalHub {
         Arc::new(LocalNetwork { me, hub: self.clone(), runtime: Handle::current(), intercept: None })
     }
 
-    /// Lets the nodes be freed. The hub and its nodes refer to each other, so without this call they never
-    /// are.
+    /// Lets the nodes be freed. The hub and its nodes refer to each other, so without this call they never are.
     pub fn remove_all_nodes(&self) {
         self.0.write().clear();
     }

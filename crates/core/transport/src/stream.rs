@@ -33,6 +33,7 @@ const MAX_QUEUED_BYTES: usize = 512 << 20;
 /// A batch takes frames until it has at least this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
+/// The queue of outgoing frames, which is shared by those who send and by the task that drains it.
 pub(crate) struct StreamEnd {
     queue: Mutex<Queue>,
     /// Signalled when the queue gets its first frame, or is closed.
@@ -127,8 +128,7 @@ impl StreamEnd {
         })
     }
 
-    /// Waits until a frame is queued, and returns the size of the queue. Returns `None` if no frame will come
-    /// any more.
+    /// Waits until a frame is queued, and returns the size of the queue. Returns `None` if no frame will come any more.
     async fn waiting_bytes(&self) -> Option<usize> {
         loop {
             match *self.queue.lock() {

@@ -43,8 +43,7 @@ impl Era {
     }
 }
 
-/// Identifies the last entry of a log. Tips are ordered as Raft orders logs, so a greater one is a better
-/// log.
+/// Identifies the last entry of a log. Tips are ordered as Raft orders logs, so a greater one is a better log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tip {
     pub term: u64,
@@ -107,13 +106,13 @@ pub struct VoterReport {
     pub learners: BTreeSet<NodeId>,
 }
 
+/// The reports of the nodes that have answered one round.
 pub type VoterReports = BTreeMap<NodeId, VoterReport>;
 
 /// What a recovering node does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RecoveryStep {
-    /// Found the cluster: write the log's first entry, which is the same on every seed, and then survey
-    /// again.
+    /// Found the cluster: write the log's first entry, which is the same on every seed, and then survey again.
     Found,
     /// Go on to this round.
     Ask(RecoveryRequest),
@@ -123,6 +122,7 @@ pub enum RecoveryStep {
     Start(RecoveryTarget),
 }
 
+/// The facts that a recovering node has before it asks anyone.
 #[derive(Clone, Debug)]
 pub struct Recovery {
     pub me: NodeId,
@@ -132,8 +132,7 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Decides the next step from the reports of one round. Returns `None` while they are not enough to go
-    /// on.
+    /// Decides the next step from the reports of one round. Returns `None` while they are not enough to go on.
     pub fn next(&self, request: RecoveryRequest, reports: &VoterReports) -> Option<RecoveryStep> {
         let mine = reports.get(&self.me).filter(|report| report.has_done(request))?;
         if request == RecoveryRequest::Survey && self.is_founding(reports) {

@@ -21,6 +21,7 @@ impl Stored for Tip {
     type V1 = v1::log::Tip;
 }
 
+/// The file `founded`, and a copy of its content in memory.
 pub struct BootstrapState {
     env: Env,
     disk: Arc<dyn Disk>,

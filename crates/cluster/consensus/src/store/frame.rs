@@ -15,8 +15,7 @@ const HEADER_BYTES: usize = 28;
 const END: u8 = 0xff;
 const SECTOR_BYTES: usize = 512;
 
-/// Wraps `payload` in a frame. `sequence` counts the frames before it in its file, so that a missing frame is
-/// noticed.
+/// Wraps `payload` in a frame. `sequence` counts the frames before it in its file, so that a missing frame is noticed.
 pub fn seal(sequence: u64, payload: &[u8]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(HEADER_BYTES + payload.len() + 1);
     frame.extend(MAGIC);

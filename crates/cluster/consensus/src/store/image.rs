@@ -33,6 +33,7 @@ impl Stored for JournalRecord {
     type V1 = v1::log::Record;
 }
 
+/// Everything in the store. Replaying the journal rebuilds it.
 #[derive(Default)]
 pub struct Image {
     pub vote: Option<Vote>,

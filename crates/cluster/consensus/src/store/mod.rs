@@ -140,8 +140,7 @@ impl Store {
         self.0.state.lock().voting_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// Whether Raft has changed its vote within the last `time`. Beginning to follow a new leader is such a
-    /// change.
+    /// Whether Raft has changed its vote within the last `time`. Beginning to follow a new leader is such a change.
     pub fn has_voted_within(&self, time: Duration) -> bool {
         self.0.state.lock().voted_at.is_some_and(|at| at.elapsed() < time)
     }
@@ -241,6 +240,7 @@ impl Journal {
     }
 }
 
+/// Reads both files. If they are damaged, it keeps copies of them, and replaces them with what could be read.
 fn load(disk: &dyn Disk) -> io::Result<Image> {
     let journal = disk.read(JOURNAL)?;
     let snapshot = disk.read(SNAPSHOT)?;

@@ -14,6 +14,7 @@ use tideline_state::{ClusterState, IdempotencyTable};
 use super::frame;
 use crate::types::{RaftSnapshot, SnapshotMeta};
 
+/// Wraps openraft's metadata, so that this crate can implement [`Stored`] for it.
 #[derive(Deserialize)]
 struct Head(SnapshotMeta);
 

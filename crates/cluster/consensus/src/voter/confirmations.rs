@@ -16,6 +16,7 @@ use tokio::time::Instant;
 const REST_FACTOR: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_millis(8);
 
+/// Runs one round at a time, and hands its result to all the reads that it can confirm.
 #[derive(Default)]
 pub struct Confirmations {
     /// How many rounds have begun.

@@ -11,6 +11,8 @@ use crate::store::open_raft_snapshot;
 use crate::types::Types;
 
 impl Voter {
+    /// Answers a request. It gives no reply if Raft is not running, if the disk is failing, or if the request
+    /// is for a vote that this node's recovery target forbids.
     pub async fn handle(&self, request: RaftRequest) -> Option<Bytes> {
         if let RaftRequest::Append(append) = &request
             && !append.entries.is_empty()

@@ -35,6 +35,7 @@ impl Voter {
         }
     }
 
+    /// Appends the commands to the log, and waits for their outcomes.
     async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
         if let Some(failure) = self.store.failure() {
             return Err(LeaderError::Refused(
@@ -87,6 +88,7 @@ impl Voter {
         );
     }
 
+    /// Issues the announcements, and hands over the lead if this node's disk fails.
     async fn keep_announcing(&self, raft: &Raft, leader: Leader) {
         let mut listening_since = Instant::now();
         let mut confirmed_at = Instant::now();

@@ -42,6 +42,7 @@ const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 350..650;
 const STALL: Duration = Duration::from_secs(4);
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 
+/// A node's store, and its instance of Raft while it runs one.
 pub struct Voter {
     context: Arc<Context>,
     store: Store,
@@ -49,8 +50,7 @@ pub struct Voter {
     /// Held while Raft is started or stopped, and while a fence changes the vote. When Raft is running, the
     /// vote may only be changed through it.
     changing: tokio::sync::Mutex<()>,
-    /// Signalled when there is reason to think that this node is a member, such as a Raft request from
-    /// another node.
+    /// Signalled when there is reason to think that this node is a member, such as a Raft request from another node.
     should_start: Notify,
     /// Signalled when some voter's read is late, which makes this node time the leader.
     read_is_late: Notify,
@@ -192,8 +192,7 @@ impl Voter {
         }
     }
 
-    /// Tells the rest of the node who leads. It returns when Raft fails, or when this node is no longer a
-    /// member.
+    /// Tells the rest of the node who leads. It returns when Raft fails, or when this node is no longer a member.
     async fn watch(&self, raft: &Raft) {
         let liveness = &self.context.liveness;
         let mut changes = raft.server_metrics();
@@ -231,8 +230,7 @@ impl Voter {
         let mut stall_timeout = STALL;
         let mut led_at = Instant::now();
         while !self.may_support(self.store.read(|image| image.last())) {
-            // A recovery deposes the leader, so the node recovers again only when there has been no leader
-            // for a while.
+            // A recovery deposes the leader, so the node recovers again only when there has been no leader for a while.
             if self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some()
                 || self.store.failure().is_some()
             {
@@ -268,8 +266,7 @@ fn raft_config(raft_snapshot_entries: u64) -> Arc<openraft::Config> {
         // A leader that can send but not receive must fall silent for a while. Otherwise its heartbeats would
         // keep the others from replacing it.
         quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
-        // A leader that restarts must reach its recovery target and be elected again, like any other
-        // candidate.
+        // A leader that restarts must reach its recovery target and be elected again, like any other candidate.
         enable_leader_restore: Some(false),
         // A follower's log may become shorter, because its disk may be replaced. The fence makes that safe.
         // Without this setting openraft would panic on such a reply.

@@ -1,5 +1,4 @@
-//! Sends openraft's requests to the other voters, with timeouts that adapt to their disks, and around broken
-//! links.
+//! Sends openraft's requests to the other voters, with timeouts that adapt to their disks, and around broken links.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,8 +38,10 @@ const ROUTES_IN_TURN: usize = 4;
 /// news, and sending it alone would double the number of calls for each write.
 const NOTICE_DELAY: Duration = Duration::from_millis(30);
 
+/// Makes a [`Peer`] whenever openraft wants to talk to another member.
 pub struct Peers(pub Arc<Voter>);
 
+/// The client for one other member of the Raft group.
 pub struct Peer {
     voter: Arc<Voter>,
     node: NodeId,
@@ -94,6 +95,7 @@ impl Peer {
         may.then_some(()).ok_or_else(|| unreachable("this node may not campaign"))
     }
 
+    /// Sends a Raft snapshot chunk by chunk. It stops early if the receiver has a higher vote.
     async fn send_snapshot(&mut self, vote: Vote, file: Bytes) -> Reply<SnapshotResponse<Types>> {
         let mut offset = 0;
         loop {

@@ -22,8 +22,7 @@ use crate::recovery::{
 use crate::store::{DISK_RETRY, JournalRecord};
 use crate::types::{Entry, LogId, NOBODY, Vote, members};
 
-/// A survey writes nothing, so it can have a short timeout. The other rounds must allow for a few syncs of a
-/// slow disk.
+/// A survey writes nothing, so it can have a short timeout. The other rounds must allow for a few syncs of a slow disk.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once a quorum has answered, the other nodes get this long. Their answers protect against more old disks
@@ -181,8 +180,7 @@ impl Voter {
         }
     }
 
-    /// The voter with the best log. Among equals it prefers one that is surely running Raft, and then this
-    /// node.
+    /// The voter with the best log. Among equals it prefers one that is surely running Raft, and then this node.
     fn best_candidate(&self, reports: &VoterReports) -> Option<NodeId> {
         let rank = |&(&node, report): &(&NodeId, &VoterReport)| {
             let is_voter = report.configs.iter().any(|voters| voters.contains(&node));

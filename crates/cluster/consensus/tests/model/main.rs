@@ -1,5 +1,4 @@
-//! An exhaustive check of voter recovery in small clusters. It also shows that each rule of recovery is
-//! needed.
+//! An exhaustive check of voter recovery in small clusters. It also shows that each rule of recovery is needed.
 
 mod node;
 mod scope;

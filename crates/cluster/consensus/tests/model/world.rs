@@ -2,8 +2,7 @@
 //!
 //! Raft is reduced to votes, logs and majorities. Each leader adds one entry, and one more for each step of a
 //! change of voters, and gives a follower its whole log in one step. A message takes effect either when it is
-//! sent or never. A candidate or a leader counts a reply for good, even after the node that sent it has
-//! forgotten it.
+//! sent or never. A candidate or a leader counts a reply for good, even after the node that sent it has forgotten it.
 
 use std::collections::BTreeSet;
 
@@ -79,8 +78,7 @@ impl Scope {
         let node = &mut world.nodes[asker];
         node.role = match recovery.next(ask, &reports) {
             None if is_open => Role::Recovering(ask, reports),
-            // A node that is not a member starts again, as a real one does whenever another node treats it as
-            // a member.
+            // A node that is not a member starts again, as a real one does whenever another node treats it as a member.
             None | Some(RecoveryStep::Outside) => Role::Recovering(ask, VoterReports::new()),
             Some(RecoveryStep::Ask(next)) => Role::Recovering(next, VoterReports::new()),
             Some(RecoveryStep::Found) => {

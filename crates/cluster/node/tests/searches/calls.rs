@@ -107,8 +107,7 @@ async fn a_relay_that_repeats_calls_late_changes_no_answer() {
     }
 }
 
-/// With three nodes, one of them is asked for every shard, so the coordinator has no faster node to compare
-/// it with.
+/// With three nodes, one of them is asked for every shard, so the coordinator has no faster node to compare it with.
 #[tokio::test(start_paused = true)]
 async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
     for nodes in [3, NODES] {

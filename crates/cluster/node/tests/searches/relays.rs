@@ -1,5 +1,4 @@
-//! Sixteen nodes in a grid of four by four. Node 13 coordinates, and 14, 15 and 16 relay for it to
-//! their columns.
+//! Sixteen nodes in a grid of four by four. Node 13 coordinates, and 14, 15 and 16 relay for it to their columns.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

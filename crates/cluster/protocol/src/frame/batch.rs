@@ -12,6 +12,7 @@ use crate::{AttemptId, Ending, Frame, Reply, ScoringBasis};
 /// Fewer replies than this are sent as separate frames, since batching them would save next to nothing.
 const LEAST_BATCHED: usize = 8;
 
+/// The last replies of several shards: either the endings of a scan, or the answers to another task.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReplyBatch {
     /// The endings of shards that have the same basis and floor, each with all of its hits.
@@ -24,8 +25,7 @@ pub enum ReplyBatch {
 }
 
 /// One shard's ending: the shard, its hits, its count, and then the `documents`, `tokens`, `related` and
-/// `holding` of its share of the statistics. It is a tuple because field names would take more bytes than the
-/// values.
+/// `holding` of its share of the statistics. It is a tuple because field names would take more bytes than the values.
 type ShardEnding = (ShardId, Vec<RankKey>, Option<u64>, u64, u64, u64, Vec<u64>);
 
 impl ReplyBatch {

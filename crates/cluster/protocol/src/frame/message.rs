@@ -23,8 +23,7 @@ pub struct AttemptId {
     pub number: u32,
 }
 
-/// It is in every frame, so it is encoded as a tuple, without field names. That means that it can never gain
-/// a field.
+/// It is in every frame, so it is encoded as a tuple, without field names. That means that it can never gain a field.
 impl Serialize for AttemptId {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         ((self.round.boot_id, self.round.number), self.number).serialize(output)
@@ -89,11 +88,9 @@ pub enum Task {
     Fetch(Include),
     /// Answered with the number of the shard's last write and the collection's hash chain after it.
     Chain,
-    /// A scan without cutoffs of the documents that purges have left in a snapshot. It is answered in one
-    /// frame.
+    /// A scan without cutoffs of the documents that purges have left in a snapshot. It is answered in one frame.
     Salvage(ShardQuery),
-    /// Answered with the shard's [`Statistics`], and with whether a document that passes the filter
-    /// holds each term.
+    /// Answered with the shard's [`Statistics`], and with whether a document that passes the filter holds each term.
     StatisticsWithin(TextQuery, Filter),
     /// Answered, for each requested id, with the ranges of snapshots in which a version of it was visible.
     Lifetimes,
@@ -101,8 +98,7 @@ pub enum Task {
     Terms(Box<ShardTerms>),
     /// Answered with a [`Tally`](tideline_model::Tally) for each of the query's columns.
     Tally(TallyQuery),
-    /// Answered with a `Presence` for each requested id, which also says whether it passes the filter if
-    /// there is one.
+    /// Answered with a `Presence` for each requested id, which also says whether it passes the filter if there is one.
     Presence(Option<Filter>),
     /// Answered with the number of changes to the shard in the write whose number is the request's snapshot.
     WriteSize,
@@ -124,8 +120,7 @@ pub enum Pruning {
     /// The scan follows every cutoff that it is sent. It also keeps only its quota of hits, which depends on
     /// its share of the collection's `shards`.
     Advised { cutoff: Option<RankKey>, shards: u32 },
-    /// The scan follows this cutoff and no other. The coordinator already holds k hits at or before it, so it
-    /// is safe.
+    /// The scan follows this cutoff and no other. The coordinator already holds k hits at or before it, so it is safe.
     Proven(Option<RankKey>),
 }
 

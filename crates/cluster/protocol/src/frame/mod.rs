@@ -24,7 +24,8 @@ pub enum Frame {
         to: NodeId,
     },
     /// Sent to a relay, which passes each of the orders on to its node.
-    Spread(Multicast),
+    #[serde(rename = "Spread")]
+    Multicast(Multicast),
     /// From a relay: its connection to this node has broken.
     Unreachable(NodeId),
     /// The last replies of many shards of one attempt.

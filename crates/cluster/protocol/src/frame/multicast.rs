@@ -17,8 +17,7 @@ pub struct Multicast {
 }
 
 impl Multicast {
-    /// Adds the order to the last of `multicasts` if it matches that one's, and otherwise begins a new
-    /// multicast.
+    /// Adds the order to the last of `multicasts` if it matches that one's, and otherwise begins a new multicast.
     pub fn add(multicasts: &mut Vec<Multicast>, node: NodeId, attempt: AttemptId, mut order: Order) {
         let shard_requests = if let Order::Ask(ask) = &mut order {
             std::mem::take(&mut ask.shard_requests)

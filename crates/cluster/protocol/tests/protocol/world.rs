@@ -64,8 +64,7 @@ impl Corpus {
     }
 }
 
-/// A node's scan of the shards of one attempt. Like the real one, it may withhold whatever ranks
-/// after the cutoff.
+/// A node's scan of the shards of one attempt. Like the real one, it may withhold whatever ranks after the cutoff.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Scan {
     pub attempt: AttemptId,

@@ -1,5 +1,4 @@
-//! Frees the parts whose commit never came: those of refused and repeated writes, and of coordinators that
-//! died.
+//! Frees the parts whose commit never came: those of refused and repeated writes, and of coordinators that died.
 //!
 //! A node may delete such a part only once the cluster state would refuse its commit. Left alone, that takes
 //! many positions of the log, and the log stands still when nothing is written. So the node asks the log to

@@ -1,5 +1,4 @@
-//! The node's write-ahead log of parts. It consists of numbered files under `parts/`, each a sequence of
-//! these records:
+//! The node's write-ahead log of parts. It consists of numbered files under `parts/`, each a sequence of these records:
 //!
 //! | bytes | little-endian |
 //! |---|---|
@@ -34,6 +33,7 @@ const HEADER_BYTES: usize = 56;
 /// A full file is rewritten once less than one in this many of its bytes are still needed.
 const SPARSE: u64 = 4;
 
+/// The files of parts, and a catalog of them in memory. Its methods block on the disk.
 pub(super) struct PartFiles {
     disk: Arc<dyn Disk>,
     file_bytes: u64,
@@ -62,6 +62,7 @@ struct Catalog {
     swept_at: Snapshot,
 }
 
+/// Where one part is stored, and for how long.
 #[derive(Clone, Copy, PartialEq)]
 struct Entry {
     shard: ShardRef,
@@ -160,8 +161,7 @@ impl PartFiles {
         outcome
     }
 
-    /// Copies the parts of a file that are still needed to the end of the log, so that the file can be
-    /// deleted.
+    /// Copies the parts of a file that are still needed to the end of the log, so that the file can be deleted.
     fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
@@ -204,8 +204,7 @@ impl PartFiles {
             ));
             records.extend_from_slice(&part.bytes);
         }
-        // The length is recorded before the append, so that a sweep knows about whatever a failed append
-        // leaves behind.
+        // The length is recorded before the append, so that a sweep knows about whatever a failed append leaves behind.
         self.catalog.lock().file_lengths.insert(tail.number, tail.length + records.len() as u64);
         file.append(&records)?;
         file.sync()?;
@@ -231,8 +230,7 @@ impl PartFiles {
         Ok(file)
     }
 
-    /// Returns `None` only if the part is surely not there or is damaged. After an error it may well be
-    /// intact.
+    /// Returns `None` only if the part is surely not there or is damaged. After an error it may well be intact.
     fn read_entry(&self, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
         match self.disk.read_at(&path_of(entry.file), entry.offset, entry.length) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -242,14 +240,12 @@ impl PartFiles {
 }
 
 impl Catalog {
-    /// Drops the entries whose leases are over. Returns how many bytes are still needed in each file that has
-    /// any.
+    /// Drops the entries whose leases are over. Returns how many bytes are still needed in each file that has any.
     fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
         let mut needed_bytes = BTreeMap::new();
         self.entries.retain(|&name, entry| {
             let Some(lease) = entry.lease.reviewed(entry.shard, name, cluster_state) else {
-                // The part may have arrived after the sweep that should have erased it, so another sweep is
-                // due.
+                // The part may have arrived after the sweep that should have erased it, so another sweep is due.
                 if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
                     self.swept_at = Snapshot(0);
                 }

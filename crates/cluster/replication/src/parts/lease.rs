@@ -23,8 +23,7 @@ impl Lease {
     /// bytes must then be erased promptly.
     pub fn may_hold_discarded(self, shard_ref: ShardRef, cluster_state: &ClusterState) -> bool {
         match self {
-            // A part that was never committed may be an old write that a client sent again, even after the
-            // purge.
+            // A part that was never committed may be an old write that a client sent again, even after the purge.
             Lease::Until(_) => {
                 cluster_state.shard(shard_ref).is_none_or(|shard| shard.last_purge > Snapshot(0))
             }

@@ -6,7 +6,6 @@
 mod abandoned;
 mod files;
 mod lease;
-
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +32,7 @@ pub(crate) struct Part {
     pub bytes: Bytes,
 }
 
+/// What the bytes of a part encode.
 #[derive(Serialize, Deserialize)]
 struct Content {
     /// A random number for each request. It ensures that no two commits share a part, so a part can be
@@ -41,8 +41,7 @@ struct Content {
     shares: Vec<StoredChanges>,
 }
 
-/// The stored form of [`ShardChanges`], in which an edit that many patches have in common is written only
-/// once.
+/// The stored form of [`ShardChanges`], in which an edit that many patches have in common is written only once.
 #[derive(Serialize, Deserialize)]
 struct StoredChanges {
     restores: Option<ChainLink>,
@@ -85,8 +84,7 @@ pub(crate) struct Split {
     /// This and `fingerprint` are explained in [`tideline_state::Commit`].
     pub patched: Option<AttributeBits>,
     pub fingerprint: Option<Digest>,
-    /// The parts in the order of their shards, each with the digest of its changes and a summary of their
-    /// ids.
+    /// The parts in the order of their shards, each with the digest of its changes and a summary of their ids.
     pub parts: Vec<(Part, (Digest, IdBits))>,
 }
 

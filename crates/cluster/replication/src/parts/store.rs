@@ -84,6 +84,7 @@ impl PartStore {
     }
 }
 
+/// The task that writes parts. It takes all the requests that are waiting, and stores them with one sync.
 async fn append_in_groups(
     env: Env,
     files: Arc<PartFiles>,

@@ -18,8 +18,7 @@ use crate::messages::{Request, Supply};
 use crate::peers::first_to_supply;
 use crate::space::require_free_space;
 
-/// How often a chunk is asked for before the copy fails. The next attempt keeps the bytes that were already
-/// fetched.
+/// How often a chunk is asked for before the copy fails. The next attempt keeps the bytes that were already fetched.
 const CHUNK_ATTEMPTS: usize = 3;
 /// How many attempts must fail for lack of space before outdated files are deleted. With the pauses between
 /// them, that takes about five seconds.
@@ -38,8 +37,7 @@ impl ReplicaDriver {
         let node = self.node.clone();
         self.supplier = None;
         // If the last copy proved wrong, another peer is asked. If it is merely behind, the same peer is
-        // asked, since most of its files are already here. A replica that started over each time might never
-        // catch up.
+        // asked, since most of its files are already here. A replica that started over each time might never catch up.
         let is_damaged = self.replica.state.borrow().is_damaged;
         self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
         let _permit = node.work_limits.copies.acquire().await.expect("the semaphore is never closed");

@@ -23,10 +23,10 @@ use crate::Replication;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// How often a missing part is searched for, while some peer doesn't answer, before a whole copy is tried
-/// instead.
+/// How often a missing part is searched for, while some peer doesn't answer, before a whole copy is tried instead.
 const FAILURES_BEFORE_COPY: u32 = 5;
 
+/// What a replica's task remembers from one attempt to the next.
 pub(super) struct ReplicaDriver {
     pub node: Arc<Replication>,
     pub replica: Arc<Replica>,
@@ -133,8 +133,7 @@ impl ReplicaDriver {
                 let message = format!("no peer in reach has write {}", missing.number);
                 return Err(Error::new(ErrorCode::ShardUnavailable, message));
             }
-            // A peer that was itself rebuilt from a copy never saw the part, but has the write in its
-            // checkpoint.
+            // A peer that was itself rebuilt from a copy never saw the part, but has the write in its checkpoint.
             index = self.copy(goal, missing.number).await.map_err(|error| missing.qualify(error))?;
         }
         // A copy may be ahead of this node's cluster state. That is fine if the state merely lags, and the

@@ -20,8 +20,7 @@ use crate::space::require_free_space;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_MERGE_AFTER: Duration = Duration::from_secs(5);
-/// A bulk load is held back while a replica's unsaved writes are this many times the usual size of a
-/// checkpoint.
+/// A bulk load is held back while a replica's unsaved writes are this many times the usual size of a checkpoint.
 const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
 /// A bulk load has ended if a replica has written no checkpoint for this long, and has fewer bytes than
 /// this to save.
@@ -29,8 +28,7 @@ const LOAD_ENDS_AFTER: Duration = Duration::from_secs(5);
 const UNSAVED_BYTES_OF_A_LOAD: u64 = 4 << 20;
 
 impl Replication {
-    /// Writes a checkpoint whenever one is due, and at the latest `checkpoint_age` after the first unsaved
-    /// write.
+    /// Writes a checkpoint whenever one is due, and at the latest `checkpoint_age` after the first unsaved write.
     pub(super) async fn keep_checkpointing(self: Arc<Self>, replica: Arc<Replica>) {
         let mut states = replica.state.subscribe();
         let unsaved = || replica.index().filter(|index| index.applied() > index.durable());

@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-
 use tideline_index::{ShardStore as Index, View};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot};
 use tideline_runtime::{Charge, Disk};
@@ -33,6 +32,7 @@ pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
 /// two of them. After that the search is better off with one of the replicas that stored the part.
 const PART_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// The handle through which searches, peers and the supervisor reach a replica.
 pub(crate) struct Replica {
     pub shard_ref: ShardRef,
     me: NodeId,
@@ -56,10 +56,10 @@ struct Goal {
     since: Snapshot,
 }
 
+/// What changes as the replica rejoins and serves. Waiting searches watch it.
 struct State {
     phase: ReplicaPhase,
-    /// The open index. There is none before it has been opened, during a copy, or while the files are
-    /// damaged.
+    /// The open index. There is none before it has been opened, during a copy, or while the files are damaged.
     index: Option<Arc<Index>>,
     /// The files were found damaged. They are left as they are until a copy has replaced them.
     is_damaged: bool,
@@ -224,8 +224,7 @@ impl Replica {
         ReplicaStatus { shard: self.shard_ref, phase: self.phase(), applied, durable, lag }
     }
 
-    /// Brings the charge for the replica's memory up to date. It must be called after each change to the
-    /// segments.
+    /// Brings the charge for the replica's memory up to date. It must be called after each change to the segments.
     fn update_memory(&self) {
         let mut memory = self.memory.lock();
         memory.resize(EMPTY_REPLICA_BYTES + self.index().map_or(0, |index| index.heap_bytes()));

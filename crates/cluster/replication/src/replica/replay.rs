@@ -45,8 +45,7 @@ impl Missing {
 }
 
 impl ReplicaDriver {
-    /// Applies the goal's writes as far as their parts can be found. Returns the first write whose part was
-    /// not.
+    /// Applies the goal's writes as far as their parts can be found. Returns the first write whose part was not.
     pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
         let writes: Vec<PendingWrite> = goal.shard.pending_after(index.applied()).copied().collect();
         let this = &*self;

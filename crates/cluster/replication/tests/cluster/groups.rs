@@ -15,8 +15,7 @@ fn one_document(id: &str, text: &str) -> Write {
     Write { changes: vec![Change::Upsert(document)] }
 }
 
-/// A cluster with the default settings, because the small ones allow only a few writes to be under way at
-/// once.
+/// A cluster with the default settings, because the small ones allow only a few writes to be under way at once.
 async fn cluster() -> Cluster {
     Cluster::with(Settings::default(), 3).await
 }

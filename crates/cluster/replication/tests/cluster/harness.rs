@@ -34,8 +34,7 @@ pub struct Process {
 #[derive(Default)]
 struct NetworkState {
     processes: Mutex<BTreeMap<u32, Arc<Process>>>,
-    /// Calls with one of these senders, receivers and services are held back, and arrive once they are
-    /// released.
+    /// Calls with one of these senders, receivers and services are held back, and arrive once they are released.
     held: watch::Sender<BTreeSet<(u32, u32, Service)>>,
     copied_bytes: AtomicU64,
     /// How many calls each node has made to each service.
@@ -288,8 +287,7 @@ pub fn sample(seed: usize) -> Write {
     Write { changes: (0..12).map(upsert).map(Change::Upsert).chain([Change::Delete(id(40))]).collect() }
 }
 
-/// Waits until `is_so` holds. The time limit is in simulated time, so the speed of the machine doesn't
-/// matter.
+/// Waits until `is_so` holds. The time limit is in simulated time, so the speed of the machine doesn't matter.
 pub async fn until(what: &str, is_so: impl Fn() -> bool) {
     let waiting = async {
         while !is_so() {

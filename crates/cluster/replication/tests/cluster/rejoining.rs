@@ -110,8 +110,7 @@ async fn a_copy_goes_on_where_a_restart_stopped_it() {
     cluster.check().await;
 }
 
-/// Here the files grow faster than they can be copied, so a replica that only ever copied again would never
-/// catch up.
+/// Here the files grow faster than they can be copied, so a replica that only ever copied again would never catch up.
 #[tokio::test(start_paused = true)]
 async fn a_replica_catches_up_while_the_writes_go_on() {
     for loses_disk in [true, false] {

@@ -160,8 +160,7 @@ impl World {
         self.committed.iter().map(|(_, write)| write).collect::<BTreeSet<_>>().len() == self.committed.len()
     }
 
-    /// Whether all failures and moves have happened, and all writes have been trimmed and their parts
-    /// deleted.
+    /// Whether all failures and moves have happened, and all writes have been trimmed and their parts deleted.
     pub fn is_finished(&self, scenario: &Scenario) -> bool {
         let has_moved = self.shard().replicas.iter().any(|replica| replica.node == NEWCOMER);
         (self.committed.len(), self.failures, self.moves)

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use tideline_runtime::{DiskFault, MemoryDisk};
-
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 
 use super::*;
