@@ -10,7 +10,7 @@ use tideline_model::{
     Change, Digest, DocId, Document, Filter, HistoryPage, Presence, Result, Schema, Scope, Snapshot,
     Statistics, TextQuery, Write,
 };
-use tideline_postings::{DocSet, Postings, Term, look_up, look_up_some_for_lists};
+use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists};
 use tideline_vectors::Codes;
 
 use crate::Settings;
@@ -31,7 +31,20 @@ struct ViewState {
     scope: Option<Scope>,
     segments: Arc<[Arc<Segment>]>,
     searchable: Arc<Searchable>,
+    found_terms: OnceLock<FoundTerms>,
 }
+
+/// Where the terms of the first query whose statistics were taken are. A search takes a shard's statistics
+/// and then scans it with the same view, and a second look-up would cost it as many cache misses as the first.
+#[derive(Clone)]
+struct FoundTerms {
+    query: Arc<TextQuery>,
+    /// For each of the view's [segments](View::segments) in turn, one for each term.
+    locations: Vec<TermLocation>,
+}
+
+/// The locations of more terms than this are not kept, since they would take much memory.
+const MAX_KEPT_TERMS: usize = 32;
 
 /// The cached result of [`View::segments`].
 pub(crate) type Searchable = OnceLock<Result<Vec<SegmentView>>>;
@@ -56,7 +69,15 @@ impl View {
         segments: Arc<[Arc<Segment>]>,
         searchable: Arc<Searchable>,
     ) -> Self {
-        Self(Arc::new(ViewState { schema, settings: *settings, snapshot, scope: None, segments, searchable }))
+        Self(Arc::new(ViewState {
+            schema,
+            settings: *settings,
+            snapshot,
+            scope: None,
+            segments,
+            searchable,
+            found_terms: OnceLock::new(),
+        }))
     }
 
     /// A view of the shard as if it had only ever held the versions in a scope, which must be
@@ -68,6 +89,7 @@ impl View {
             Some(scope) => Self(Arc::new(ViewState {
                 scope: Some(scope.clone()),
                 searchable: Arc::default(),
+                found_terms: OnceLock::new(),
                 ..(*self.0).clone()
             })),
         }
@@ -103,7 +125,7 @@ impl View {
         let count = missing.as_ref().map_or(0, Vec::len) as u64;
         // Any error is kept, and returned when the view is searched.
         let searchable = Arc::new(missing.and_then(|missing| self.searchable(&missing)).into());
-        (Self(Arc::new(ViewState { searchable, ..(*self.0).clone() })), count)
+        (Self(Arc::new(ViewState { searchable, found_terms: OnceLock::new(), ..(*self.0).clone() })), count)
     }
 
     fn searchable(&self, withheld: &[ChangeRef]) -> Result<Vec<SegmentView>> {
@@ -160,23 +182,42 @@ impl View {
     /// because their cache misses overlap.
     pub fn statistics_of_each(views: &[&View], query: &TextQuery) -> Vec<Result<Statistics>> {
         let segments = Vec::from_iter(views.iter().map(|view| view.segments()));
-        let wanted = segments.iter().flatten().copied().flatten().flat_map(|segment| {
+        let all_segments = segments.iter().flatten().copied().flatten();
+        all_segments.clone().for_each(|segment| segment.postings().prefetch());
+        let wanted = all_segments.flat_map(|segment| {
             // If all documents are visible, the dictionary has the document frequency, and the
             // posting list is not needed.
             let reads_lists = segment.visible.documents < segment.postings().documents();
             query.terms.iter().map(move |term| (segment.postings(), &*term.term, reads_lists))
         });
         let mut terms = look_up_some_for_lists(wanted);
+        let kept_query = (query.terms.len() <= MAX_KEPT_TERMS).then(|| Arc::new(query.clone()));
         let share = |(view, segments): (&&View, &Result<&[SegmentView]>)| {
             let segments = segments.clone()?;
-            let mut own_terms = terms.by_ref().take(segments.len() * query.terms.len());
+            let count = segments.len() * query.terms.len();
+            let mut found =
+                kept_query.clone().map(|query| FoundTerms { query, locations: Vec::with_capacity(count) });
+            let keep = |term: &Term| found.iter_mut().for_each(|found| found.locations.push(term.location()));
+            let mut own_terms = terms.by_ref().take(count).inspect(keep);
             let share = view.sum_statistics(segments, query, &mut own_terms);
             // After a failure, skip this view's remaining terms, so that the next view begins at
             // its own.
             own_terms.for_each(drop);
+            if let Some(found) = found {
+                _ = view.0.found_terms.set(found);
+            }
             share
         };
         views.iter().zip(&segments).map(share).collect()
+    }
+
+    /// The query's terms in the segment at this place of [`Self::segments`], if they are known from
+    /// taking its statistics.
+    pub fn known_terms(&self, place: usize, query: &TextQuery) -> Option<impl Iterator<Item = Term<'_>>> {
+        let found = self.0.found_terms.get().filter(|found| *found.query == *query)?;
+        let postings = self.segments().ok()?[place].postings();
+        let locations = &found.locations[place * query.terms.len()..][..query.terms.len()];
+        Some(locations.iter().map(move |location| location.term_in(postings)))
     }
 
     /// Sums the statistics of some segments. `terms` yields the query's terms for each segment in

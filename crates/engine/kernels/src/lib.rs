@@ -44,6 +44,14 @@ pub fn prefetch<T>(value: &T) {
     prefetch_address(value);
 }
 
+/// Like [`prefetch`], for every cache line of the value.
+#[inline(always)]
+pub fn prefetch_whole<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let lines = (start.addr() % LINE_BYTES + size_of_val(value)).div_ceil(LINE_BYTES);
+    (0..lines).for_each(|line| prefetch_address(start.wrapping_add(line * LINE_BYTES)));
+}
+
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 fn prefetch_address<T>(address: *const T) {

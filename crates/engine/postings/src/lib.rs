@@ -39,4 +39,4 @@ pub use max_score::{Scorer, WINDOW, least_units};
 pub use merge::{DROPPED, merge};
 pub use postings::Postings;
 pub use steps::{Pacer, Steps, run_steps};
-pub use term::{Term, look_up, look_up_some_for_lists};
+pub use term::{Term, TermLocation, look_up, look_up_some_for_lists};

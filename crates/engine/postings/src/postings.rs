@@ -208,6 +208,12 @@ impl Postings {
         self.attributes.iter().find(|(held, _)| held == name).map(|(_, postings)| postings)
     }
 
+    /// Starts to fetch this structure, which every look-up reads first.
+    #[inline]
+    pub fn prefetch(&self) {
+        tideline_kernels::prefetch_whole(self);
+    }
+
     pub fn documents(&self) -> u32 {
         self.lengths.documents()
     }

@@ -22,6 +22,19 @@ pub struct Term<'a> {
     entry: Option<TermEntry>,
 }
 
+/// What a look-up found, without the borrow of its index, so that it can be kept for later.
+#[derive(Clone)]
+pub struct TermLocation(Option<TermEntry>);
+
+impl TermLocation {
+    /// The term again, whose list starts to be fetched. `postings` must be the index that it was found in.
+    #[inline]
+    pub fn term_in<'a>(&self, postings: &'a Postings) -> Term<'a> {
+        self.0.iter().for_each(|entry| postings.prefetch_list(entry));
+        Term { postings, entry: self.0.clone() }
+    }
+}
+
 /// Looks terms up, and returns one [`Term`] for each of `wanted`, in the same order.
 pub fn look_up<'a, 'w>(
     wanted: impl Iterator<Item = (&'a Postings, &'w str)>,
@@ -53,6 +66,10 @@ pub fn look_up_some_for_lists<'a, 'w>(
 }
 
 impl<'a> Term<'a> {
+    pub fn location(&self) -> TermLocation {
+        TermLocation(self.entry.clone())
+    }
+
     /// A number that no other term of the segment has, or `None` if the term doesn't occur.
     pub fn identity(&self) -> Option<usize> {
         self.entry.as_ref().map(|entry| entry.list.start)

@@ -9,7 +9,7 @@ use tideline_index::{SegmentView, View};
 use tideline_model::{
     Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, ShardHits, ShardQuery, TextQuery,
 };
-use tideline_postings::{Scorer, look_up};
+use tideline_postings::Scorer;
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_vectors::RotatedQueries;
 use tokio::runtime::Handle;
@@ -315,12 +315,9 @@ impl Job {
         }
     }
 
-    /// The terms are looked up for all the slices together, so that the cache misses overlap.
     fn scan_texts(&self, text: &TextQuery, slices: &[Slice]) -> Result<()> {
         let postings = |slice: &Slice| self.segments()[slice.segment as usize].postings();
-        let wanted =
-            slices.iter().flat_map(|slice| text.terms.iter().map(|term| (postings(slice), &*term.term)));
-        let mut terms = look_up(wanted);
+        let mut terms = self.segments().terms(slices.iter().map(|slice| slice.segment), text).into_iter();
         slices.iter().try_for_each(|slice| {
             let scorer =
                 Scorer::of_terms(postings(slice), terms.by_ref().take(text.terms.len()), &self.plan().bm25)?;

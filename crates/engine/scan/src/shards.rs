@@ -4,7 +4,8 @@ use std::ops::Index;
 use std::sync::OnceLock;
 
 use tideline_index::{SegmentView, View};
-use tideline_model::Result;
+use tideline_model::{Result, TextQuery};
+use tideline_postings::{Term, look_up};
 
 pub struct Shards {
     pub views: Vec<View>,
@@ -56,6 +57,22 @@ impl Segments {
 
     pub fn iter(&self) -> impl Iterator<Item = &SegmentView> {
         (0..self.len()).map(|segment| &self[segment])
+    }
+
+    /// The query's terms for each of some segments in turn. They are found together, so that the cache
+    /// misses overlap.
+    pub fn terms(&self, segments: impl Iterator<Item = u32> + Clone, text: &TextQuery) -> Vec<Term<'_>> {
+        let mut terms = Vec::with_capacity(segments.clone().count() * text.terms.len());
+        let are_all_known = segments.clone().all(|segment| {
+            let (view, place) = self.places[segment as usize];
+            self.views[view].known_terms(place, text).map(|known| terms.extend(known)).is_some()
+        });
+        if are_all_known {
+            return terms;
+        }
+        let postings = segments.map(|segment| self[segment as usize].postings());
+        look_up(postings.flat_map(|postings| text.terms.iter().map(move |term| (postings, &*term.term))))
+            .collect()
     }
 }
 

@@ -119,7 +119,8 @@ impl<'a> SweepQuery<'a> {
     /// Takes in the text, if there is any.
     pub fn finish(&self, SweepOutput { mut shortlist, vector_bounds }: SweepOutput) -> Result<Shortlist> {
         if let (Some(text), Some(bounds)) = (self.job.query.ranking.text(), vector_bounds) {
-            let scorer = Scorer::new(self.segment.postings(), text, &self.job.plan().bm25)?;
+            let terms = self.job.segments().terms(std::iter::once(self.slice.segment), text);
+            let scorer = Scorer::of_terms(self.segment.postings(), terms.into_iter(), &self.job.plan().bm25)?;
             sum::scan(scorer, bounds, self, &mut shortlist);
         }
         Ok(shortlist)

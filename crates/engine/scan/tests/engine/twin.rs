@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tideline_index::{ShardStore, View, prepare};
 use tideline_kernels::Isa;
-use tideline_model::{Query, RankKey, Schema, Search, ShardHits, ShardQuery, Snapshot, Write};
+use tideline_model::{Query, RankKey, Schema, Search, ShardHits, ShardQuery, Snapshot, TextQuery, Write};
 use tideline_reference::{Expected, History};
 use tideline_runtime::MemoryDisk;
 use tideline_scan::{Engine, Settings};
@@ -66,6 +66,16 @@ impl Twin {
         };
         let all = self.history.search(&Search { k: u32::MAX, ..search.clone() }, snapshot);
         let view = self.shard.view(snapshot).within(search.scope.as_ref());
+        // A view remembers the terms whose statistics it gave. Some cases scan with those, some with a view
+        // that remembers another query's, and the others with one that remembers none.
+        if let Some(text) = ranking.text() {
+            let reversed = TextQuery { terms: text.terms.iter().rev().cloned().collect() };
+            match (snapshot.0 + u64::from(search.k)) % 3 {
+                0 => _ = view.statistics(text),
+                1 => _ = view.statistics(&reversed),
+                _ => {}
+            }
+        }
         Some(Case { view, query, all })
     }
 }
