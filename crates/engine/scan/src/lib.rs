@@ -13,6 +13,7 @@
 
 mod collector;
 mod confirming;
+mod deferred;
 mod engine;
 mod filtering;
 mod job;
