@@ -13,7 +13,6 @@
 
 mod collector;
 mod confirming;
-mod deferred;
 mod engine;
 mod filtering;
 mod job;

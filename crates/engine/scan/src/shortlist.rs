@@ -65,23 +65,6 @@ impl Shortlist {
         self.threshold
     }
 
-    /// How many lower bounds it takes to raise the threshold.
-    pub fn places(&self) -> usize {
-        self.limit + 1
-    }
-
-    /// Whether it began with a speculative threshold, which is then unlikely to rise.
-    pub fn has_speculative_start(&self) -> bool {
-        self.speculative_up_to.is_some_and(f32::is_finite)
-    }
-
-    /// Makes the threshold as high as the lower bounds so far allow.
-    pub fn raise_threshold(&mut self) {
-        if self.lowers.len() > self.limit {
-            self.tighten();
-        }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.survivors.is_empty()
     }

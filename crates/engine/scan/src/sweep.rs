@@ -6,17 +6,11 @@ use tideline_model::{Ranking, Result, Score};
 use tideline_postings::{DocSet, Scorer};
 use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
 
-use crate::deferred::{DeferredRows, RoughRow};
 use crate::job::Job;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
 use crate::sum::{self, VectorBounds};
 use crate::top::reaches;
-
-/// In a slice with fewer rows than this for each place in the shortlist, most need close bounds anyway.
-const MIN_DEFERRED_ROWS_PER_PLACE: usize = 4;
-/// How many rows ahead the codes of deferred rows are fetched.
-const PREFETCHED_ROWS: usize = 3;
 
 /// One job's part in the sweep of one slice.
 pub struct SweepQuery<'a> {
@@ -35,16 +29,8 @@ pub struct SweepQuery<'a> {
 /// What a sweep finds for one query.
 pub struct SweepOutput {
     shortlist: Shortlist,
-    pending: Pending,
-}
-
-/// What has yet to be offered to the shortlist.
-enum Pending {
-    /// Each row is offered as soon as it has been swept.
-    Nothing,
-    Rows(DeferredRows),
     /// For a weighted sum, whose text is scored after the sweep.
-    Sum(VectorBounds),
+    vector_bounds: Option<VectorBounds>,
 }
 
 /// All the slices have the same position. The caller must then [deliver](SweepQuery::deliver) each output.
@@ -60,17 +46,11 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepO
     });
     first.block.sweep(first.isa, &Vec::from_iter(requests), |place, uppers| {
         let (query, output) = (&queries[place], &mut outputs[place]);
-        let threshold = output.shortlist.threshold();
-        match &mut output.pending {
-            Pending::Nothing => uppers.reaching(threshold, |row, upper| {
+        match &mut output.vector_bounds {
+            None => uppers.reaching(output.shortlist.threshold(), |row, upper| {
                 query.consider(query.base + row, Score::ZERO, upper, &mut output.shortlist);
             }),
-            Pending::Rows(deferred) => deferred.add_window(
-                &mut output.shortlist,
-                |rows| uppers.reaching(threshold, |row, upper| rows.push((row, upper))),
-                |rows, shortlist| query.consider_rows(rows, shortlist),
-            ),
-            Pending::Sum(bounds) => bounds.take(&uppers, query),
+            Some(bounds) => bounds.take(&uppers, query),
         }
         output.threshold()
     });
@@ -80,10 +60,7 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepO
 impl SweepOutput {
     /// The sweep may leave out a vector that scores below this.
     fn threshold(&self) -> f32 {
-        match &self.pending {
-            Pending::Sum(bounds) => bounds.threshold(),
-            Pending::Nothing | Pending::Rows(_) => self.shortlist.threshold(),
-        }
+        self.vector_bounds.as_ref().map_or(self.shortlist.threshold(), VectorBounds::threshold)
     }
 }
 
@@ -111,32 +88,9 @@ impl<'a> SweepQuery<'a> {
         let cutoff = self.job.exchange(&[], self.job.segments());
         let threshold = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
         let shortlist = self.job.shortlist_for(self.slice, threshold);
-        let pending = if matches!(self.job.query.ranking, Ranking::Sum { .. }) {
-            Pending::Sum(VectorBounds::new(self, shortlist.threshold()))
-        } else if self.gains_by_deferring(&shortlist) {
-            Pending::Rows(DeferredRows::default())
-        } else {
-            Pending::Nothing
-        };
-        SweepOutput { shortlist, pending }
-    }
-
-    /// Deferring pays if this slice can raise the threshold by much. A sweep by prefixes can't wait for
-    /// that, since it needs the threshold to drop rows early.
-    fn gains_by_deferring(&self, shortlist: &Shortlist) -> bool {
-        !self.block.is_pruned()
-            && !shortlist.has_speculative_start()
-            && self.slice.documents as usize >= MIN_DEFERRED_ROWS_PER_PLACE * shortlist.places()
-    }
-
-    /// Like [`Self::consider`], for rows without text whose codes may have left the cache.
-    fn consider_rows(&self, rows: &[RoughRow], shortlist: &mut Shortlist) {
-        for (place, &(row, upper)) in rows.iter().enumerate() {
-            if let Some(&(later_row, _)) = rows.get(place + PREFETCHED_ROWS) {
-                self.block.prefetch_for_close_bounds(later_row);
-            }
-            self.consider(self.base + row, Score::ZERO, upper, shortlist);
-        }
+        let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
+        let vector_bounds = is_sum.then(|| VectorBounds::new(self, shortlist.threshold()));
+        SweepOutput { shortlist, vector_bounds }
     }
 
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
@@ -162,20 +116,12 @@ impl<'a> SweepQuery<'a> {
         shortlist.push(Survivor { lower, upper, text, segment, ordinal });
     }
 
-    /// Offers all that is pending to the shortlist.
-    pub fn finish(&self, SweepOutput { mut shortlist, pending }: SweepOutput) -> Result<Shortlist> {
-        match pending {
-            Pending::Nothing => {}
-            Pending::Rows(mut deferred) => {
-                deferred.flush(&mut shortlist, |rows, shortlist| self.consider_rows(rows, shortlist));
-            }
-            Pending::Sum(bounds) => {
-                let text = self.job.query.ranking.text().expect("a weighted sum has a text");
-                let terms = self.job.segments().terms(std::iter::once(self.slice.segment), text);
-                let scorer =
-                    Scorer::of_terms(self.segment.postings(), terms.into_iter(), &self.job.plan().bm25)?;
-                sum::scan(scorer, bounds, self, &mut shortlist);
-            }
+    /// Takes in the text, if there is any.
+    pub fn finish(&self, SweepOutput { mut shortlist, vector_bounds }: SweepOutput) -> Result<Shortlist> {
+        if let (Some(text), Some(bounds)) = (self.job.query.ranking.text(), vector_bounds) {
+            let terms = self.job.segments().terms(std::iter::once(self.slice.segment), text);
+            let scorer = Scorer::of_terms(self.segment.postings(), terms.into_iter(), &self.job.plan().bm25)?;
+            sum::scan(scorer, bounds, self, &mut shortlist);
         }
         Ok(shortlist)
     }

@@ -132,14 +132,6 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Starts to fetch what [`Self::close_bounds`] will read. It does so only for whole codes.
-    #[inline]
-    pub fn prefetch_for_close_bounds(&self, document: u32) {
-        if let (Rows::Whole(rows), Some(row)) = (self.rows, self.row_of(document)) {
-            rows.prefetch(row);
-        }
-    }
-
     pub(crate) fn is_well_formed(&self) -> bool {
         let present = (0..self.firsts.len()).filter(|&document| has_bit(self.presence, document));
         let are_rows_sane = match self.rows {

@@ -14,7 +14,7 @@ mod sweep;
 use std::mem::take;
 
 use bytemuck::{Pod, Zeroable};
-use tideline_kernels::{Isa, prefetch, prefetch_whole};
+use tideline_kernels::Isa;
 use tideline_model::Result;
 
 pub use bound::CodedQuery;
@@ -63,13 +63,6 @@ impl<'a> Rows<'a> {
 
     pub fn code_query(&self, isa: Isa, query: &[f32]) -> CodedQuery {
         CodedQuery::new(isa, query, self.axis)
-    }
-
-    #[inline]
-    pub fn prefetch(&self, row: usize) {
-        let width = width(self.axis.len());
-        prefetch(&self.measures[row]);
-        prefetch_whole(&self.codes[row * width..][..width]);
     }
 
     #[inline]
