@@ -111,3 +111,4 @@ Every bug that a test, the simulation or a model found, and how.
   search under faults): see [losing a machine](losing-a-machine.md#a-starved-node). No answer was affected.
 - **A collection made during a drain could silently get fewer replicas, or a final 400** (an independent fault run, and then reading). It is now refused for as long as the drain leaves too few nodes.
   A drain that began in the same moment could still slip between the check and the command, [until the command spelled the number out](rolling-upgrades.md). Collections made so earlier keep their number: `GET /v1/collections` shows it.
+- **A rerun accepted `timeout_ms: 0`, which a search and a report refuse** (reading). The three routes each had their own copy of the conversion, and now share one. No answer was affected.

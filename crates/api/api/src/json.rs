@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt;
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use serde::de::{DeserializeOwned, Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -63,6 +64,14 @@ pub fn check_label(field: &str, label: Option<&str>) -> Result<()> {
         return Ok(());
     }
     Err(Error::invalid(format!("{field}: must be 1 to {MAX_LABEL_BYTES} bytes")))
+}
+
+/// Converts a request's `timeout_ms`. Zero is refused, because no request could meet it.
+pub fn check_timeout(timeout_ms: Option<u32>) -> Result<Option<Duration>> {
+    match timeout_ms {
+        Some(0) => Err(Error::invalid("timeout_ms: must be at least 1")),
+        ms => Ok(ms.map(|ms| Duration::from_millis(ms.into()))),
+    }
 }
 
 /// Implements `Serialize` and `Deserialize` for a type that derives them with `remote = "Self"`, so

@@ -46,7 +46,7 @@ pub use history::{
     ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgePreview, PurgeRequest, RestoreRequest, Seal,
     SnapshotRange,
 };
-pub use json::{UniqueMap, check_label, nearest, parse};
+pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};

@@ -9,7 +9,7 @@ use tideline_model::{
 };
 use utoipa::ToSchema;
 
-use crate::json::object;
+use crate::json::{check_timeout, object};
 use crate::{
     Attribute, CountsBody, Explanation, FilterBody, Findings, GroupBody, Reading, TermBody, TermFigures,
     TokenBody, parse,
@@ -161,10 +161,7 @@ impl ReportRequest {
     pub fn take_timeout(&mut self) -> Result<Option<Duration>> {
         let (Self::Explain(ExplainRequest { timeout_ms, .. }) | Self::Terms(TermsRequest { timeout_ms, .. })) =
             self;
-        match timeout_ms.take() {
-            Some(0) => Err(Error::invalid("timeout_ms: must be at least 1")),
-            ms => Ok(ms.map(|ms| Duration::from_millis(ms.into()))),
-        }
+        check_timeout(timeout_ms.take())
     }
 
     /// The same request, restricted to the documents that pass an API key's filter.

@@ -10,7 +10,7 @@ use tideline_model::{
 use utoipa::ToSchema;
 
 use crate::attribute::converted;
-use crate::json::{UniqueMap, check_label, object};
+use crate::json::{UniqueMap, check_label, check_timeout, object};
 use crate::sort::present;
 use crate::{Attribute, FacetBody, FilterBody, ScoreBits, SortBody, Vector};
 
@@ -239,9 +239,7 @@ impl SearchRequest {
         if self.sentence.is_some() {
             return Err(Error::invalid("sentence: only a vector can stand here"));
         }
-        if self.timeout_ms == Some(0) {
-            return Err(Error::invalid("timeout_ms: must be at least 1"));
-        }
+        let timeout = check_timeout(self.timeout_ms)?;
         check_label("request_id", self.request_id.as_deref())?;
         let wants = |part| self.include.contains(&part);
         let include = Include {
@@ -265,7 +263,6 @@ impl SearchRequest {
             facets: converted(self.facets.0),
             include,
         };
-        let timeout = self.timeout_ms.map(|ms| Duration::from_millis(ms.into()));
         Ok((search, SearchOptions { timeout, profile: self.profile, request_id: self.request_id }))
     }
 }

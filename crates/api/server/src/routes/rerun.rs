@@ -1,14 +1,13 @@
 //! The routes that rerun a receipt, and that list and rotate the keys which sign receipts.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
     Done, Findings, Receipt, ReportRequest, RerunRequest, RerunResponse, SearchResponse, SignerBody,
-    SignerList, parse,
+    SignerList, check_timeout, parse,
 };
 use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search};
 use tideline_node::Node;
@@ -52,7 +51,7 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
-    let timeout = timeout_ms.map_or(Options::default().timeout, |ms| Duration::from_millis(ms.into()));
+    let timeout = check_timeout(timeout_ms)?.unwrap_or(Options::default().timeout);
     let options = Options { timeout, ..Options::default() };
     match asked {
         OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, options).await,

@@ -73,6 +73,16 @@ fn alterations(value: &Value) -> Vec<Value> {
 }
 
 #[tokio::test]
+async fn a_rerun_refuses_a_timeout_of_zero_as_a_search_does() {
+    let (_folder, serve) = Serve::in_new_folder().await;
+    serve.ok("PUT /v1/collections/cases", json!({})).await;
+    let reply = serve.ok("POST /v1/collections/cases/search", json!({"text": "bid"})).await;
+    let rerun = json!({"receipt": reply["receipt"], "timeout_ms": 0});
+    let raw = serve.send("POST /v1/rerun", rerun.to_string()).await;
+    assert_eq!((raw.status, &raw.body["error"]["message"]), (400, &json!("timeout_ms: must be at least 1")));
+}
+
+#[tokio::test]
 async fn an_altered_or_foreign_receipt_is_refused() {
     let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({"dimensions": 3, "attributes": {"date": "integer"}})).await;
