@@ -9,7 +9,7 @@ use tideline_model::{Change, Write};
 
 const BATCH_DOCUMENTS: u64 = 2_000;
 const BATCHES_AT_ONCE: usize = 8;
-const MAX_RETRIES: usize = 100;
+pub const MAX_RETRIES: usize = 100;
 
 /// Writes the first `documents` of the sample case, spread over `nodes`, and shows a progress bar.
 pub async fn load(nodes: &[Client], collection: &str, documents: u64) -> Result<()> {

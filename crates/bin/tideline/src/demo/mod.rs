@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use tideline_cli::stop_signal;
-use tideline_client::{Client, CollectionSettings, SearchOptions};
+use tideline_client::{Client, CollectionSettings, SearchOptions, retry};
 use tideline_corpus::litigation;
 use tideline_launcher::LocalCluster;
 use tideline_model::{
@@ -78,7 +78,11 @@ async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
     let reference = tokio::task::spawn_blocking(move || reference(documents));
     let clients = cluster.clients();
     let settings = CollectionSettings::new(litigation::schema(), Some(SHARDS), Some(NODES as u32));
-    clients[0].create_collection(COLLECTION, &settings).await?;
+    retry(
+        |_| clients[0].create_collection(COLLECTION, &settings),
+        |failures, _| failures < load::MAX_RETRIES,
+    )
+    .await?;
     let started = Instant::now();
     load::load(&clients, COLLECTION, documents).await?;
     let took = started.elapsed();
