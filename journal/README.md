@@ -101,6 +101,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Mutation testing](mutation-testing.md): over a thousand small breakages, a majority that was only ever of three, and a flood that was none.
 - [Fuzzing](fuzzing.md): forged segments, hostile peers and nested `W/n`.
 - [Reading the whole tree](reading-the-tree.md): small requests that took a whole node, and what to redesign.
+- [Two programs, and a test of the structure](structure.md): the lab leaves the server, and import cycles stay out.
 - [Old and new names](names.md): the words that we coined, and those that replaced them.
 
 ## Measuring

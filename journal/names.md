@@ -69,6 +69,7 @@ were a real copy, of `ByteAccount`, and are gone.
 | | `Entry`, `Block`, `Batch`, a dictionary's mark | `TermEntry`, `DecodedBlock`, `ScoreBuffers` or `CandidateBatch`, sample |
 | `server` | door, port, gate, need | `HttpOptions`, `Listener`, `auth`, `Permission` |
 | | `Budget`, `Answers`, `Refusal`, `Visit` | `BodyMemory`, `ResponseMemory`, `ErrorResponse`, `AuthenticatedRequest` |
+| `api` | `Reading` | `ReadingBody` |
 | `client` | patience, insist, custody | timeout, `with_retries`, retention |
 | `archive` | `Head`, `Tally`, `Corpus`, `Packer`, `Copied` | `ChainHead`, `DocumentCounts`, `SnapshotReader`, `RunWriter`, `BackupSummary` |
 | `tideline` | via, door, custody, stand-in | connection, `http`, `records`, toy model |
