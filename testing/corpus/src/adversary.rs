@@ -55,6 +55,7 @@ const WILDCARDS: [&str; 12] =
 const BARE_PATTERNS: [&str; 10] =
     ["rigs~", "bidding~", "fixed~", "b%id", "r%%ig", "c%af%e", "pr%ic", "=", "4=", "=-=*"];
 
+/// Bounds on the size of what the adversary generates.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// How many different ids there are.

@@ -37,6 +37,7 @@ const SUBTOPIC_SHARE: f32 = 0.24;
 /// all of the shares above.
 const LEAST_TYPICAL: f32 = 0.5;
 
+/// What kind of text a vector stands for.
 #[derive(Clone, Copy)]
 pub enum Role {
     Document,
@@ -44,6 +45,7 @@ pub enum Role {
     Query,
 }
 
+/// Generates vectors whose variance is spread as unevenly as a real model's.
 #[derive(Clone, Debug)]
 pub struct Embeddings {
     /// For each role, the standard deviation along each principal axis.

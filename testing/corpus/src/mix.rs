@@ -29,6 +29,7 @@ impl Default for Mix {
     }
 }
 
+/// How a search ranks: by text, by vector, or by one of the two fusions of both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Text,

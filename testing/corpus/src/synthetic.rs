@@ -38,6 +38,7 @@ pub(crate) enum Purpose {
     Embeddings,
 }
 
+/// Everything that determines a corpus. The same settings always give the same documents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
     pub seed: u64,
@@ -55,6 +56,7 @@ impl Default for Settings {
     }
 }
 
+/// How the vectors and the best hits are distributed. Each shape is hard for a different shortcut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shape {
     /// Unit vectors under `cosine`. A tenth of the documents are duplicates.
@@ -286,6 +288,7 @@ impl Corpus {
     }
 }
 
+/// The value of the attribute `matter` for the matter with this number.
 pub(crate) fn matter_name(matter: u64) -> Value {
     Value::Keyword(format!("m{matter:03}"))
 }

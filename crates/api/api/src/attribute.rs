@@ -19,6 +19,7 @@ pub enum Attribute {
     Keywords(Vec<String>),
 }
 
+/// Converts each value of a map of attributes, between its JSON form and the model's.
 pub(crate) fn converted<A, B: From<A>>(attributes: BTreeMap<String, A>) -> BTreeMap<String, B> {
     attributes.into_iter().map(|(name, value)| (name, value.into())).collect()
 }

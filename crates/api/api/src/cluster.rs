@@ -27,6 +27,7 @@ pub struct ClusterBody {
     pub replicas: Vec<LocalReplica>,
 }
 
+/// One member of the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeBody {
     pub name: String,
@@ -44,6 +45,7 @@ pub struct NodeBody {
     pub replicas: usize,
 }
 
+/// One shard of a collection, and the nodes that hold it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ShardBody {
     pub collection: String,
@@ -53,6 +55,7 @@ pub struct ShardBody {
     pub moving: Option<MoveBody>,
 }
 
+/// One node's copy of a shard, as the cluster has recorded it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaBody {
     pub node: String,
@@ -60,6 +63,7 @@ pub struct ReplicaBody {
     pub checkpoint: Option<u64>,
 }
 
+/// A replica that is being copied to another node.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MoveBody {
     /// Null if no replica leaves, because the shard is gaining one.
@@ -67,12 +71,14 @@ pub struct MoveBody {
     pub to: String,
 }
 
+/// The state of the replicas, as their own nodes report it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReplicasBody {
     /// For each node that answered, the state of its own replicas.
     pub nodes: BTreeMap<String, Vec<LocalReplica>>,
 }
 
+/// The state of one replica, as its own node reports it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LocalReplica {
     pub collection: String,
@@ -84,6 +90,7 @@ pub struct LocalReplica {
     pub lag_writes: u64,
 }
 
+/// Whether a replica can answer searches, and if not, why.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum ReplicaState {

@@ -49,6 +49,7 @@ pub struct AddAttributes {
 }
 object!(AddAttributes);
 
+/// A request to keep more replicas of each shard of a collection.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct RaiseReplicas {
@@ -71,6 +72,7 @@ impl CollectionSettings {
     }
 }
 
+/// A collection's settings and its current state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CollectionBody {
     pub name: String,
@@ -99,6 +101,7 @@ pub struct CollectionBody {
     pub restoring: bool,
 }
 
+/// The collections that the caller's key can see.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CollectionList {
     pub collections: Vec<CollectionBody>,

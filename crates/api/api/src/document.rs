@@ -27,6 +27,7 @@ pub struct WriteRequest {
 }
 object!(WriteRequest);
 
+/// The acknowledgement of a write.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct WriteResponse {
     /// The write's number. Every snapshot from this one on includes the write.
@@ -34,6 +35,7 @@ pub struct WriteResponse {
     pub snapshot: Snapshot,
 }
 
+/// A document, as it is written and as it is fetched.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct DocumentBody {

@@ -33,6 +33,7 @@ pub enum TextRole {
     Document,
 }
 
+/// The vectors that a model gave to the texts of a request.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct EmbedResponse {
     pub model: String,

@@ -10,6 +10,7 @@ pub struct ErrorBody {
     pub error: ErrorDetail,
 }
 
+/// Why a request failed. Programs should act on `code`, and show `message` to people.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ErrorDetail {
     #[schema(value_type = String, example = "shard_unavailable")]

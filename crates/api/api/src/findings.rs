@@ -15,10 +15,11 @@ pub enum Findings {
     Terms(TermFigures),
 }
 
+/// How an expression was understood, and what its patterns stand for in the collection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     #[serde(flatten)]
-    pub reading: Reading,
+    pub reading: ReadingBody,
     /// For each pattern, the 1,000 most frequent tokens that it stands for, by descending count and
     /// then in byte order.
     pub expansions: BTreeMap<String, Vec<TokenBody>>,
@@ -26,7 +27,7 @@ pub struct Explanation {
 
 /// How an expression was understood.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Reading {
+pub struct ReadingBody {
     /// The expression in Tideline's syntax, with explicit parentheses.
     #[serde(rename = "match")]
     pub expression: String,
@@ -35,6 +36,7 @@ pub struct Reading {
     pub approximate: Vec<String>,
 }
 
+/// A token that a pattern stands for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenBody {
     pub token: String,
@@ -42,6 +44,7 @@ pub struct TokenBody {
     pub count: u64,
 }
 
+/// The figures of a term report.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TermFigures {
     /// How many documents pass the filter.
@@ -56,16 +59,18 @@ pub struct TermFigures {
     pub split: Option<Vec<GroupBody>>,
 }
 
+/// The row of a term report for one search term.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TermBody {
     /// The term as it was sent.
     pub term: String,
     #[serde(flatten)]
-    pub reading: Reading,
+    pub reading: ReadingBody,
     #[serde(flatten)]
     pub counts: CountsBody,
 }
 
+/// How many documents a search term finds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CountsBody {
     pub hits: u64,
@@ -125,7 +130,7 @@ impl Explanation {
     }
 }
 
-impl Reading {
+impl ReadingBody {
     fn lines(&self) -> [String; 2] {
         [format!("match {}", self.expression), format!("approximate {}", self.approximate.join(" "))]
     }

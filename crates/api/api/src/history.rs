@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 use crate::json::object;
 use crate::{ArchivedPatches, Attribute, CollectionSettings, DocumentBody, Vector};
 
+/// The documents to erase from every snapshot, past ones included.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct PurgeRequest {
@@ -30,6 +31,7 @@ pub struct PurgePreview {
     pub unsearchable: Vec<SnapshotRange>,
 }
 
+/// A range of snapshots, including both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotRange {
     #[schema(value_type = u64)]
@@ -125,6 +127,7 @@ impl Erased {
     }
 }
 
+/// One page of a collection's writes, oldest first.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryBody {
     pub writes: Vec<ArchivedWrite>,
@@ -137,6 +140,7 @@ pub struct HistoryBody {
     pub purged: Vec<Snapshot>,
 }
 
+/// A request to create a collection that will be filled from an archive.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct BeginRestore {
@@ -148,6 +152,7 @@ pub struct BeginRestore {
 }
 object!(BeginRestore);
 
+/// The next writes of an archive that is being restored.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct RestoreRequest {

@@ -60,6 +60,7 @@ impl KeySettings {
     }
 }
 
+/// What an API key may do. It never includes the secret.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyBody {
     /// The key's name, or null on a node that requires no key.
@@ -92,11 +93,13 @@ impl KeyBody {
     }
 }
 
+/// The cluster's API keys.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyList {
     pub keys: Vec<KeyBody>,
 }
 
+/// An API key that has just been created.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewKey {
     pub name: String,

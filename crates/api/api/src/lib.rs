@@ -41,7 +41,9 @@ pub use document::{DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody, RelatedBody};
-pub use findings::{CountsBody, Explanation, Findings, GroupBody, Reading, TermBody, TermFigures, TokenBody};
+pub use findings::{
+    CountsBody, Explanation, Findings, GroupBody, ReadingBody, TermBody, TermFigures, TokenBody,
+};
 pub use history::{
     ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgePreview, PurgeRequest, RestoreRequest, Seal,
     SnapshotRange,

@@ -88,6 +88,7 @@ with_edit! {
     }
 }
 
+/// The acknowledgement of a patch by filter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PatchResponse {
     #[schema(value_type = u64)]

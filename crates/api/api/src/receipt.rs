@@ -68,6 +68,7 @@ pub struct Receipt {
 }
 object!(Receipt);
 
+/// The statistics that a search's text scores were computed from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct StatisticsBody {
@@ -80,6 +81,7 @@ pub struct StatisticsBody {
 }
 object!(StatisticsBody);
 
+/// A request to repeat the search or report that a receipt was issued for.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct RerunRequest {
@@ -89,11 +91,13 @@ pub struct RerunRequest {
 }
 object!(RerunRequest);
 
+/// The public keys that sign this cluster's receipts, or that once did.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SignerList {
     pub signers: Vec<SignerBody>,
 }
 
+/// A public key that receipts can be verified with.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SignerBody {
     pub key: String,

@@ -11,10 +11,11 @@ use utoipa::ToSchema;
 
 use crate::json::{check_timeout, object};
 use crate::{
-    Attribute, CountsBody, Explanation, FilterBody, Findings, GroupBody, Reading, TermBody, TermFigures,
+    Attribute, CountsBody, Explanation, FilterBody, Findings, GroupBody, ReadingBody, TermBody, TermFigures,
     TokenBody, parse,
 };
 
+/// The syntax that a boolean expression is written in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum SyntaxBody {
@@ -22,6 +23,7 @@ pub enum SyntaxBody {
     DtSearch,
 }
 
+/// A request to show how an expression is understood, and what its patterns stand for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct ExplainRequest {
@@ -44,6 +46,8 @@ pub struct ExplainRequest {
 }
 object!(ExplainRequest);
 
+/// A request for a term report, which counts the documents that each of a list of search terms
+/// finds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct TermsRequest {
@@ -267,13 +271,13 @@ impl ReportRequest {
         }
     }
 
-    fn reading(&self, expression: &Match) -> Reading {
+    fn reading(&self, expression: &Match) -> ReadingBody {
         let is_approximate = |it: &&Expandable| {
             self.syntax() == Syntax::DtSearch && matches!(it.pattern, Pattern::Stem(_) | Pattern::Fuzzy(_))
         };
         let approximate =
             expression.expandables().iter().filter(is_approximate).map(ToString::to_string).collect();
-        Reading { expression: expression.to_string(), approximate }
+        ReadingBody { expression: expression.to_string(), approximate }
     }
 }
 

@@ -16,6 +16,7 @@ pub enum RerunResponse {
     Terms(TermsResponse),
 }
 
+/// An explanation, with the receipt that can rerun it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ExplainResponse {
     #[schema(value_type = u64)]
@@ -25,6 +26,7 @@ pub struct ExplainResponse {
     pub receipt: Receipt,
 }
 
+/// A term report, with the receipt that can rerun it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TermsResponse {
     #[schema(value_type = u64)]

@@ -90,6 +90,7 @@ pub struct SearchOptions {
     pub request_id: Option<String>,
 }
 
+/// How a search with both `text` and `vector` combines the two into one ranking.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Fusion {
@@ -107,6 +108,8 @@ pub struct SumBody {
 }
 object!(SumBody);
 
+/// Reciprocal rank fusion, which scores a document by its positions in the text ranking and in the
+/// vector ranking.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct RrfBody {
@@ -124,6 +127,7 @@ impl Default for RrfBody {
     }
 }
 
+/// The last hit of the previous page. The search returns the hits that come after it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct After {
@@ -160,6 +164,7 @@ impl After {
     }
 }
 
+/// A part of a document that a search can return with each hit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Included {

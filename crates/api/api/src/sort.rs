@@ -26,6 +26,7 @@ pub struct SortBody {
 }
 object!(SortBody);
 
+/// How to count the matching documents by the values of an attribute.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum FacetBody {
@@ -99,6 +100,7 @@ impl From<BucketBody> for Bucket {
     }
 }
 
+/// Converts each bucket of each facet, between its JSON form and the model's.
 pub(crate) fn converted_buckets<A, B: From<A>>(facets: BTreeMap<String, Vec<A>>) -> BTreeMap<String, Vec<B>> {
     facets.into_iter().map(|(name, buckets)| (name, buckets.into_iter().map(B::from).collect())).collect()
 }

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 const MAX_COMPONENTS: usize = Schema::MAX_DIMENSIONS as usize;
 
+/// A vector, in either of the two forms that JSON may give it.
 #[derive(Clone, Debug, PartialEq, ToSchema)]
 #[serde(untagged)]
 pub enum Vector {

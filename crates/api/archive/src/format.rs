@@ -25,6 +25,7 @@ const ZSTD_LEVEL: i32 = 3;
 const RUN_BYTES: usize = 8 << 20;
 const RUN_WRITES: usize = 2048;
 
+/// The table of contents of an archive.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ArchiveManifest {
     pub version: u32,
@@ -79,6 +80,7 @@ impl ArchiveManifest {
     }
 }
 
+/// The number and the hash chain of the last write in `runs`.
 pub fn head_of(runs: &[Run]) -> Result<ChainHead> {
     let Some(last) = runs.last() else { return Ok(ChainHead::default()) };
     Ok(ChainHead { number: last.last_write, chain: last.chain.parse()? })

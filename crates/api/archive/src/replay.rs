@@ -11,6 +11,7 @@ use tideline_model::{Change, Digest, Document, Edit, Scope};
 
 type IdHash = [u8; 16];
 
+/// Works out the documents of a snapshot from an archive's writes, which it reads newest first.
 #[derive(Default)]
 pub(crate) struct Replay<'a> {
     scope: Option<&'a Scope>,

@@ -17,6 +17,7 @@ use crate::format::{ArchiveManifest, ChainHead, MANIFEST, Run, head_of};
 /// How many runs are fetched and checked ahead of the one being used.
 const READ_AHEAD: usize = 8;
 
+/// The backup of one collection, in a local folder or in an object store.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     pub(crate) location: String,

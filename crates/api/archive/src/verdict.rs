@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use tideline_api::{Findings, Receipt, Seal};
 use tideline_model::RankKey;
 
+/// The result of verifying a receipt against an archive.
 pub struct Verdict {
     pub(crate) receipt: Receipt,
     pub(crate) seal: Seal,

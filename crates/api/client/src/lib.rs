@@ -34,6 +34,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
+/// Why a request failed. The variants differ in what the caller can know about its effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     /// The node answered with an error.

@@ -7,6 +7,7 @@ use tideline_model::{Bucket, Document, Facet, Value};
 
 use crate::filter::values;
 
+/// Counts every value of every requested facet, one matching document at a time.
 #[derive(Clone, Debug)]
 pub(crate) struct Facets<'a> {
     wanted: &'a BTreeMap<String, Facet>,

@@ -7,6 +7,7 @@ use tideline_model::{Related, Report, Search, Subject};
 
 use crate::{Analyzed, passes};
 
+/// Collects the values that one `related` filter refers to, one document at a time.
 pub struct RelatedCollector<'a> {
     related: &'a mut Related,
     holders: BTreeMap<Vec<u8>, u64>,

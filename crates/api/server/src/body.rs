@@ -116,7 +116,7 @@ impl BodyMemory {
         let late = |_| Error::invalid(format!("body: not all here after {} s", RECEIVE_WITHIN.as_secs()));
         let received = timeout(RECEIVE_WITHIN, self.collect(&mut chunks)).await.map_err(late)?;
         if received.is_err() {
-            discard(&mut chunks).await;
+            discard_rest(&mut chunks).await;
         }
         received
     }
@@ -197,8 +197,14 @@ impl Received {
     }
 }
 
-/// Reads the rest of a refused body and throws it away, so that the client gets to see the error.
-pub async fn discard(chunks: &mut BodyDataStream) {
+/// Reads a refused body and throws it away. Otherwise a client that was still sending would see a
+/// broken connection instead of the error.
+pub async fn discard(body: Body) {
+    discard_rest(&mut body.into_data_stream()).await;
+}
+
+/// Like [`discard`], for a body that has been read in part.
+async fn discard_rest(chunks: &mut BodyDataStream) {
     timeout(DISCARD_WITHIN, async { while let Some(Ok(_)) = chunks.next().await {} }).await.ok();
 }
 

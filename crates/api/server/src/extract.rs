@@ -8,6 +8,7 @@ use tideline_model::Error;
 
 use crate::reply::ErrorResponse;
 
+/// Like axum's extractor of the same name, but it fails with an error in the API's format.
 pub struct Path<T>(pub T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
@@ -19,6 +20,7 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T>
     }
 }
 
+/// Like axum's `Query`, but it fails with an error in the API's format.
 pub struct QueryString<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryString<T> {

@@ -21,6 +21,7 @@ use tideline_scheduler::{Demand, RequestContext};
 const LATENCY_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
 
+/// The metrics that are updated as requests are served.
 pub struct Metrics {
     registry: Registry,
     latency: HistogramVec,

@@ -59,9 +59,11 @@ pub fn milliseconds_by_phase(context: &RequestContext) -> BTreeMap<String, f32> 
     context.phases().map(|(phase, time)| (phase.name().to_owned(), time.as_micros() as f32 / 1e3)).collect()
 }
 
+/// The id that a request has in the logs and in its response's header.
 #[derive(Clone)]
 pub struct RequestId(pub String);
 
+/// The middleware that gives each request an id, and records how long it took and how it ended.
 pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Next) -> Response {
     let began = Instant::now();
     let id = request_id(&request);
@@ -102,7 +104,7 @@ fn request_id(request: &Request) -> String {
     usable.map_or_else(|| format!("{:016x}", rand::random::<u64>()), Secret::redact)
 }
 
-/// As opposed to a mistake in the request.
+/// Whether an error is the fault of the cluster, as opposed to a mistake in the request.
 fn is_cluster_fault(code: ErrorCode) -> bool {
     code.is_retryable() || code == ErrorCode::CorruptData
 }

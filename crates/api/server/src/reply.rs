@@ -17,6 +17,7 @@ const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 /// them.
 const MAX_MESSAGE_BYTES: usize = 8 << 10;
 
+/// A successful response with a JSON body.
 pub fn json(body: &impl Serialize) -> Response {
     encoded(to_json(body).into())
 }
@@ -25,6 +26,7 @@ pub fn to_json(body: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(body).expect("responses have only strings for keys")
 }
 
+/// A successful response whose JSON has already been written.
 pub fn encoded(bytes: Bytes) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], bytes).into_response()
 }
@@ -35,6 +37,7 @@ pub fn with_audited_snapshot(collection: String, snapshot: Snapshot, mut respons
     response
 }
 
+/// An [`Error`] that axum can send, with the status that belongs to its code.
 #[derive(Debug)]
 pub struct ErrorResponse(Error);
 

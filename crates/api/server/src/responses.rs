@@ -90,6 +90,7 @@ pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
     request_bytes + hits.chain(values.map(|value| 2 * NUMBER_BYTES + value.bytes())).sum::<usize>()
 }
 
+/// An estimate of the memory that a document takes as part of a response.
 pub fn document_bytes(document: &Document) -> usize {
     let numbers = document.vector.as_ref().map_or(0, Vec::len) + document.attributes.len();
     document.total_bytes() + NUMBER_BYTES * numbers

@@ -22,7 +22,7 @@ impl App {
     pub(crate) async fn shed_search(&self, body: Body) -> Result<Body> {
         let admission = &self.node.searcher.admission;
         let Err(refusal) = admission.shed() else { return Ok(body) };
-        discard_whole(body).await;
+        discard(body).await;
         if let Some(pause) = admission.refusal_pause() {
             timed(Phase::Admission, sleep(pause)).await;
         }
@@ -40,7 +40,7 @@ impl App {
         let mut permit = match self.node.searcher.admission.admit(demand).await {
             Ok(permit) => Some(permit),
             Err(refusal) => {
-                discard_whole(body).await;
+                discard(body).await;
                 return Err(refusal);
             }
         };
@@ -54,8 +54,4 @@ impl App {
         };
         Ok((read?, permit))
     }
-}
-
-async fn discard_whole(body: Body) {
-    discard(&mut body.into_data_stream()).await;
 }

@@ -21,7 +21,7 @@ use tideline_model::{
 };
 use tideline_reference::{Analyzed, HitCollector, StatisticsCollector};
 
-use crate::screen::{Counts, Screen, Vocabulary};
+use crate::screen::{Screen, Vocabulary, VocabularyStatistics};
 use crate::traffic::RateStep;
 use crate::{Bench, Target};
 
@@ -39,6 +39,7 @@ pub struct Sample {
     served: Vec<RankKey>,
 }
 
+/// The answers of `step` that were sampled, each with what is needed to check it.
 pub async fn samples(bench: &Bench, step: &RateStep) -> Result<Vec<Sample>> {
     let sample = async |(search, answer): &(Search, Answer)| {
         Ok(Sample {
@@ -101,7 +102,7 @@ async fn revisions(target: &Target, snapshot: Snapshot) -> Result<BTreeMap<DocId
 fn expected_answers(corpus: &Corpus, samples: &[Sample]) -> Vec<Vec<RankKey>> {
     let searches = Vec::from_iter(samples.iter().map(|sample| &sample.search));
     let vocabulary = Vocabulary::of(&searches);
-    let count = |counts: &mut Counts, number| vocabulary.count(&corpus.text_of(number), counts);
+    let count = |counts: &mut VocabularyStatistics, number| vocabulary.count(&corpus.text_of(number), counts);
     let counts = pass(corpus, &vocabulary.no_counts(), count);
     let statistics_of = |sample: &Sample| {
         let mut collector = StatisticsCollector::new(&sample.search);

@@ -18,6 +18,7 @@ const BULK_DOCUMENTS: u64 = 500;
 /// are generated and then sent repeatedly.
 const DISTINCT_BULK_WRITES: u64 = 16;
 
+/// The kinds of heavy work that one user can send while the others' latency is measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GreedyWorkload {
     /// Vector searches of the whole corpus for the top 10,000.

@@ -35,6 +35,7 @@ use crate::traffic::{RateStep, Traffic};
 const LATENCY_LIMIT: Duration = Duration::from_secs(1);
 const MISSES_ALLOWED_PERCENT: usize = 1;
 
+/// The settings of one benchmark run.
 pub struct Bench {
     pub target: Target,
     /// The corpus that the collection was loaded with.

@@ -10,6 +10,7 @@ const MAX_STEPS: u32 = 14;
 /// need headroom.
 const FIRST_SHARE: f64 = 0.9;
 
+/// The state of the search for the highest rate that the cluster can keep up.
 pub struct RateSearch {
     first: f64,
     passed: Option<f64>,

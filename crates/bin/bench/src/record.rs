@@ -26,6 +26,7 @@ const SAMPLES: &str = "samples";
 const PHASES: [&str; 9] =
     ["admission", "snapshot", "statistics", "scan", "network", "catch_up", "queue", "work", "cpu"];
 
+/// Writes a step's searches and sampled answers to `folder`.
 pub fn save(folder: &Path, step: &RateStep, samples: &[Sample]) -> Result<()> {
     let table = table_of_searches(&step.searches)?;
     let samples = tideline_codec::encode(samples);

@@ -86,6 +86,7 @@ fn print_row(name: &str, searches: &[&SearchRecord], cpu_seconds: Option<f64>) {
     );
 }
 
+/// Formats a time in milliseconds, or a dash if there is none.
 pub fn milliseconds(seconds: Option<f64>) -> String {
     seconds.map_or("-".to_owned(), |seconds| format!("{:.2}", seconds * 1e3))
 }

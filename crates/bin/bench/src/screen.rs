@@ -22,7 +22,7 @@ pub struct Vocabulary<'a> {
 
 /// The statistics of some documents, for every term of a vocabulary.
 #[derive(Clone)]
-pub struct Counts(Statistics);
+pub struct VocabularyStatistics(Statistics);
 
 impl<'a> Vocabulary<'a> {
     pub fn of(searches: &[&'a Search]) -> Self {
@@ -37,18 +37,22 @@ impl<'a> Vocabulary<'a> {
         vocabulary
     }
 
-    pub fn no_counts(&self) -> Counts {
-        Counts(Statistics { holding: vec![0; self.uses.len()], ..Statistics::default() })
+    pub fn no_counts(&self) -> VocabularyStatistics {
+        VocabularyStatistics(Statistics { holding: vec![0; self.uses.len()], ..Statistics::default() })
     }
 
-    pub fn count(&self, text: &str, Counts(counts): &mut Counts) {
+    pub fn count(&self, text: &str, VocabularyStatistics(counts): &mut VocabularyStatistics) {
         let (length, frequencies) = self.read(text);
         counts.documents += 1;
         counts.tokens += u64::from(length);
         frequencies.into_iter().for_each(|(term, _)| counts.holding[term] += 1);
     }
 
-    pub fn statistics(&self, Counts(counts): &Counts, search: &Search) -> Statistics {
+    pub fn statistics(
+        &self,
+        VocabularyStatistics(counts): &VocabularyStatistics,
+        search: &Search,
+    ) -> Statistics {
         let terms = search.query.text().into_iter().flat_map(|query| &query.terms);
         let holding = terms.map(|term| counts.holding[self.numbers[&*term.term]]).collect();
         Statistics { holding, ..*counts }

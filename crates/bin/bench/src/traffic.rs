@@ -27,6 +27,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SEARCHES_IN_FLIGHT: usize = 16_384;
 const MAX_DOCUMENTS_PER_WRITE: u64 = 4;
 
+/// Sends the benchmark's requests. Its state lasts from one rate to the next.
 pub struct Traffic {
     pub bench: Bench,
     /// The number of the next request. Every request is different, so no cache can help.
@@ -37,6 +38,7 @@ pub struct Traffic {
     in_flight: Semaphore,
 }
 
+/// What was measured while one rate was offered.
 pub struct RateStep {
     /// The searches a second that were offered.
     pub rate: f64,
@@ -50,6 +52,7 @@ pub struct RateStep {
 /// The time from when a request was due until its answer, or the reason why it had none.
 pub type Latency = Result<Duration, String>;
 
+/// What was measured of one search.
 pub struct SearchRecord {
     pub class: Class,
     pub outcome: Latency,

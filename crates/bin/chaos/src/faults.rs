@@ -26,6 +26,7 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 /// The length of one stage of a scripted fault, which is enough for an election and a few writes.
 const STAGE: Duration = Duration::from_secs(3);
 
+/// Something that is done to the cluster while it is under load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     Kill,

@@ -20,6 +20,7 @@ use tideline_model::{DocId, ErrorCode, Snapshot};
 
 const COMPRESSION_LEVEL: i32 = 1;
 
+/// One entry in the record of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordEntry {
@@ -39,6 +40,7 @@ pub enum RecordEntry {
     },
 }
 
+/// One request to a node, and what came back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     pub node: usize,
@@ -61,6 +63,7 @@ pub struct Archiving {
     pub outcome: ArchiveOutcome,
 }
 
+/// An operation on the archive.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ArchiveStep {
@@ -70,6 +73,7 @@ pub enum ArchiveStep {
     Restore,
 }
 
+/// How an operation on the archive ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ArchiveOutcome {
@@ -92,6 +96,7 @@ pub struct NodeObservation {
     pub merges: u64,
 }
 
+/// A request to the HTTP API, with everything that is needed to send it again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ApiCall {
@@ -152,6 +157,7 @@ pub enum ApiCall {
     Ready,
 }
 
+/// What a client got back for a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ApiReply {
@@ -215,6 +221,7 @@ impl ApiReply {
     }
 }
 
+/// Appends entries to a compressed record.
 pub struct RecordWriter(zstd::Encoder<'static, File>);
 
 impl RecordWriter {

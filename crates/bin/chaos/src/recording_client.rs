@@ -25,6 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const USERS: usize = 5;
 const MAX_UNWRITTEN_ENTRIES: usize = 1024;
 
+/// Sends requests to the nodes, and writes each one to the record together with its reply.
 pub struct RecordingClient {
     /// One client for HTTP/1.1 and one for HTTP/2. Requests alternate between them.
     http: [reqwest::Client; 2],

@@ -21,6 +21,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The progress of a rolling upgrade that is carried out during a run.
 pub struct Upgrade {
     old_program: PathBuf,
     new_program: PathBuf,

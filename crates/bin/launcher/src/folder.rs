@@ -48,6 +48,7 @@ pub enum Security {
     Insecure,
 }
 
+/// A folder with a cluster's certificate authority and the configuration of each of its nodes.
 pub struct ClusterFolder {
     path: PathBuf,
     authority: Authority,

@@ -29,6 +29,7 @@ pub struct ClusterListing {
     pub nodes: Vec<LocalNode>,
 }
 
+/// A node that runs as a process on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocalNode {
     pub name: String,

@@ -39,6 +39,7 @@ pub struct NodeFile {
     pub seeds: Vec<Seed>,
 }
 
+/// A node that a starting node contacts in order to find the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Seed {
@@ -81,6 +82,7 @@ impl NodeFile {
     }
 }
 
+/// Reads a text file, with an error that names it.
 pub(crate) fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
 }

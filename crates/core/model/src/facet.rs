@@ -27,6 +27,7 @@ pub enum Period {
     Day,
 }
 
+/// One value of a facet, and the number of matching documents that have it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bucket {
     /// The value that is counted. A period appears as a keyword with its [`Period::name`].

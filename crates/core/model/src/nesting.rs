@@ -13,6 +13,7 @@ thread_local! {
     static DEPTH: Cell<usize> = const { Cell::new(0) };
 }
 
+/// Deserializes the inside of a recursive type, and fails if it lies deeper than [`MAX_NESTING`].
 pub(crate) fn nested<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<T, D::Error> {
     let depth = DEPTH.get();
     if depth > MAX_NESTING {

@@ -39,6 +39,7 @@ pub struct Edit {
     digest: OnceLock<Digest>,
 }
 
+/// What a patch does to one attribute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
     Set(Value),

@@ -97,6 +97,7 @@ pub struct Rrf {
     pub constant: u32,
 }
 
+/// The factors by which the text score and the vector score are multiplied before they are added.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Weights {
     pub text: f32,
@@ -109,6 +110,7 @@ pub struct TextQuery {
     pub terms: Vec<QueryTerm>,
 }
 
+/// A distinct token of a query's text, and how many times the text has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryTerm {
     pub term: String,
@@ -187,6 +189,7 @@ pub struct Answer {
     pub profile: Profile,
 }
 
+/// One document in the answer to a search.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Hit {
     pub key: RankKey,

@@ -53,6 +53,7 @@ impl Schema {
     }
 }
 
+/// How a collection measures the similarity of two vectors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Metric {
@@ -61,6 +62,7 @@ pub enum Metric {
     Cosine,
 }
 
+/// The type of an attribute's values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttributeKind {

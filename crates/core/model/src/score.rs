@@ -55,6 +55,7 @@ pub fn text(units: u64) -> Score {
     Score::new((units as f64 / UNITS_PER_POINT) as f32)
 }
 
+/// The score of a document's vector: its dot product with the query's, rounded once to `f32`.
 pub fn vector(query: &[f32], document: &[f32]) -> Score {
     Score::new(dot(query, document) as f32)
 }

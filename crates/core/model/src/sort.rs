@@ -24,6 +24,7 @@ use crate::{DocId, Error, RankKey, Result, Score, Value};
 
 pub(crate) const SAMPLE_BYTES: usize = 32;
 
+/// The order of a listing, if it is not by id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sort {
     /// By the value of an attribute. Documents without a value come last in either direction, and

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Counts, Expandable, Filter, Period, Ranking, TextQuery};
 
+/// Asks a shard to count the matching documents by value.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TallyQuery {
     pub filter: Option<Filter>,
@@ -23,6 +24,7 @@ pub struct Matching {
     pub vector: bool,
 }
 
+/// One thing that a [`TallyQuery`] counts by.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TallyColumn {
     pub source: TallySource,
@@ -31,6 +33,7 @@ pub struct TallyColumn {
     pub selection: TallySelection,
 }
 
+/// Where the values that are counted come from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TallySource {
     /// The values of this attribute.

@@ -12,6 +12,7 @@ use tideline_model::{Digest, Error, Result};
 /// log.
 pub struct SecretKey(SigningKey);
 
+/// An Ed25519 public key, which verifies signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "serde_bytes")] [u8; 32]);
 

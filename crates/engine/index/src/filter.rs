@@ -16,6 +16,7 @@ const LIKE_EFFORT: usize = 100;
 /// find the set's tight bounds first.
 const DENSE: usize = 16;
 
+/// Finds the documents of one segment that pass conditions on attributes.
 pub(crate) struct AttributeFilter<'a> {
     pub view: &'a SegmentView,
 }

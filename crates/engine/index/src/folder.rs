@@ -33,6 +33,7 @@ pub struct FileListing {
     pub files: Vec<SegmentFile>,
 }
 
+/// Identifies a segment's file by its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentFile {
     pub digest: Digest,
@@ -60,6 +61,7 @@ impl FileListing {
         bytes
     }
 
+    /// Decodes a stored value. Bytes that can't be decoded count as corruption.
     fn decode(bytes: &[u8]) -> Result<Self> {
         let (content, sum) = bytes.split_last_chunk().ok_or_else(|| Error::corrupt("cut short"))?;
         verify(content, u32::from_le_bytes(*sum))?;
@@ -72,6 +74,7 @@ impl FileListing {
     }
 }
 
+/// The folder that holds one replica's files.
 pub(crate) struct Folder {
     pub disk: Arc<dyn Disk>,
     path: String,
@@ -183,10 +186,12 @@ impl Folder {
     }
 }
 
+/// Fails unless `bytes` have the given CRC-32.
 pub(crate) fn verify(bytes: &[u8], checksum: u32) -> Result<()> {
     compare(crc32fast::hash(bytes), checksum)
 }
 
+/// Like [`verify`], for a checksum that has already been computed.
 pub(crate) fn compare(checksum: u32, expected: u32) -> Result<()> {
     if checksum == expected { Ok(()) } else { Err(Error::corrupt("checksum mismatch")) }
 }
@@ -204,6 +209,7 @@ pub(crate) fn unreadable(path: &str) -> impl Fn(io::Error) -> Error {
     }
 }
 
+/// Makes the error for a failed write to `path`, for use with `map_err`.
 pub(crate) fn unwritable(path: &str) -> impl Fn(io::Error) -> Error {
     move |error| Error::disk(format_args!("writing {path}"), &error)
 }

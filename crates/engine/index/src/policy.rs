@@ -17,6 +17,7 @@ const MAX_MEMORY_FAN_IN: usize = 4;
 const PAIRED_FILE_SHARE: u64 = 64;
 const PAIRED_MEMORY_SHARE: u64 = 8;
 
+/// What the merge policy needs to know about a segment.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
     pub bytes: u64,

@@ -43,6 +43,7 @@ pub(crate) fn version_at(segments: &[Arc<Segment>], id: &str, snapshot: Snapshot
     latest.filter(|&(_, place, ordinal)| segments[place as usize].rows.is_version(ordinal))
 }
 
+/// Whether a write after snapshot `number` has purged the document `id`.
 pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snapshot) -> bool {
     let may_purge = |rows: &Rows| rows.last_number > number && !rows.tombstones.is_empty();
     changes_among(segments, id, may_purge).any(|(later, place, ordinal)| {

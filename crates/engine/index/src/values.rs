@@ -18,6 +18,8 @@ pub(crate) struct Layer<'a> {
     pub documents: DocSet,
 }
 
+/// The column of one layer: either the values that documents were written with, or those that
+/// patches gave them.
 pub(crate) enum LayerColumn<'a> {
     Upserted(&'a Column),
     Patched(Arc<Column>),

@@ -14,6 +14,7 @@ use crate::packing::{CHUNK, take_chunk};
 /// overflow.
 const MAX_TOKENS: u32 = 1 << 30;
 
+/// The parts of an index that are checked against each other.
 pub(crate) struct Sections<'a> {
     pub tokens: u64,
     pub documents: u32,

@@ -14,6 +14,7 @@ use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 /// looser but quicker.
 const MOST_BLOCKS_BOUNDED_SINGLY: usize = 8;
 
+/// A position in the posting list of one query term, which advances a window of ordinals at a time.
 pub struct Cursor<'a> {
     block: DecodedBlock<'a>,
     scorer: TermScorer<'a>,
@@ -250,6 +251,7 @@ proptest::proptest! {
     }
 }
 
+/// A document and its text score so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Scored {
     pub ordinal: u32,

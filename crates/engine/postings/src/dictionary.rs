@@ -41,6 +41,8 @@ pub struct TermEntry {
 /// number, usually decide. Padding with zeros is safe because no token contains a zero byte.
 pub type TermKey<'a> = (u64, Option<&'a [u8]>);
 
+/// Splits a term into a number that holds its first bytes, and the rest. Most comparisons then need
+/// only the number.
 #[inline]
 pub fn term_key(term: &[u8]) -> TermKey<'_> {
     match term.split_first_chunk::<HEAD_BYTES>() {
@@ -49,6 +51,7 @@ pub fn term_key(term: &[u8]) -> TermKey<'_> {
     }
 }
 
+/// Builds a [`Dictionary`] from terms that arrive in ascending order.
 #[derive(Default)]
 pub struct DictionaryWriter {
     terms: usize,
@@ -81,6 +84,7 @@ impl DictionaryWriter {
     }
 }
 
+/// The sorted terms of an index, each with the location of its posting list.
 pub struct Dictionary {
     heads: Bytes,
     offsets: Bytes,
@@ -203,6 +207,7 @@ impl LookUp<'_> {
     }
 }
 
+/// Reads the dictionary's records one after another.
 pub struct Records<'a> {
     bytes: &'a [u8],
     list: usize,

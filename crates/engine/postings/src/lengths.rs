@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+/// The number of tokens in each document. Nearly all fit in 16 bits, which halves the memory that
+/// scoring reads.
 pub(crate) struct Lengths {
     short: Box<[u16]>,
     /// The true lengths of the documents whose entry in `short` is `u16::MAX`, by ordinal.

@@ -38,10 +38,12 @@ pub fn table_entries(postings: usize) -> (usize, usize) {
     (blocks, blocks.div_ceil(BLOCKS_PER_GROUP))
 }
 
+/// How many times a term occurs in all, given its frequency in each document.
 pub fn occurrences(frequencies: &[u32]) -> usize {
     frequencies.iter().map(|&frequency| frequency as usize).sum()
 }
 
+/// The encoded posting list of one term.
 pub struct List<'a> {
     bytes: Cow<'a, [u8]>,
     postings: usize,

@@ -36,7 +36,8 @@ thread_local! {
     /// Kept for reuse, because zeroing new sums would cost a rare word more than its postings do.
     /// They are all zero between uses.
     static SUMS: Cell<Sums> = Cell::default();
-    /// Kept for the same reason: a search has a scorer for each segment, and most of them score little.
+    /// These are reused too. A search has a scorer for each segment, and most scorers do so little
+    /// work that allocating new buffers would be a large part of it.
     static BUFFERS: RefCell<ScoreBuffers> = RefCell::default();
 }
 
@@ -86,7 +87,8 @@ impl<'a> Scorer<'a> {
         for (term, found) in terms.enumerate() {
             let scorer = TermScorer { bm25, term, lengths: postings.lengths(), isa };
             if let Some(list) = found.list()? {
-                // A cursor is large, so room is taken only once a term is found, and then only once.
+                // A cursor is large, so nothing is allocated until a term is found. Then there is
+                // room for all the remaining terms, so that the vector never grows again.
                 cursors.reserve_exact(bm25.weights.len() - term);
                 cursors.push(Cursor::new(list, scorer));
             }

@@ -10,6 +10,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 
 pub const CHUNK: usize = BitPacker4x::BLOCK_LEN;
 
+/// Appends `value` seven bits at a time, lowest first. A byte's high bit says that another follows.
 #[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -19,6 +20,7 @@ pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
+/// Reads what [`put_varint`] wrote, and advances `bytes` past it.
 #[inline]
 pub fn take_varint(bytes: &mut &[u8]) -> u64 {
     let mut value = 0;
@@ -32,6 +34,7 @@ pub fn take_varint(bytes: &mut &[u8]) -> u64 {
     value
 }
 
+/// Returns the first `count` bytes, and advances `bytes` past them.
 #[inline]
 pub fn take<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
     let (taken, rest) = bytes.split_at(count);
@@ -39,6 +42,7 @@ pub fn take<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
     taken
 }
 
+/// Appends any number of values, as full chunks and then one short chunk for the rest.
 #[inline]
 pub fn put_run(out: &mut Vec<u8>, values: &[u32]) {
     let (chunks, rest) = values.as_chunks::<CHUNK>();
@@ -68,6 +72,7 @@ pub fn put_positive(out: &mut Vec<u8>, values: &[u32]) {
     }
 }
 
+/// Reads one chunk of values that are never zero, and so were stored less one.
 #[inline]
 pub fn take_positive(bytes: &mut &[u8], values: &mut [u32]) {
     if values.len() == CHUNK {
@@ -92,6 +97,8 @@ pub fn put_ascending(out: &mut Vec<u8>, previous: Option<u32>, values: &[u32]) {
     }
 }
 
+/// Reads one chunk of strictly ascending values, which were stored as gaps. `previous` is the value
+/// before the first.
 #[inline]
 pub fn take_ascending(bytes: &mut &[u8], previous: Option<u32>, values: &mut [u32]) {
     if values.len() == CHUNK {

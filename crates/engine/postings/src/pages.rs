@@ -15,6 +15,8 @@ use tideline_model::{Error, Result};
 /// 1/128 of the bytes that they cover.
 const PAGE_BYTES: usize = 512;
 
+/// Bytes that may lie in a mapped file, with a checksum for each page to detect damage when it is
+/// read.
 pub struct Pages {
     bytes: Bytes,
     /// The checksum of each page. It is `None` if the bytes are on the heap, where they need no

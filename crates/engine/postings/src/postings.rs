@@ -37,6 +37,7 @@ const HEADER_BYTES: usize = MAGIC.len() + 8 + 8 * SECTIONS;
 /// all lists are in such short ones.
 const RESIDENT_LIST_BYTES: usize = 4096;
 
+/// Builds a [`Postings`], one term at a time in ascending order.
 pub(crate) struct Writer {
     lengths: Vec<u32>,
     dictionary: DictionaryWriter,

@@ -23,6 +23,7 @@ const RELEVANT_PERCENT: u64 = 12;
 /// attachments.
 const LARGEST_FAMILY: u64 = 4;
 
+/// The schema of a collection that can hold the sample case.
 pub fn schema() -> Schema {
     use AttributeKind::*;
     let attributes = [

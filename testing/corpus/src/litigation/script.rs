@@ -1,5 +1,6 @@
 //! What the people of the sample case say. Every name is invented.
 
+/// One topic of conversation, from which messages draw their subjects and sentences.
 pub struct Thread {
     pub subjects: &'static [&'static str],
     /// There must be at least three.

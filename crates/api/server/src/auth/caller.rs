@@ -23,6 +23,7 @@ static NO_COLLECTION: Grant = Grant {
     weight: None,
 };
 
+/// Who sent a request, judged by the key that came with it.
 #[derive(Clone)]
 pub enum Caller {
     /// Any caller, on a node that requires no key.
@@ -171,6 +172,7 @@ impl Caller {
     }
 }
 
+/// The person that the request's [`USER_HEADER`] names, if it has one.
 pub(super) fn user_in(headers: &HeaderMap) -> Result<Option<String>> {
     let Some(value) = headers.get(USER_HEADER).filter(|value| !value.is_empty()) else { return Ok(None) };
     match str::from_utf8(value.as_bytes()) {

@@ -62,6 +62,7 @@ pub fn user_parameter(method: &str, route: &str) -> Option<Parameter> {
     (required_permission(method, route) != Permission::Nothing).then(|| parameter.build())
 }
 
+/// The middleware that checks a request's key against the permission that its route requires.
 pub async fn authorize(
     State(app): State<Arc<App>>,
     route: MatchedPath,
@@ -183,6 +184,6 @@ fn entry_for(request: &Request, caller: &Caller, user: Option<String>) -> AuditE
 }
 
 async fn refuse(request: Request, error: Error) -> Response {
-    discard(&mut request.into_body().into_data_stream()).await;
+    discard(request.into_body()).await;
     ErrorResponse::from(error).into_response()
 }

@@ -2,6 +2,7 @@
 
 use tideline_model::AccessRole;
 
+/// What a route requires of the caller's key.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Permission {
     Nothing,

@@ -45,6 +45,7 @@ const MAX_CANCELLED_UNSEEN: usize = 1024;
 /// acknowledge it.
 const CLOSE_WITHIN: Duration = Duration::from_millis(500);
 
+/// What is needed to serve the requests of one client's connection.
 pub(super) struct Connection {
     pub from: SocketAddr,
     pub router: Router,

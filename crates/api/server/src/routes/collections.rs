@@ -130,6 +130,7 @@ fn described_to(caller: &Caller, app: &App, collection: &Collection) -> Collecti
     if caller.grant().is_confined() { CollectionBody { holds: Default::default(), ..body } } else { body }
 }
 
+/// Describes a collection for a response.
 pub fn described(app: &App, collection: &Collection) -> CollectionBody {
     let schema = &collection.schema;
     let cluster_state = app.node.log.cluster_state();

@@ -35,6 +35,7 @@ const FILES: [(&str, &str, &str); 21] = [
     ("/console/viewer.js", SCRIPT, include_str!("../../console/viewer.js")),
 ];
 
+/// A route for each of the console's files.
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, content)| {
         let headers = [

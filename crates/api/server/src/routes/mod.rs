@@ -43,6 +43,8 @@ type Shared = axum::extract::State<Arc<App>>;
 #[openapi(info(title = "Tideline"), components(schemas(Bounds, RelatedBody, ErrorBody)))]
 struct Description;
 
+/// Every route of the public port. The OpenAPI description is built from the same list, so it can't
+/// miss one.
 pub fn router(app: Arc<App>) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(collections::list))
@@ -140,10 +142,8 @@ fn describe_keys(description: &mut openapi::OpenApi) {
         Some(vec![SecurityRequirement::new("key", [""; 0]), SecurityRequirement::default()]);
 }
 
-/// Reads the body before it refuses. Otherwise a client that was still sending would see a broken
-/// connection instead of the error.
 async fn refuse(refusal: ErrorResponse, body: Body) -> ErrorResponse {
-    discard(&mut body.into_data_stream()).await;
+    discard(body).await;
     refusal
 }
 

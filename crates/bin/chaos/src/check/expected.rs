@@ -11,23 +11,24 @@ use tideline_reference::History;
 /// What each collection must hold, by its name.
 pub type ExpectedCollections = BTreeMap<String, ExpectedCollection>;
 
+/// What one collection must contain at each snapshot, according to the writes in the record.
 #[derive(Default)]
 pub struct ExpectedCollection {
     pub schema: Schema,
     pub history: History,
-    pub acknowledged: Acknowledged,
+    pub acknowledged: AcknowledgedWrites,
     /// For each write, the time of its first attempt that could have taken effect.
     pub began_us: BTreeMap<Snapshot, u64>,
     /// When each idempotency key was first acknowledged.
     pub acknowledged_us: BTreeMap<String, u64>,
-    pub purges: BTreeMap<DocId, Purge>,
+    pub purges: BTreeMap<DocId, PurgeTimes>,
 }
 
 /// The times at which the highest acknowledged number rose, each with that number.
 #[derive(Default)]
-pub struct Acknowledged(Vec<(u64, Snapshot)>);
+pub struct AcknowledgedWrites(Vec<(u64, Snapshot)>);
 
-impl Acknowledged {
+impl AcknowledgedWrites {
     pub fn new(mut all: Vec<(u64, Snapshot)>) -> Self {
         all.sort();
         all.dedup_by(|later, kept| later.1 <= kept.1);
@@ -68,13 +69,15 @@ impl ExpectedCollection {
     }
 }
 
+/// The request that made a write.
 pub enum Body {
     Write(WriteRequest),
     Patch(Box<PatchRequest>),
 }
 
+/// When the purge of a document began and ended.
 #[derive(Clone, Copy)]
-pub struct Purge {
+pub struct PurgeTimes {
     pub began_us: u64,
     /// When the purge was acknowledged, or `u64::MAX` if it never was.
     pub acknowledged_us: u64,

@@ -7,11 +7,13 @@ use super::expected::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
+/// Compares the figures of a report with those that the reference computes.
 pub fn judge(exchange: &Exchange, request: &ReportRequest, collection: &ExpectedCollection) -> Verdict {
     let report = request.report().map_err(|error| wrong(format!("a bad report was answered: {error}")))?;
     compare(exchange, request, report, collection).map(drop)
 }
 
+/// Like [`judge`], for a rerun, which must also return the receipt that it was given.
 pub fn judge_rerun(exchange: &Exchange, receipt: &Receipt, collection: &ExpectedCollection) -> Verdict {
     let (request, report) =
         receipt.report().map_err(|error| wrong(format!("a bad receipt was rerun: {error}")))?;

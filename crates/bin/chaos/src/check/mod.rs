@@ -29,6 +29,7 @@ pub use report::{Breach, CheckReport};
 /// The result of one check: either nothing, or a breach with the evidence for it.
 type Verdict = std::result::Result<(), (Breach, String)>;
 
+/// Reads the record at `path`, and checks every exchange in it against the promises.
 pub fn check(path: &Path) -> Result<CheckReport> {
     let mut run = Run::default();
     let mut writes = Writes::default();

@@ -17,6 +17,7 @@ const MAX_GAP_US: u64 = 500_000;
 
 type Spans = Vec<Range<u64>>;
 
+/// Collects the times of the run's events, in order to count how often they coincided.
 #[derive(Default)]
 pub struct Overlaps {
     /// Each node's last observation, and the time since which it has been observed without a gap.

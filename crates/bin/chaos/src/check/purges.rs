@@ -11,6 +11,7 @@ use super::expected::{ExpectedCollection, ExpectedCollections};
 use super::{Breach, Verdict};
 use crate::record::{ApiCall, Exchange};
 
+/// Checks that an exchange agrees with the purges that had happened by its time.
 pub fn judge(exchange: &Exchange, truth: &ExpectedCollections) -> Verdict {
     if exchange.expected_error.is_some() {
         return Ok(());

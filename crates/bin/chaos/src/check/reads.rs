@@ -9,6 +9,7 @@ use super::expected::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
+/// Compares the answer to a search with the one that the reference computes.
 pub fn judge_search(
     exchange: &Exchange,
     request: &SearchRequest,
@@ -34,6 +35,7 @@ pub fn judge_search(
     })
 }
 
+/// Like [`judge_search`], for a rerun, which must also return the receipt that it was given.
 pub fn judge_rerun(
     exchange: &Exchange,
     receipt: &Receipt,

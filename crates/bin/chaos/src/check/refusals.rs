@@ -15,6 +15,8 @@ struct OnlyAnError {
     error: ErrorDetail,
 }
 
+/// Checks that an error has the documented form, and that an invalid request got the error that it
+/// should.
 pub fn judge(Exchange { request, expected_error, reply, .. }: &Exchange) -> Verdict {
     let ApiReply::Answered { status, has_retry_after, body } = reply else { return Ok(()) };
     let bad = |fault: &str| Err((Breach::BadRefusal, format!("{} {fault}: {status} {body}", request.kind())));

@@ -11,10 +11,11 @@ use anyhow::{Context, Result};
 use tideline_api::{PatchResponse, WriteResponse};
 use tideline_model::{ErrorCode, Snapshot};
 
-use super::expected::{Acknowledged, Body, ExpectedCollections, Purge};
+use super::expected::{AcknowledgedWrites, Body, ExpectedCollections, PurgeTimes};
 use super::{Breach, CheckReport, patches};
 use crate::record::{ApiCall, Exchange};
 
+/// Collects the record's writes, from which each collection's expected history is built.
 #[derive(Default)]
 pub struct Writes {
     truth: ExpectedCollections,
@@ -70,7 +71,7 @@ impl Writes {
             // The load never retries a purge, so this is its only attempt.
             ApiCall::Purge { collection, id } if !reply.rules_out_effect() => {
                 let acknowledged_us = if reply.is_success() { ended_us } else { u64::MAX };
-                let purge = Purge { began_us: sent_us, acknowledged_us };
+                let purge = PurgeTimes { began_us: sent_us, acknowledged_us };
                 self.truth.entry(collection).or_default().purges.insert(id, purge);
             }
             _ => {}
@@ -145,8 +146,8 @@ impl Writes {
         Ok(self.truth)
     }
 
-    fn acknowledged(&self, within: impl Fn(&str) -> bool) -> Acknowledged {
+    fn acknowledged(&self, within: impl Fn(&str) -> bool) -> AcknowledgedWrites {
         let tries = self.tries.iter().filter(|((collection, _), _)| within(collection));
-        Acknowledged::new(tries.flat_map(|(_, tries)| tries.acknowledged.clone()).collect())
+        AcknowledgedWrites::new(tries.flat_map(|(_, tries)| tries.acknowledged.clone()).collect())
     }
 }

@@ -27,6 +27,7 @@ const RECEIPTS_OF_A_PURGE: usize = 4;
 /// The delay between the starts of the reruns that race with a purge.
 const RERUN_GAP: Duration = Duration::from_millis(2);
 
+/// Carries out one action on one collection, as a user might.
 pub struct VirtualUser<'a> {
     pub caller: &'a RecordingClient,
     pub collection: &'a Collection,
@@ -312,6 +313,7 @@ impl VirtualUser<'_> {
     }
 }
 
+/// A cheap search that reads the given snapshot.
 pub fn listing_at(collection: &str, snapshot: Snapshot) -> ApiCall {
     let search = Search { snapshot: Some(snapshot), ..Search::top(1, Ranking::Listing) };
     let body = SearchRequest::new(&search, &SearchOptions::default());

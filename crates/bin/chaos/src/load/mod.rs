@@ -90,6 +90,7 @@ const ACTIONS: [(Action, u32); 17] = [
     (Action::PurgeDuringReruns, 2),
 ];
 
+/// The state that all virtual users of a run share.
 pub struct Load {
     pub(crate) caller: RecordingClient,
     pub(crate) collections: Vec<Collection>,
@@ -97,6 +98,7 @@ pub struct Load {
     pub(crate) seed: u64,
 }
 
+/// A collection under test, and what the load remembers about it.
 pub(crate) struct Collection {
     pub name: String,
     pub adversary: Mutex<Adversary>,

@@ -10,6 +10,7 @@ use tideline_model::{AttributeKind, Filter, Schema};
 /// The two-character operators come first, so that `>=` is not read as `>`.
 const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
 
+/// Parses one condition, such as `custodian=lay`, into a filter.
 pub(super) fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
     let (name, rest) = text.split_at(text.find(['!', '=', '<', '>', '~']).unwrap_or(text.len()));
     let operator = OPERATORS.into_iter().find(|operator| rest.starts_with(operator));
@@ -37,6 +38,7 @@ pub(super) fn all_of(mut parts: Vec<FilterBody>) -> Option<FilterBody> {
     if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() }
 }
 
+/// Parses `value` as the kind of value that the schema gives to the attribute `name`.
 pub(super) fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attribute> {
     Ok(match schema.attributes.get(name) {
         Some(AttributeKind::Integer) => Attribute::Integer(value.parse().context("expected an integer")?),
@@ -47,6 +49,7 @@ pub(super) fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attr
     })
 }
 
+/// The error for a name that the schema lacks. It suggests a similar name if there is one.
 pub(super) fn unknown_attribute(name: &str, schema: &Schema) -> anyhow::Error {
     match nearest(name, schema.attributes.keys().map(String::as_str)) {
         Some(guess) => anyhow!("there is no attribute `{name}`; did you mean `{guess}`?"),

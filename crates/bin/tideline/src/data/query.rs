@@ -73,7 +73,7 @@ pub struct QueryArguments {
 }
 
 /// The search that the flags ask for.
-pub struct Plan {
+pub struct PreparedSearch {
     pub request: SearchRequest,
     /// With `--families`: the filter that finds the documents whose relatives are added.
     pub before_families: Option<FilterBody>,
@@ -116,7 +116,7 @@ impl FilterArguments {
 }
 
 impl QueryArguments {
-    pub(super) async fn plan(mut self, remote: &Remote) -> Result<Plan> {
+    pub(super) async fn prepare(mut self, remote: &Remote) -> Result<PreparedSearch> {
         let expression = self.take_expression()?;
         self.check_ranking()?;
         let mut request = self.scope.request(&remote.schema)?;
@@ -145,7 +145,7 @@ impl QueryArguments {
             SortBody { by: self.sort, descending: self.descending.then_some(true), sample: self.sample };
         request.sort = (sort.by.is_some() || sort.sample.is_some()).then_some(sort);
         let request = SearchRequest { text: self.text, fusion: self.fusion, ..request };
-        Ok(Plan { request, before_families })
+        Ok(PreparedSearch { request, before_families })
     }
 
     /// If the text is meant as a Boolean search, removes it and returns it as a filter. It tells

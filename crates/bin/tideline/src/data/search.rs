@@ -45,7 +45,7 @@ pub async fn run(
     let include = vec![Included::Text, Included::Attributes, Included::Highlights];
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let answer = remote
-        .search(&SearchRequest { k: Some(k), include, facets, ..query.plan(&remote).await?.request })
+        .search(&SearchRequest { k: Some(k), include, facets, ..query.prepare(&remote).await?.request })
         .await?;
     if let Some(path) = receipt {
         let saved = std::fs::write(&path, serde_json::to_vec(&answer.receipt)?);
@@ -96,7 +96,8 @@ fn shown(value: &Attribute) -> String {
 }
 
 /// One line of the hit's text, which begins at a word shortly before the first highlight.
-/// If no word matched, as in a search by meaning, a subject says more than the headers that mail begins with.
+/// One line of a hit's text, from around its first match. If no word matched, as in a search by
+/// meaning, it shows the subject, which says more than the headers that a mail begins with.
 fn excerpt(hit: &HitBody) -> String {
     let text = hit.text.as_deref().unwrap_or_default();
     let Some(matched) = hit.highlights.iter().flatten().next().map(|span| span.start) else {

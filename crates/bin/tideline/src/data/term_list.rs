@@ -5,7 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use tideline_model::{Match, Schema, Syntax};
 
-pub struct Term {
+/// One search term of a term list.
+pub struct ListedTerm {
     /// The term as it is written in the file.
     pub written: String,
     pub expression: Match,
@@ -13,7 +14,7 @@ pub struct Term {
 
 /// Reads and checks all terms. The error names every bad line, so that a user can correct the whole
 /// list at once.
-pub fn read(path: &Path, syntax: Syntax, schema: &Schema) -> Result<Vec<Term>> {
+pub fn read(path: &Path, syntax: Syntax, schema: &Schema) -> Result<Vec<ListedTerm>> {
     let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
     let mut terms = Vec::new();
     let mut faults = Vec::new();
@@ -24,7 +25,7 @@ pub fn read(path: &Path, syntax: Syntax, schema: &Schema) -> Result<Vec<Term>> {
         }
         let parsed = Match::parse_as(line, syntax);
         match parsed.and_then(|expression| expression.validate(schema).map(|_| expression)) {
-            Ok(expression) => terms.push(Term { written: line.to_owned(), expression }),
+            Ok(expression) => terms.push(ListedTerm { written: line.to_owned(), expression }),
             Err(error) => faults.push(format!("{}: line {number}: {error}", path.display())),
         }
     }

@@ -42,6 +42,7 @@ pub fn for_each_token(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
     }
 }
 
+/// The tokens of `text`, in order. [`for_each_token`] yields the same without allocating for each.
 pub fn tokens(text: &str) -> Vec<String> {
     let mut tokens = Vec::new();
     for_each_token(text, |token, _| tokens.push(token.to_owned()));

@@ -16,11 +16,13 @@ pub(super) fn is_letter(c: char) -> bool {
     matches!(c.general_category_group(), GeneralCategoryGroup::Letter | GeneralCategoryGroup::Mark)
 }
 
+/// Whether `c` is a letter or a number, in any script.
 pub(super) fn is_word_character(c: char) -> bool {
     c.is_ascii_alphanumeric()
         || !c.is_ascii() && (is_letter(c) || c.general_category_group() == GeneralCategoryGroup::Number)
 }
 
+/// Whether `c` is a digit, or the wildcard `=` that stands for one.
 pub(super) fn is_digit_like(c: char) -> bool {
     c == '=' || analyzer::is_digit(c)
 }

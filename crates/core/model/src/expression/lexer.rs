@@ -9,12 +9,14 @@ use crate::Match;
 /// Curly quotes count too, because lawyers exchange search terms in word processors.
 const QUOTES: [char; 3] = ['"', '“', '”'];
 
+/// The syntaxes that share this lexer and its parser.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Dialect {
     Tideline,
     DtSearch,
 }
 
+/// The kinds of lexeme.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Symbol<'a> {
     Word(&'a str),
@@ -32,6 +34,7 @@ pub(super) enum Symbol<'a> {
     End,
 }
 
+/// A symbol, and the bytes of the source that it was read from.
 #[derive(Clone)]
 pub(super) struct Lexeme<'a> {
     pub symbol: Symbol<'a>,

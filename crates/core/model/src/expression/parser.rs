@@ -20,6 +20,7 @@ use crate::{Match, Result};
 
 pub(super) type Parsed = Result<Match, SyntaxError>;
 
+/// Parses a whole expression.
 pub(super) fn parse(source: &str, dialect: Dialect) -> Result<Match> {
     let parsed = lexemes(source, dialect).and_then(|lexemes| {
         let mut parser = Parser {
@@ -39,6 +40,7 @@ pub(super) fn parse(source: &str, dialect: Dialect) -> Result<Match> {
     parsed.map_err(|error| Position::of(source, error.byte).refuse(error.why))
 }
 
+/// The state of a recursive-descent parse over the lexemes of one expression.
 pub(super) struct Parser<'a> {
     pub source: &'a str,
     dialect: Dialect,
@@ -253,6 +255,7 @@ impl<'a> Parser<'a> {
     }
 }
 
+/// Combines `parts` with `operator`. A single part needs no operator, and is returned as it is.
 pub(super) fn join(mut parts: Vec<Match>, operator: fn(Vec<Match>) -> Match) -> Match {
     if parts.len() == 1 { parts.remove(0) } else { operator(parts) }
 }

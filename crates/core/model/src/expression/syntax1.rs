@@ -24,6 +24,7 @@ const FOREIGN_WILDCARDS: [char; 2] = ['!', '~'];
 /// Curly quotes count too, because lawyers exchange search terms in word processors.
 const QUOTES: [char; 3] = ['"', '“', '”'];
 
+/// Parses a whole expression in the first version of the syntax.
 pub(super) fn parse(source: &str) -> Result<Match> {
     let mut parser = Parser { source, next: Symbol::End, start: 0, end: 0, depth: 0 };
     parser.advance()?;

@@ -189,6 +189,7 @@ pub(super) struct Character {
     pub after: Option<char>,
 }
 
+/// Each character of `text`, together with its neighbours.
 pub(super) fn characters(text: &str) -> impl Iterator<Item = Character> {
     text.char_indices().map(|(byte, this)| Character {
         byte,

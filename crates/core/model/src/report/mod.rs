@@ -26,6 +26,7 @@ pub struct Report {
     pub snapshot: Option<Snapshot>,
 }
 
+/// What a report is asked to count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Subject {
     /// For `explain`: the most frequent tokens that fit each of the expression's patterns.
@@ -33,6 +34,7 @@ pub enum Subject {
     Terms(TermReport),
 }
 
+/// What a report has counted. The variant is the same as that of its [`Subject`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Figures {
     /// One expansion for each of [`Match::expandables`], in the same order.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, ErrorCode, Filter, Match, Period, Result, Value};
 
+/// A request to count the documents that each of a list of search terms finds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermReport {
     pub terms: Vec<Match>,
@@ -44,6 +45,7 @@ pub struct GroupCounts {
     pub rows: Vec<TermCounts>,
 }
 
+/// One row of a term report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "[u64; 3]", into = "[u64; 3]")]
 pub struct TermCounts {

@@ -10,6 +10,7 @@ use crate::SegmentView;
 const FAMILY_EFFORT: usize = 100;
 const NO_FAMILY: u32 = u32::MAX;
 
+/// Which family each document of one segment belongs to.
 pub(super) struct Families {
     /// The documents that belong to the partition being counted.
     pub documents: DocSet,

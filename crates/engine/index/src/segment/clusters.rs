@@ -24,6 +24,7 @@ fn inline(bytes: &[u8]) -> Option<Inline> {
 /// With more values than this, the table would take more memory than it is worth.
 const MAX_VALUES: usize = 4096;
 
+/// For one segment, the range of ordinals that each value of the `cluster_by` attribute covers.
 pub(crate) struct Clusters {
     attribute: Inline,
     /// The first and the last ordinal of each key that is short enough.

@@ -19,6 +19,8 @@ use super::span;
 /// A binary search for one key takes about as long as stepping through this many keys in sequence.
 const STEPS_A_SEARCH: usize = 32;
 
+/// The index of one attribute in one segment. It maps each value's key to the documents that hold
+/// the value.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Column {
     /// The distinct keys in ascending order, stored end to end.

@@ -141,6 +141,7 @@ impl From<StoredValue<'_>> for Value {
     }
 }
 
+/// Encodes a document's attributes, followed by its compressed text.
 pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
     let attributes: Vec<(&String, StoredValue)> =
         document.attributes.iter().map(|(name, value)| (name, value.into())).collect();
@@ -152,6 +153,7 @@ pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
     record
 }
 
+/// The attributes and the text that [`encode_record`] stored.
 pub(crate) fn decode_record(record: &[u8]) -> Result<(BTreeMap<String, Value>, String)> {
     let decode = || {
         let ((attributes, length), frame) =

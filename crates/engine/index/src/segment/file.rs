@@ -44,6 +44,7 @@ const SECOND_MAP_BYTES: usize = 16 << 20;
 /// delay the syncs that clients are waiting for.
 const SYNC_BYTES: u64 = 32 << 20;
 
+/// The parts of a segment's file.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Section {
     Vectors,
@@ -260,6 +261,7 @@ fn read_footer(footer: &[u8], body_bytes: usize) -> Result<[(Range<usize>, u32);
     if end == body_bytes { Ok(sections) } else { Err(Error::corrupt("the sections do not fill the file")) }
 }
 
+/// Copies `bytes` into memory that is aligned, so that they can be read as numbers in place.
 pub(super) fn aligned_copy(bytes: &[u8]) -> Bytes {
     let Ok(copy) = aligned_bytes(bytes.len(), |copy| {
         copy.copy_from_slice(bytes);

@@ -23,6 +23,7 @@ use super::file::{Section, Sink};
 use super::patch_rows::PatchRows;
 use super::{Rows, Segment, Source, Tombstone, Vectors};
 
+/// The plan for one new segment: which changes of its inputs it takes, and in what order.
 pub(crate) struct Merge<'a> {
     schema: &'a Schema,
     inputs: &'a [Arc<Segment>],
@@ -234,6 +235,7 @@ impl<'a> Merge<'a> {
     }
 }
 
+/// Fails if the replica has been closed. Long work calls this regularly, so that it stops promptly.
 pub(crate) fn check_open(closed: &AtomicBool) -> Result<()> {
     match closed.load(Ordering::Relaxed) {
         true => Err(Error::new(ErrorCode::ShardUnavailable, "the replica is closed")),

@@ -50,6 +50,8 @@ pub(crate) use vectors::Vectors;
 /// A lower bound on the disk space that one token of ordinary text takes.
 const LEAST_TOKEN_BYTES: u64 = 2;
 
+/// A run of a shard's changes, with the indexes that search them. Its own content never changes.
+/// What later writes do to its documents is recorded beside it, in `removals` and `patch_log`.
 pub(crate) struct Segment {
     pub rows: Rows,
     pub removals: Removals,

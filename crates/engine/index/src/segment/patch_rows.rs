@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Edit, Salt};
 
+/// The content of the patches that are among a segment's own changes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PatchRows {
     /// The distinct edits. A review applies the same few edits again and again, so each is stored

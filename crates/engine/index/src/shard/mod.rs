@@ -58,8 +58,9 @@ pub(crate) struct State {
     /// The segment views of the newest snapshot. Every snapshot from `applied` on has the same
     /// content, so all their views share these.
     present: Arc<Searchable>,
-    /// The same for the earlier snapshot that was asked for last. On a busy node a write often
-    /// overtakes a whole batch of searches, which all have one snapshot.
+    /// The segment views of the older snapshot that was asked for most recently. They are cached
+    /// because on a busy node a write often overtakes a whole batch of searches, and all of those
+    /// then ask for the same older snapshot.
     earlier: Option<(Snapshot, Arc<Searchable>)>,
 }
 

@@ -28,6 +28,7 @@ const DOCUMENTS_AT_ONCE: usize = 256;
 /// group.
 const LANES: usize = RunReader::SPARE;
 
+/// A group of documents whose positions are examined together.
 pub struct CandidateBatch<'a> {
     postings: &'a Postings,
     pub documents: DocSet,

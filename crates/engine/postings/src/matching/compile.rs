@@ -13,6 +13,7 @@ use crate::{DocSet, Pacer, Postings};
 /// terms than there is room for walks the dictionary again each time that it is evaluated.
 const MAX_LISTED_TERMS: usize = 1 << 16;
 
+/// Looks up the words of an expression in one segment's dictionary.
 pub struct Compiler<'a> {
     postings: &'a Postings,
     pace: &'a mut Pacer,

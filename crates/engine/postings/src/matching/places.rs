@@ -15,6 +15,7 @@ pub const WORD_BITS: usize = u64::BITS as usize;
 /// This many words fit in the first-level cache, so several passes over them are cheap.
 const CHUNK_WORDS: usize = 512;
 
+/// A set of token positions in the documents of one batch, with a bit for each position.
 #[derive(Clone)]
 pub struct Places {
     pub words: Vec<u64>,

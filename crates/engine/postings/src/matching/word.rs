@@ -14,6 +14,7 @@ use crate::{DocSet, Pacer, Postings, run_steps};
 const TEST_EFFORT: usize = 60;
 pub const LIST_EFFORT: usize = 150;
 
+/// The terms of one segment that a word of an expression stands for. A wildcard may stand for many.
 #[derive(Default)]
 pub struct Word {
     listed: Vec<TermEntry>,

@@ -15,7 +15,7 @@ use tideline_model::{AttributeKind, ErrorCode, Schema};
 
 use super::Remote;
 use super::condition::unknown_attribute;
-use super::query::{Plan, QueryArguments};
+use super::query::{PreparedSearch, QueryArguments};
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, progress_bar};
 
@@ -91,7 +91,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let attributes = content.attributes(&remote.schema)?;
     let unwanted =
         if all_relatives { Vec::new() } else { relatives::unwanted(&query.scope.conditions, &remote.schema) };
-    let Plan { mut request, before_families } = query.plan(&remote).await?;
+    let PreparedSearch { mut request, before_families } = query.prepare(&remote).await?;
     let relatives = match before_families {
         Some(found) => relatives::check(&remote, &mut request, found, &unwanted).await?,
         None => 0,

@@ -24,11 +24,13 @@ pub struct ImportPosition {
     pub digest: Digest,
 }
 
+/// One write of an import, and the position in the input at which it ends.
 pub struct ImportBatch {
     pub write: Write,
     pub end: ImportPosition,
 }
 
+/// Reads an import's files in order, and groups their documents into writes.
 pub struct Batches {
     sources: Vec<Source>,
     files_done: usize,

@@ -14,6 +14,7 @@ use tideline_model::{DocId, Snapshot, Write};
 use super::batches::{Batches, ImportPosition};
 use crate::data::Remote;
 
+/// The file that records how far an import has come, so that it can resume.
 pub struct ProgressFile {
     path: PathBuf,
     note: SavedProgress,

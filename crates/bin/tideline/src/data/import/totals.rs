@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use tideline_files::BadRecord;
 use tideline_model::{Digest, DocId};
 
+/// Counts the records that an import has accepted and rejected.
 pub struct Totals {
     pub good: u64,
     pub rejected: u64,

@@ -99,7 +99,8 @@ async fn archived_search(folder: &Path, serve: &Serve) -> SearchResponse {
 #[tokio::test]
 async fn an_archive_with_anything_changed_added_or_missing_fails() {
     let (folder, serve) = Serve::in_new_folder().await;
-    let (folder, reply) = (folder.path(), archived_search(folder.path(), &serve).await);
+    let folder = folder.path();
+    let reply = archived_search(folder, &serve).await;
     let forged = |edit, care| {
         let copy = tempfile::tempdir().unwrap();
         copy_folder(&folder.join("archive"), copy.path());

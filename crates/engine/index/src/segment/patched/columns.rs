@@ -44,6 +44,7 @@ pub(super) struct Cache {
     last_asked: Option<(usize, PatchedColumns)>,
 }
 
+/// What the patched column of one attribute is built from.
 pub(super) struct Source<'a> {
     pub segment: &'a Segment,
     pub name: &'a str,

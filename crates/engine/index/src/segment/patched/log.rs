@@ -24,6 +24,7 @@ pub(crate) fn logged_bytes(operation: &Operation) -> usize {
     ENTRY_BYTES + VALUE_BYTES * operation.values()
 }
 
+/// The patches that have been applied to one segment's documents.
 #[derive(Default)]
 pub(super) struct Log {
     /// The sum of [`logged_bytes`] over all entries.
