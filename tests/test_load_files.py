@@ -142,6 +142,12 @@ def test_a_byte_that_is_not_utf8_spoils_only_its_record(cluster, name):
     assert "--encoding" in rejects()[0]["reason"]
 
 
+def test_a_record_whose_text_file_is_missing_is_set_aside_with_its_id(cluster, name):
+    Path("in.csv").write_text("BegBates,Text Path\nA-1,gone.txt\nA-2,one,too many\n")
+    cluster.run("import", name, "in.csv", "--create", "--rejects=rejects.jsonl")
+    assert [reject["id"] for reject in rejects()] == ["A-1", None]
+
+
 def test_an_exported_load_file_imports_as_the_same_documents(cluster, name):
     cluster.run("import", name, *production("utf-8"))
     Path("out").mkdir()

@@ -118,6 +118,11 @@ def test_pandas_times_are_read_from_a_frame_and_from_parquet(cluster, unit):
         assert attributes == [{"sent": "1969-12-31T23:59:59.999Z"}, {}]
 
 
+def test_parquet_with_an_unsupported_compression_is_refused_with_advice(cluster, mail):
+    pd.DataFrame({"id": ["a"]}).to_parquet("in.parquet", compression="gzip")
+    assert "write it again with snappy" in cluster.refuse("import", mail.name, "in.parquet")
+
+
 @pytest.fixture
 def coded(cluster):
     """Two families that mention a bid. The attachment of the first is privileged."""

@@ -36,6 +36,8 @@ pub struct Rows {
     /// Where the last row began.
     line: u64,
     columns: Vec<String>,
+    id_column: String,
+    last_id: Option<String>,
     text_column: String,
     text_files: TextFiles,
     /// A second handle to the file that is being read. It shares the position, which shows the progress.
@@ -60,6 +62,8 @@ impl Rows {
             table,
             line: 0,
             columns: options.columns.clone(),
+            id_column: String::new(),
+            last_id: None,
             text_column: String::new(),
             text_files: TextFiles::beside(path, options.text_root.as_deref(), encoding)?,
             total_bytes: file.metadata()?.len(),
@@ -69,6 +73,7 @@ impl Rows {
             rows.columns = rows.next_row()?.context("it is empty")?.context("its header")?;
         }
         let fields = resolve_columns(&options.fields, &rows.columns, schema)?;
+        rows.id_column = fields.id.clone();
         rows.text_column = fields.text.clone();
         Ok((rows, fields))
     }
@@ -99,9 +104,11 @@ impl Rows {
         }
     }
 
-    fn record(&self, cells: Vec<String>) -> Result<Record> {
+    fn record(&mut self, cells: Vec<String>) -> Result<Record> {
         let expected = self.columns.len();
         ensure!(cells.len() == expected, "it has {} fields, but there are {expected} columns", cells.len());
+        let id_place = self.columns.iter().position(|column| *column == self.id_column);
+        self.last_id = id_place.map(|place| cells[place].clone()).filter(|id| !id.is_empty());
         let mut record = Record::new();
         for (column, mut cell) in self.columns.iter().zip(cells).filter(|(_, cell)| !cell.is_empty()) {
             let is_path_column = || ["path", "link"].iter().any(|end| normalized(column).ends_with(end));
@@ -116,7 +123,12 @@ impl Rows {
 
 impl Records for Rows {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
+        self.last_id = None;
         Ok(self.next_row()?.map(|cells| self.record(cells?)))
+    }
+
+    fn last_id(&self) -> Option<String> {
+        self.last_id.clone()
     }
 
     fn place(&self) -> String {

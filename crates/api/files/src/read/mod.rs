@@ -41,6 +41,11 @@ trait Records: Send {
     /// How much of the source has been read, from 0 to 1.
     fn fraction_read(&self) -> f64;
 
+    /// The id of the last record, for a format that can know it even if the record is bad.
+    fn last_id(&self) -> Option<String> {
+        None
+    }
+
     /// Counts the records that are left. That may use them up.
     fn count(&mut self) -> Result<u64> {
         let mut records = 0;
@@ -120,7 +125,7 @@ impl Reader {
                 let id = untyped.id.clone();
                 self.admit(untyped).map_err(|reason| self.bad_record(Some(id), &reason))
             }
-            Err(reason) => Err(self.bad_record(None, &reason)),
+            Err(reason) => Err(self.bad_record(self.records.last_id(), &reason)),
         }))
     }
 

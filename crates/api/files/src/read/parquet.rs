@@ -5,7 +5,8 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use parquet::basic::{LogicalType, TimeUnit};
+use parquet::basic::{Compression, LogicalType, TimeUnit};
+use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
@@ -31,6 +32,7 @@ impl Rows {
     /// An unnamed index is only a row's old number, and is left out unless it is named in `fields`.
     pub fn open(path: &Path, mut fields: Fields) -> Result<(Self, Fields)> {
         let file = SerializedFileReader::new(File::open(path)?)?;
+        check_compression(file.metadata())?;
         let metadata = file.metadata().file_metadata();
         let schema = metadata.schema();
         let total = metadata.num_rows().try_into()?;
@@ -66,6 +68,17 @@ impl Rows {
         };
         row.get_column_iter().map(column).collect()
     }
+}
+
+/// The library would only say that a feature was disabled when it was compiled.
+fn check_compression(metadata: &ParquetMetaData) -> Result<()> {
+    for column in metadata.row_groups().iter().flat_map(|group| group.columns()) {
+        match column.compression() {
+            Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_) => {}
+            _ => bail!("its compression is not supported; write it again with snappy, zstd or none"),
+        }
+    }
+    Ok(())
 }
 
 /// A timestamp without a zone is taken for UTC.

@@ -11,6 +11,7 @@ use super::condition::attribute;
 use super::families::Families;
 use super::query::FilterArguments;
 use crate::connection::ConnectionArguments;
+use crate::table::counted;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -80,7 +81,7 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, connection 
             "choose the documents either by their ids, or with --where, --match, --term-list or --filter"
         ),
     };
-    println!("patched {count} documents by write {snapshot}");
+    println!("patched {} by write {snapshot}", counted(count, "document"));
     Ok(())
 }
 

@@ -10,6 +10,8 @@ use anyhow::{Context, Result, anyhow};
 use tideline_files::BadRecord;
 use tideline_model::{Digest, DocId};
 
+use crate::table::counted;
+
 /// Counts the records that an import has accepted and rejected.
 pub struct Totals {
     pub good: u64,
@@ -61,13 +63,13 @@ impl Totals {
 
     /// A sentence that says what happened to the records.
     pub fn describe(&self) -> String {
-        let mut shares = vec![format!("{} documents", self.documents())];
+        let mut shares = vec![counted(self.documents(), "document")];
         if self.replaced() > 0 {
             shares.push(format!("{} replaced by a later record with the same id", self.replaced()));
         }
         if let Some((path, _)) = self.rejects.as_ref().filter(|_| self.rejected > 0) {
             shares.push(format!("{} set aside in {}", self.rejected, path.display()));
         }
-        format!("{} records: {}", self.records(), shares.join(", "))
+        format!("{}: {}", counted(self.records(), "record"), shares.join(", "))
     }
 }
