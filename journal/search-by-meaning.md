@@ -25,3 +25,19 @@ batch as embedded. At worst a document is then replaced by itself.
 `tests/test_meaning.py` serves WordLlama, a real static model whose weights come in its PyPI package. Three questions each find the one message
 that shares no word of substance with them. The same endpoint is made to hang, hang up, and answer with too many vectors, wrong dimensions and huge numbers.
 Ollama, Text Embeddings Inference and vLLM themselves have not been tried.
+
+## A real transformer broke the import
+
+We also tried all-MiniLM-L6-v2 by hand, served by `scripts/serve-model` on one core of a very busy machine, with the tutorial's 6,296 documents.
+It embeds three to five emails a second, where WordLlama embeds all of them in 15 seconds.
+
+**The first import loaded nothing.** Four batches each sent 32 texts at once, so a call waited about 25 s, and the node gave up after 20. The
+model went on working on the abandoned calls, so each retry waited longer still. After two minutes the import failed.
+
+A longer timeout would only have moved the limit, and would have made searches wait as long for a dead model. Small calls of a fixed
+size would slow down a GPU. So the importer now sizes each call by the time that the last one took, and aims at two seconds. The same import
+then ended after 30 minutes without a warning. A search by sentence took 50 to 200 ms, and its receipt reran after the model was stopped.
+
+We read the top five subjects for four sentences, which is no measure of quality. MiniLM did clearly better on one: all five of its hits for
+"an official abroad needs help moving millions out of the country" looked like advance-fee frauds, against two or three of WordLlama's. The tests keep
+WordLlama, because MiniLM needs PyTorch and would take longer than all other tests together.
