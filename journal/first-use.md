@@ -76,6 +76,9 @@ same production from each. These stumbles were mended:
 | The results of a search by meaning showed only `From:` and `To:` lines. | They show the subject. |
 | The console couldn't leave a tag out, write a load file, or rerun an export's receipts. | It can. |
 
+We then followed the finished tutorial from a clean clone with a release build, and every step printed what it shows. The build took
+43 minutes of CPU on an overloaded machine, and the tutorial's commands under a minute.
+
 These remain: `import` doesn't say how many messages have no readable date, and a purge ends the receipts that counted the purged document.
 
 ## Containers
