@@ -204,6 +204,13 @@ mod tests {
     }
 
     #[test]
+    fn a_facet_holds_the_keys_of_its_top_and_no_others() {
+        let mut facet = FacetCount::new(Facet::Top(2), TallySizes { commonest: 3, page: 3 });
+        facet.take(&[Tally { counts: Counts::from_iter([("a", 1), ("bb", 2), ("cccc", 3)]), withheld: 0 }]);
+        assert_eq!(facet.key_bytes(), "bb".len() + "cccc".len());
+    }
+
+    #[test]
     fn a_long_tail_is_not_fetched() {
         let shard: Shard = (1..1000).map(|value| (value, 10_000 / value as u64)).collect();
         assert_eq!(count(&[shard.clone(), shard], 3).1, 2);

@@ -122,6 +122,11 @@ fn related_clauses_are_collected_from_the_inside_out_and_each_once() {
     assert_eq!(filter.related_fingerprint(), fingerprint);
 }
 
+#[test]
+fn the_limit_on_bytes_leaves_room_for_the_most_families_with_usual_ids() {
+    const { assert!(Related::MAX_BYTES / Related::MAX_VALUES >= 64) };
+}
+
 fn amend(remove: &[&str], add: &[&str]) -> Operation {
     Operation::Amend { remove: words(remove), add: words(add) }
 }
@@ -200,6 +205,12 @@ fn equal_edits_of_a_write_are_validated_and_stored_once() {
     let mut regained: Vec<_> = groups.into_iter().flat_map(PatchGroup::into_changes).collect();
     regained.sort_by_key(|change| change.id().clone());
     assert_eq!(regained, patches);
+}
+
+#[test]
+fn a_patchs_digest_depends_on_its_salt() {
+    let patch = Patch::new("a".into(), edit("tags", Operation::Unset));
+    assert_ne!(Patch { salt: Salt([1; 16]), ..patch.clone() }.content_digest(), patch.content_digest());
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use tideline_corpus::Limits;
 use tideline_index::{Settings, SortedPage, View};
 use tideline_model::{
-    Counts, Document, Filter, Matching, Period, Sort, SortKey, Tally, TallyColumn, TallyQuery,
-    TallySelection, TallySource, TextQuery, Value,
+    Counts, Document, Expandable, Filter, Matching, Pattern, Period, Sort, SortKey, Tally, TallyColumn,
+    TallyQuery, TallySelection, TallySource, TextQuery, Value,
 };
 use tideline_postings::{Pacer, run_steps};
 use tideline_reference::passes;
@@ -146,6 +146,28 @@ fn a_tally_counts_only_documents_that_the_ranking_matches() {
             let found = tally(view, query, "custodian", None, TallySelection::Commonest(1_000));
             assert_eq!(found.counts, Counts::from_iter(expected));
         }
+    });
+}
+
+#[test]
+fn a_tally_of_tokens_counts_the_documents_that_hold_each() {
+    for_many_views(|world, view, _| {
+        let mut expected = BTreeMap::<Vec<u8>, u64>::new();
+        for document in world.history.live(view.snapshot()) {
+            for token in std::collections::BTreeSet::from_iter(&document.tokens)
+                .into_iter()
+                .filter(|it| it.starts_with('b'))
+            {
+                *expected.entry(Value::key_of_keyword(token)).or_default() += 1;
+            }
+        }
+        let source =
+            TallySource::Tokens(Expandable { attribute: None, pattern: Pattern::Wildcard("b*".into()) });
+        let columns =
+            vec![TallyColumn { source, period: None, selection: TallySelection::Commonest(u32::MAX) }];
+        let query = TallyQuery { columns, ..TallyQuery::default() };
+        let tallies = run_steps(view.tally(&query, &mut Pacer::default(), &|| false), &|| false).unwrap();
+        assert_eq!(tallies[0].counts, Counts::from_iter(expected));
     });
 }
 
