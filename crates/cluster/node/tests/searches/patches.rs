@@ -140,6 +140,11 @@ async fn a_repeated_patch_by_filter_gets_its_first_answer_even_if_it_could_not_b
 #[tokio::test(start_paused = true)]
 async fn a_patch_by_filter_sets_a_limited_number_of_values_in_all() {
     let (_cluster, node) = node_with_mail().await;
+    let half = Value::Keywords(vec![String::new(); Value::MAX_KEYWORDS / 2]);
+    write(&node, ANYONE, Vec::from_iter((0..38).map(|number| upsert(&number.to_string(), "m1"))))
+        .await
+        .unwrap();
+    assert_eq!(patch_m1(&node, ANYONE, setting("tags", half), None).await.unwrap().1, 40);
     // 513 documents with 65,536 values each are just over the limit of 2^25.
     let more = Vec::from_iter((0..511).map(|number| upsert(&number.to_string(), "m1")));
     write(&node, ANYONE, more).await.unwrap();

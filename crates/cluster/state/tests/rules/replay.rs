@@ -40,3 +40,17 @@ fn todays_types_keep_every_field_of_the_old_ones() {
     let back: Fixture = convert_by_name(&converted()).unwrap();
     assert!(postcard::to_stdvec(&back).unwrap() == FIXTURE);
 }
+
+/// The fixture has the commands that gave a collection of one replica a second and began to add a third, and
+/// the state that they made, as the first program of cluster version 3 encoded them.
+#[test]
+fn a_log_of_version_3_makes_the_state_that_it_made() {
+    let (commands, expected): (Vec<Command>, ClusterState) =
+        tideline_codec::decode(include_bytes!("../fixtures/log-version-3")).unwrap();
+    let mut state = ClusterState::default();
+    for (index, command) in (1..).zip(commands) {
+        state.apply(state.position_of(index), &command).unwrap();
+    }
+    assert_eq!(state, expected);
+    assert_eq!(expected.collection("cases").unwrap().replicas_at_creation, Some(1));
+}

@@ -132,5 +132,6 @@ fn the_log_of_patches_counts_as_memory() {
     let before = shard.heap_bytes();
     apply(&shard, 2, Change::Patch(amendment(&[], &["same"; 60_000])));
     shard.checkpoint().unwrap();
-    assert!(shard.heap_bytes() > before + 60_000 * 8, "{} after {before}", shard.heap_bytes());
+    let bytes_per_value = (shard.heap_bytes() - before) / 60_000;
+    assert!((8..100).contains(&bytes_per_value), "{bytes_per_value}");
 }
