@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -50,6 +51,30 @@ def eventually(what, probe):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
     return value
+
+
+@contextmanager
+def requests_that_must_not_fail(cases, answer):
+    """Three clients write and search until the block ends, and then none of their writes may be missing."""
+    is_over = threading.Event()
+
+    def work(name):
+        written = 0
+        while not is_over.is_set():
+            cases.write([{"id": f"{name}-{written}", "custodian": name}])
+            written += 1
+            assert cases.search(filter={"eq": {"custodian": name}}, count=True).count == written
+            assert cases.search(text="price", snapshot=answer.snapshot).hits == answer.hits
+        return written
+
+    before = cases.ranking().count
+    with ThreadPoolExecutor() as pool:
+        workers = [pool.submit(work, name) for name in "abc"]
+        try:
+            yield
+        finally:
+            is_over.set()
+    assert cases.ranking().count == before + sum(worker.result() for worker in workers)
 
 
 @contextmanager

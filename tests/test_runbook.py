@@ -5,14 +5,12 @@ import json
 import os
 import shutil
 import signal
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 import tideline
-from support import PATIENCE_S, SCHEMA, Cluster, corpus, eventually
+from support import PATIENCE_S, SCHEMA, Cluster, corpus, eventually, requests_that_must_not_fail
 
 
 def load(cluster, name="cases", **settings):
@@ -167,27 +165,11 @@ def test_a_restore_into_a_new_cluster(tmp_path):
 
 def test_an_upgrade_one_node_at_a_time_fails_no_request(own_cluster):
     cases, answer = load(own_cluster)
-    is_over = threading.Event()
-
-    def work(name):
-        written = 0
-        while not is_over.is_set():
-            cases.write([{"id": f"{name}-{written}", "custodian": name}])
-            written += 1
-            assert cases.search(filter={"eq": {"custodian": name}}, count=True).count == written
-            assert cases.search(text="price", snapshot=answer.snapshot).hits == answer.hits
-        return written
-
-    with ThreadPoolExecutor() as pool:
-        workers = [pool.submit(work, name) for name in "abc"]
-        try:
-            for index in range(3):
-                own_cluster.stop(index, signal.SIGTERM)
-                own_cluster.start(index)
-                own_cluster.wait_until_ready()
-        finally:
-            is_over.set()
-    assert cases.ranking().count == 100 + sum(worker.result() for worker in workers)
+    with requests_that_must_not_fail(cases, answer):
+        for index in range(3):
+            own_cluster.stop(index, signal.SIGTERM)
+            own_cluster.start(index)
+            own_cluster.wait_until_ready()
 
 
 def test_on_sigterm_a_node_closes_its_port_and_finishes_what_it_has_begun(own_cluster):

@@ -4,15 +4,12 @@ import hashlib
 import json
 import os
 import subprocess
-import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 import tideline
-from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually
+from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually, requests_that_must_not_fail
 
 NO_HISTORY = 3
 
@@ -36,30 +33,6 @@ def status(cluster, index=0):
 def install(cluster, index, program):
     cluster.install(index, program)
     cluster.wait_until_ready()
-
-
-@contextmanager
-def requests_that_must_not_fail(cases, answer):
-    """Three clients write and search until the block ends, and then none of their writes may be missing."""
-    is_over = threading.Event()
-
-    def work(name):
-        written = 0
-        while not is_over.is_set():
-            cases.write([{"id": f"{name}-{written}", "custodian": name}])
-            written += 1
-            assert cases.search(filter={"eq": {"custodian": name}}, count=True).count == written
-            assert cases.search(text="price", snapshot=answer.snapshot).hits == answer.hits
-        return written
-
-    before = cases.ranking().count
-    with ThreadPoolExecutor() as pool:
-        workers = [pool.submit(work, name) for name in "abc"]
-        try:
-            yield
-        finally:
-            is_over.set()
-    assert cases.ranking().count == before + sum(worker.result() for worker in workers)
 
 
 def searches(cases):

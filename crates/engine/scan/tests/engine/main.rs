@@ -3,4 +3,5 @@ mod matching;
 mod prefixes;
 mod running;
 mod sharing;
+mod sorted;
 mod twin;

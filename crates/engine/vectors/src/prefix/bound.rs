@@ -202,3 +202,62 @@ fn total(sums: [f32; SUMS]) -> f64 {
     let half = |sums: &[f32]| sums.iter().map(|&sum| f64::from(sum)).sum::<f64>();
     half(&sums[..SUMS / 2]) + half(&sums[SUMS / 2..])
 }
+
+/// The margins for rounding have so much to spare that no vector we could find needs them whole. So these tests
+/// check each of them against the argument at the top of this file.
+#[cfg(test)]
+mod tests {
+    use bytemuck::Zeroable;
+
+    use super::*;
+
+    /// Whether `found` is `wanted`, or that rounded up.
+    fn is_rounded_up(found: f32, wanted: f64) -> bool {
+        (wanted..=wanted * (1.0 + 2f64.powi(-22))).contains(&found.into())
+    }
+
+    #[test]
+    fn a_rows_measures_have_each_margin() {
+        let values = vec![0.0; PLANE_DIMENSIONS];
+        let row = Rotated { along: -3.0, whole: 5_000.0, rest: 4.0, skew: 7e-6, values };
+        let mut measures = StripeMeasures::zeroed();
+        encode_row(Isa::best(), &row, 0.125, 0, &mut measures, [StripePlane::zeroed()].iter_mut());
+        let slack = 2.0 * 7e-6 + 5_000.0 * 2f64.powi(-28) + 3.0 * 2f64.powi(-18);
+        assert!(is_rounded_up(measures[Measure::Slack as usize][0], slack));
+        assert!(is_rounded_up(measures[Measure::Lost as usize][0], 0.125 * 4.0));
+    }
+
+    /// It is coded without loss, so that only the margins are left.
+    fn coded_query() -> CodedQuery {
+        const DIMENSIONS: usize = 2 * PLANE_DIMENSIONS;
+        let basis = Basis::new(&[0.0; DIMENSIONS], |row, column| f32::from(row == column));
+        let mut query = [0.0; DIMENSIONS];
+        query[0] = 127.0;
+        CodedQuery::new(Isa::best(), &query, &basis)
+    }
+
+    #[test]
+    fn the_factors_of_the_rough_bound_have_each_margin() {
+        let query = coded_query();
+        let factor = |measure: Measure| query.rough.factors[measure as usize];
+        let margin = 2f64.powi(-18);
+        assert!(is_rounded_up(factor(Measure::Lost), query.rest * (1.0 + margin)));
+        assert!(is_rounded_up(factor(Measure::Slack), query.whole * (1.0 + margin)));
+        let kept = f64::from(factor(Measure::Kept)) / (query.rest * margin);
+        assert!((5.0..5.1).contains(&kept), "{kept}");
+    }
+
+    #[test]
+    fn the_close_bounds_have_each_margin() {
+        let mut query = coded_query();
+        query.rest = 3.0;
+        query.whole = 5.0;
+        query.close.lost = 2f64.powi(-16);
+        let for_kept = 2f32.powi(-16) + 3.0 * 2f32.powi(-17);
+        for (measure, factor) in [(Measure::Lost, 3.0), (Measure::Kept, for_kept), (Measure::Slack, 5.0)] {
+            let mut measures = StripeMeasures::zeroed();
+            measures[measure as usize][0] = 4.0;
+            assert_eq!(query.close_bounds(&measures, [].iter(), 0), [-4.0 * factor, 4.0 * factor]);
+        }
+    }
+}
