@@ -15,6 +15,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [`related`](related.md): families across shards, a set that the proof binds, and a hash table that lost.
 - [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.
 - [Many shards on one node](many-shards.md): views without futures, endings in batches, and cache misses that remain.
+- [The CPU of the default mix](cpu-of-the-default-mix.md): a profile, too many threads, the price of HTTP/2, and why the benchmark did not rise.
 
 ## Scanning one shard
 
