@@ -30,6 +30,7 @@ different things in different crates. Each word now has one meaning.
 | | a recovering voter's floor | `RecoveryTarget` |
 | | `Ask`, `Report`, `Memory` (`Doubtful`, `Sound`) | `RecoveryRequest`, `VoterReport`, `Integrity` (`Unverified`, `Verified`) |
 | | `Doubt`, deafness, heir, peace | `Suspicion`, `AppendPause`, successor, grace period |
+| | the leader's repair loop | `Controller`. Only a search's second round is now called a repair |
 | `replication` | `Budget`, `Shares`, `Loan` | `InFlightLimit`, `PeerLimits`, `Charge` |
 | | roster, room, turns | `ReplicaTable`, `SpaceReservations`, `WorkLimits` |
 | | `Follower`, `Tally`, `Share`, `Stretch` | `ReplicaDriver`, `QuorumTracker`, `ShardChanges`, `HistoryRange` |

@@ -2,9 +2,9 @@
 
 from playwright.sync_api import expect
 
-from support import PATIENCE_S
+from support import TIMEOUT_S
 
-expect.set_options(timeout=PATIENCE_S * 1000)
+expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
 def control(page, name):

@@ -22,7 +22,7 @@ import tideline
 ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = os.environ.get("TIDELINE_PROGRAM", str(ROOT / "target/debug/tideline"))
 #: Far beyond what anything takes, so that only a hang reaches it.
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 WORDS = "price fixing bid rigging draft memo gas pipeline audit lunch".split()
 SCHEMA = {"dimensions": 8, "attributes": {"custodian": "keyword", "date": "integer", "privileged": "boolean"}}
@@ -46,7 +46,7 @@ def corpus(size):
 
 
 def eventually(what, probe):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (value := probe()):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
@@ -85,7 +85,7 @@ def demo(*flags):
             yield next(line for line in child.stdout if "TIDELINE_URL=" in line).split("=")[-1].strip()
         finally:
             child.terminate()
-            child.communicate(timeout=PATIENCE_S)
+            child.communicate(timeout=TIMEOUT_S)
 
 
 class Cluster:
@@ -102,7 +102,7 @@ class Cluster:
         self.env = {"TIDELINE_URL": ",".join(self.urls), "TIDELINE_KEY": self.key, "TIDELINE_CA": self.ca}
         self.trust = ssl.create_default_context(cafile=self.ca)
         headers = {"Authorization": f"Bearer {self.key}"}
-        self.http = httpx.Client(headers=headers, verify=self.trust, trust_env=False, timeout=PATIENCE_S)
+        self.http = httpx.Client(headers=headers, verify=self.trust, trust_env=False, timeout=TIMEOUT_S)
 
     def __enter__(self):
         return self
@@ -111,7 +111,7 @@ class Cluster:
         for child in self._children:
             child.terminate()
         for child in self._children:
-            child.wait(PATIENCE_S)
+            child.wait(TIMEOUT_S)
 
     def client(self, urls=None, **options):
         return tideline.Client(urls or self.urls, **{"key": self.key, "ca": self.ca} | options)
@@ -123,14 +123,14 @@ class Cluster:
     def run(self, *words):
         """What a command that must succeed prints."""
         child = self.spawn(*words)
-        output, errors = child.communicate(timeout=PATIENCE_S)
+        output, errors = child.communicate(timeout=TIMEOUT_S)
         assert child.returncode == 0, errors
         return output
 
     def refuse(self, *words):
         """What a command that must fail says."""
         child = self.spawn(*words)
-        output, errors = child.communicate(timeout=PATIENCE_S)
+        output, errors = child.communicate(timeout=TIMEOUT_S)
         assert child.returncode == 1, output + errors
         return errors
 
@@ -138,7 +138,7 @@ class Cluster:
         """Returns once its last thread has ended, and so has let go of its folder."""
         with open(os.pidfd_open(self.nodes[index]["pid"])) as process:
             signal.pidfd_send_signal(process.fileno(), how)
-            assert select.select([process], [], [], PATIENCE_S)[0], "the node did not end"
+            assert select.select([process], [], [], TIMEOUT_S)[0], "the node did not end"
 
     def wipe(self, index):
         shutil.rmtree(self.nodes[index]["data"])

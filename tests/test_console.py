@@ -10,7 +10,7 @@ import pytest
 from playwright.sync_api import expect
 
 from browsing import downloaded, search, settled, shown
-from support import PATIENCE_S, corpus, demo
+from support import TIMEOUT_S, corpus, demo
 
 MARKUP = '<img src=x onerror="window.ran = true"><script>window.ran = true</script>'
 
@@ -19,7 +19,7 @@ MARKUP = '<img src=x onerror="window.ran = true"><script>window.ran = true</scri
 def visit(browser):
     """Opens a node's console with its key. A script error or a request to elsewhere fails the test."""
     context, faults = browser.new_context(ignore_https_errors=True), []
-    context.set_default_timeout(PATIENCE_S * 1000)
+    context.set_default_timeout(TIMEOUT_S * 1000)
 
     def visit(cluster, collection=None):
         page, url = context.new_page(), cluster.urls[0]

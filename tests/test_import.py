@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from support import PATIENCE_S, SCHEMA, Proxy, corpus
+from support import SCHEMA, TIMEOUT_S, Proxy, corpus
 
 
 def save(name, records):
@@ -134,14 +134,14 @@ def test_killed_with_writes_unanswered_it_resumes_and_writes_each_once(cluster, 
             written.append((request["upsert"][0]["id"], answer["snapshot"]))
             if request["upsert"][0]["id"] >= "D00100" and not is_killed.is_set():
                 is_stuck.set()
-                is_killed.wait(PATIENCE_S)
+                is_killed.wait(TIMEOUT_S)
                 return None
         return answer
 
     with Proxy(cluster, withhold) as proxy:
         command = ["import", empty.name, "in.jsonl", "--batch-size=10", "--json", "--url", proxy.url]
         child = cluster.spawn(*command)
-        assert is_stuck.wait(PATIENCE_S)
+        assert is_stuck.wait(TIMEOUT_S)
         child.kill()
         child.wait()
         is_killed.set()

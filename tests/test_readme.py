@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from support import PATIENCE_S, PROGRAM, ROOT, demo
+from support import PROGRAM, ROOT, TIMEOUT_S, demo
 
 
 @pytest.fixture(scope="module")
@@ -24,7 +24,7 @@ def examples(language, url):
 def test_the_shell_examples_run(url):
     env = os.environ | {"PATH": f"{Path(PROGRAM).parent}:{os.environ['PATH']}", "TIDELINE_URL": url}
     script = ["bash", "-e", "-c", examples("sh", url)]
-    said = subprocess.check_output(script, env=env | {"no_proxy": "*"}, text=True, timeout=PATIENCE_S)
+    said = subprocess.check_output(script, env=env | {"no_proxy": "*"}, text=True, timeout=TIMEOUT_S)
     assert '"id":"HRB-' in said
     assert "\nVERIFIED" in said
     assert "ABC-001" in Path("hits.csv").read_text()

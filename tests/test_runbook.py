@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import tideline
-from support import PATIENCE_S, SCHEMA, Cluster, corpus, eventually, requests_that_must_not_fail
+from support import SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
 
 
 def load(cluster, name="cases", **settings):
@@ -179,7 +179,7 @@ def test_on_sigterm_a_node_closes_its_port_and_finishes_what_it_has_begun(own_cl
     own_cluster.wait_until_ready()
     address, begun = own_cluster.urls[0].split("//")[1], []
     for verb, body in [("write", b'{"upsert": [{"id": "last"}]}'), ("search", b'{"count": true}')]:
-        connection = http.client.HTTPSConnection(address, context=own_cluster.trust, timeout=PATIENCE_S)
+        connection = http.client.HTTPSConnection(address, context=own_cluster.trust, timeout=TIMEOUT_S)
         headers = {"Authorization": f"Bearer {own_cluster.key}", "Content-Length": str(len(body))}
         connection.request("POST", f"/v1/collections/cases/{verb}", body[:5], headers)
         begun.append((connection, body[5:]))
@@ -195,5 +195,5 @@ def test_on_sigterm_a_node_closes_its_port_and_finishes_what_it_has_begun(own_cl
         answer = json.load(response)
         assert response.status == 200, answer
     assert answer["count"] == 101
-    assert node.wait(PATIENCE_S) == 0
+    assert node.wait(TIMEOUT_S) == 0
     assert cases.ranking().count == 101

@@ -12,7 +12,7 @@ import pytest
 from playwright.sync_api import expect
 
 from browsing import control, downloaded, search, settled, shown
-from support import PATIENCE_S, PROGRAM, ROOT
+from support import PROGRAM, ROOT, TIMEOUT_S
 
 TUTORIAL = (ROOT / "docs/tutorial.md").read_text()
 #: Each block of commands, with the block of output that follows it, if there is one.
@@ -30,7 +30,7 @@ def serving(command):
             yield re.search(r"http://[\d.:]+", child.stdout.readline())[0]
         finally:
             child.terminate()
-            child.communicate(timeout=PATIENCE_S)
+            child.communicate(timeout=TIMEOUT_S)
 
 
 def run(commands, url):
@@ -40,7 +40,7 @@ def run(commands, url):
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
-        timeout=PATIENCE_S,
+        timeout=TIMEOUT_S,
     )
 
 
@@ -94,7 +94,7 @@ def test_the_tutorial_runs_and_prints_what_it_shows(url):
 def test_the_browser_makes_the_same_sample_and_production(url, browser):
     follow(steps_with("tideline import", "cat > terms.txt"), url)
     with browser.new_page() as page:
-        page.set_default_timeout(PATIENCE_S * 1000)
+        page.set_default_timeout(TIMEOUT_S * 1000)
         page.goto(url)
         report_terms(page)
         tag_the_hits(page)

@@ -16,7 +16,7 @@ ROOT = Path(__file__).resolve().parents[2]
 # A node checkpoints 20 s after a write at the latest, and merges after that.
 CHECKPOINT_SECONDS = 21
 RETURN_MEMORY_SECONDS = 6
-PATIENCE_SECONDS = 1800
+TIMEOUT_SECONDS = 1800
 IDLE_CORES = 0.05
 
 
@@ -39,7 +39,7 @@ def cpu_seconds(pid):
 
 
 def wait_until(is_done):
-    deadline = time.monotonic() + PATIENCE_SECONDS
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while not is_done():
         assert time.monotonic() < deadline, "waited too long"
         time.sleep(0.1)

@@ -83,8 +83,8 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
     app.metrics.end_request(method, route, began.elapsed(), error.map(|error| error.code));
     if route == SEARCH_ROUTE {
         match error {
-            None => app.node.env.traffic.record_success(began.elapsed()),
-            Some(error) if is_cluster_fault(error.code) => app.node.env.traffic.record_failure(),
+            None => app.node.env.recent_searches.record_success(began.elapsed()),
+            Some(error) if is_cluster_fault(error.code) => app.node.env.recent_searches.record_failure(),
             Some(_) => {}
         }
     }

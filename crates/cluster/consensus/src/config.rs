@@ -73,7 +73,7 @@ impl Default for Settings {
 
 impl Settings {
     /// Settings for tests, under which a few nodes, writes and seconds are enough to cause compaction,
-    /// relaying and repair.
+    /// relaying and rebalancing.
     pub fn small() -> Self {
         Self {
             raft_snapshot_entries: 16,

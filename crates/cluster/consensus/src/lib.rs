@@ -9,7 +9,7 @@
 //!   polls.
 //! - `liveness` is what a node knows about who leads and who is alive. That travels through the same tree.
 //! - `leader_requests` and `routes` take commits and reads to the leader.
-//! - `repair` is the leader's loop that moves votes and replicas off failed nodes.
+//! - `controller` is the leader's loop that moves votes and replicas off failed nodes.
 //!
 //! `docs/explanation/safety/voters.md` argues why no committed command is lost.
 
@@ -22,8 +22,8 @@ mod leader_requests;
 mod liveness;
 pub mod message;
 
+mod controller;
 pub mod recovery;
-mod repair;
 mod routes;
 mod state_machine;
 mod store;

@@ -85,10 +85,10 @@ impl Handler for Inbound {
     }
 
     fn frame(&self, from: NodeId, frame: Bytes) {
-        let door = Inbound { id: self.id, node: self.node.clone(), links: self.links.clone() };
+        let inbound = Inbound { id: self.id, node: self.node.clone(), links: self.links.clone() };
         tokio::spawn(async move {
-            door.cross(from, FRAME_HOP).await;
-            door.node.frame(from, frame);
+            inbound.cross(from, FRAME_HOP).await;
+            inbound.node.frame(from, frame);
         });
     }
 

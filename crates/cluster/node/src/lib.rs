@@ -44,7 +44,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Settings for tests, under which a few dozen small writes cause compaction, merges, copies and repair.
+    /// Settings for tests, under which a few dozen small writes cause compaction, merges, copies and moves.
     pub fn small() -> Self {
         Self {
             log: tideline_consensus::Settings::small(),

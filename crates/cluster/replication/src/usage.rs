@@ -37,7 +37,7 @@ impl Replication {
         for replica in self.replicas() {
             *collection_bytes.entry(replica.shard_ref.collection).or_default() += replica.stored_bytes();
         }
-        let traffic = self.env.traffic.summary();
+        let traffic = self.env.recent_searches.summary();
         NodeUsage {
             searches_per_second: traffic.searches_per_second,
             failures_per_second: traffic.failures_per_second,

@@ -21,7 +21,7 @@ mod credentials;
 mod idempotency;
 mod node;
 mod placement;
-mod repair;
+mod rebalance;
 mod replica_count;
 mod retention;
 mod rules;
@@ -36,6 +36,6 @@ pub use credentials::{ApiKey, SignerRecord};
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
-pub use repair::{Health, plan_moves, plan_voters};
+pub use rebalance::{Health, plan_moves, plan_voters};
 
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};

@@ -195,7 +195,7 @@ impl ValidatedAccessFilter<'_> {
                 | Filter::Exists(attribute) => _ = attributes.insert(attribute.clone()),
                 Filter::And(parts) | Filter::Or(parts) => rest.extend(parts),
                 Filter::Not(part) => rest.push(part),
-                _ => unreachable!("a wall tests only a document's own attributes"),
+                _ => unreachable!("an access filter tests only a document's own attributes"),
             }
         }
         attributes
@@ -227,7 +227,7 @@ impl ValidatedAccessFilter<'_> {
             Filter::And(parts) => parts.iter().all(|part| self.passes(part, document)),
             Filter::Or(parts) => parts.iter().any(|part| self.passes(part, document)),
             Filter::Not(part) => !self.passes(part, document),
-            Filter::Match(_) | Filter::Related(_) => unreachable!("a wall tests attributes only"),
+            Filter::Match(_) | Filter::Related(_) => unreachable!("an access filter tests attributes only"),
         }
     }
 

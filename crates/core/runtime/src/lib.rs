@@ -12,7 +12,7 @@ mod memory;
 mod memory_disk;
 mod pages;
 mod real_disk;
-mod traffic;
+mod recent_searches;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ pub use memory::{Memory, Purpose, available_memory_bytes};
 pub use memory_disk::{DiskFault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
-pub use traffic::{Traffic, TrafficSummary};
+pub use recent_searches::{RecentSearches, SearchSummary};
 
 /// Work on more bytes than this may outlast a short turn of the scheduler, so it goes in the long lane.
 const SHORT_TURN_BYTES: u64 = 256 << 10;
@@ -46,7 +46,7 @@ pub struct Env {
     /// Where background tasks report their errors.
     pub failures: Failures,
     /// The searches that the node has answered lately.
-    pub traffic: Traffic,
+    pub recent_searches: RecentSearches,
     rng: Arc<Mutex<ChaCha8Rng>>,
     /// Runs the CPU work of requests. Without one, that work runs on the threads for blocking work.
     scheduler: Option<Scheduler>,
@@ -72,7 +72,7 @@ impl Env {
             disk,
             memory: Memory::default(),
             failures: Failures::default(),
-            traffic: Traffic::default(),
+            recent_searches: RecentSearches::default(),
             rng,
             scheduler: None,
             simulated,

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 pub use cells::DateOrder;
 pub use fields::Fields;
-pub use propose::Proposal;
+pub use propose::ProposedSchema;
 use serde::Serialize;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{Document, Schema};

@@ -17,7 +17,7 @@ const LIST_NAMES: [&str; 5] = ["to", "cc", "bcc", "tags", "recipients"];
 const TEXT_NAMES: [&str; 2] = ["subject", "title"];
 
 /// What the sources need that a collection lacks.
-pub struct Proposal {
+pub struct ProposedSchema {
     pub dimensions: Option<u32>,
     pub attributes: BTreeMap<String, AttributeKind>,
 }
@@ -29,7 +29,7 @@ struct Candidates {
     has_long_value: bool,
 }
 
-impl Proposal {
+impl ProposedSchema {
     /// Bad records are passed over here. The import itself reports them.
     pub fn new(sources: &[Source], options: &Options, known: &Schema) -> Result<Self> {
         let mut proposal = Self { dimensions: None, attributes: BTreeMap::new() };

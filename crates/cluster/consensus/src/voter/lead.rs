@@ -1,5 +1,5 @@
 //! What a voter does while it leads: it proposes commands, confirms reads, issues announcements and runs the
-//! repair loop.
+//! controller.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep};
 
 use super::{HEARTBEAT_MS, Voter, metrics};
 use crate::context::Context;
+use crate::controller;
 use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER, Edition, Leader};
 use crate::message::{LeaderError, LeaderRequest};
-use crate::repair;
 use crate::state_machine::Raft;
 use crate::types::Proposal;
 
@@ -82,10 +82,7 @@ impl Voter {
     }
 
     async fn lead(&self, raft: &Raft, leader: Leader) {
-        tokio::join!(
-            self.keep_announcing(raft, leader),
-            repair::keep_repairing(&self.context, raft, &self.store)
-        );
+        tokio::join!(self.keep_announcing(raft, leader), controller::run(&self.context, raft, &self.store));
     }
 
     /// Issues the announcements, and hands over the lead if this node's disk fails.

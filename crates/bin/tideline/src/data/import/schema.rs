@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use tideline_client::{Client, CollectionSettings};
-use tideline_files::Proposal;
+use tideline_files::ProposedSchema;
 use tideline_model::Schema;
 
 use super::Arguments;
@@ -25,7 +25,7 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
         ensure!(fits, "{name} exists with another --model or --cluster-by, and neither can change");
     }
     let schema = known.clone().unwrap_or_default();
-    let proposal = Proposal::new(&arguments.sources()?, &arguments.options(), &schema)?;
+    let proposal = ProposedSchema::new(&arguments.sources()?, &arguments.options(), &schema)?;
     if !arguments.create {
         let proposed = described(&proposal);
         bail!(
@@ -53,13 +53,13 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
         nodes
             .with_retries(|node: Client| async move { node.add_attributes(name, added.clone()).await })
             .await?;
-        eprintln!("Added to {name}: {}", described(&Proposal { dimensions: None, attributes }));
+        eprintln!("Added to {name}: {}", described(&ProposedSchema { dimensions: None, attributes }));
     }
     Remote::open(&arguments.connection, name).await
 }
 
 /// Writes a proposal as the options of `tideline collection create`.
-fn described(proposal: &Proposal) -> String {
+fn described(proposal: &ProposedSchema) -> String {
     let spell = |(name, kind)| format!("{name}:{}", serde_json::json!(kind).as_str().unwrap_or_default());
     let attributes = proposal.attributes.iter().map(spell).collect::<Vec<_>>().join(",");
     // The names come from an untrusted file, and this line is meant to be pasted into a shell, so

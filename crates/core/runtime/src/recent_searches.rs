@@ -15,7 +15,7 @@ const WINDOW: Duration = Duration::from_secs(60);
 const MAX_SAMPLES: usize = 8192;
 
 #[derive(Clone, Default)]
-pub struct Traffic(Arc<Mutex<VecDeque<Sample>>>);
+pub struct RecentSearches(Arc<Mutex<VecDeque<Sample>>>);
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -25,7 +25,7 @@ struct Sample {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct TrafficSummary {
+pub struct SearchSummary {
     pub searches_per_second: f64,
     pub failures_per_second: f64,
     /// Of the searches that succeeded. `None` if there were none.
@@ -33,7 +33,7 @@ pub struct TrafficSummary {
     pub p99: Option<Duration>,
 }
 
-impl Traffic {
+impl RecentSearches {
     pub fn record_success(&self, latency: Duration) {
         self.record(Some(latency));
     }
@@ -50,7 +50,7 @@ impl Traffic {
         samples.push_back(Sample { ended: Instant::now(), latency });
     }
 
-    pub fn summary(&self) -> TrafficSummary {
+    pub fn summary(&self) -> SearchSummary {
         let mut samples = self.0.lock().clone();
         let now = Instant::now();
         samples.retain(|sample| now - sample.ended < WINDOW);
@@ -62,7 +62,7 @@ impl Traffic {
             let rank = (latencies.len() * percent).div_ceil(100);
             latencies.get(rank.checked_sub(1)?).copied()
         };
-        TrafficSummary {
+        SearchSummary {
             searches_per_second: samples.len() as f64 / seconds,
             failures_per_second: (samples.len() - latencies.len()) as f64 / seconds,
             median: percentile(50),
@@ -79,14 +79,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_summary_covers_the_last_minute() {
-        let traffic = Traffic::default();
-        traffic.record_success(Duration::from_secs(9));
+        let recent = RecentSearches::default();
+        recent.record_success(Duration::from_secs(9));
         advance(WINDOW).await;
-        assert_eq!(traffic.summary().median, None);
+        assert_eq!(recent.summary().median, None);
 
-        (1..=100).for_each(|ms| traffic.record_success(Duration::from_millis(ms)));
-        (0..20).for_each(|_| traffic.record_failure());
-        let summary = traffic.summary();
+        (1..=100).for_each(|ms| recent.record_success(Duration::from_millis(ms)));
+        (0..20).for_each(|_| recent.record_failure());
+        let summary = recent.summary();
         assert_eq!(summary.searches_per_second, 2.0);
         assert_eq!(summary.failures_per_second, 20.0 / 60.0);
         assert_eq!(summary.median, Some(Duration::from_millis(50)));
@@ -95,11 +95,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_busy_node_keeps_few_samples_and_still_knows_its_rate() {
-        let traffic = Traffic::default();
+        let recent = RecentSearches::default();
         for _ in 0..3 * MAX_SAMPLES {
-            traffic.record_failure();
+            recent.record_failure();
             advance(Duration::from_millis(1)).await;
         }
-        assert_eq!(traffic.summary().searches_per_second.round(), 1000.0);
+        assert_eq!(recent.summary().searches_per_second.round(), 1000.0);
     }
 }

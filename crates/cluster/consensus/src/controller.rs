@@ -1,4 +1,4 @@
-//! The leader's repair loop. Once a second it proposes the ticks that are due, and moves votes and replicas
+//! The leader's controller. Once a second it proposes the ticks that are due, and moves votes and replicas
 //! off nodes that are dead or leaving.
 //!
 //! Each round plans from the current cluster state alone, so a new leader takes over wherever the last one stopped.
@@ -24,7 +24,7 @@ const ROUND: Duration = Duration::from_secs(1);
 const CAUGHT_UP_ENTRIES: u64 = 256;
 
 /// What the loop remembers from one round to the next. It is lost with the lead, which only costs time.
-struct Repair<'a> {
+struct Controller<'a> {
     context: &'a Context,
     raft: &'a Raft,
     /// The cluster state's count of ticks, and when this leader first saw that count.
@@ -34,19 +34,19 @@ struct Repair<'a> {
     settled: Option<(Snapshot, BTreeMap<NodeId, Health>)>,
 }
 
-pub async fn keep_repairing(context: &Context, raft: &Raft, store: &Store) {
-    let mut repair = Repair { context, raft, ticked: (0, Instant::now()), settled: None };
+pub async fn run(context: &Context, raft: &Raft, store: &Store) {
+    let mut controller = Controller { context, raft, ticked: (0, Instant::now()), settled: None };
     loop {
         sleep(ROUND).await;
         if let Some(announcement) =
             context.liveness.recent_announcement(ROUND).filter(|_| store.failure().is_none())
         {
-            repair.round(&announcement).await;
+            controller.round(&announcement).await;
         }
     }
 }
 
-impl Repair<'_> {
+impl Controller<'_> {
     async fn round(&mut self, announcement: &Announcement) {
         let cluster_state = self.context.tail.cluster_state();
         let tick = self.tick(&cluster_state);
@@ -66,7 +66,7 @@ impl Repair<'_> {
     }
 
     fn report(&self, error: impl ToString) {
-        self.context.env.failures.report("repair", &Error::new(ErrorCode::NoQuorum, error.to_string()));
+        self.context.env.failures.report("controller", &Error::new(ErrorCode::NoQuorum, error.to_string()));
     }
 
     fn moves(&mut self, cluster_state: &ClusterState, announcement: &Announcement) -> Vec<Command> {
