@@ -20,6 +20,11 @@ const LONGEST_BASE_WAIT: f64 = 0.6;
 /// The least of a few waits may itself be mostly queueing, as when a flood meets a node that has just
 /// started. So the base wait is trusted by half after this many searches, and more with each further one.
 const SEARCHES_TO_TRUST_BASE: f64 = 4.0;
+/// A mean over a whole goal would admit a sudden overload in full until most of its searches were late. So a
+/// second mean remembers only this share of the goal. It includes this many imagined searches that did not
+/// wait, so that it counts only where many searches end.
+const LATEST_WAIT_MEMORY: f64 = 0.3;
+const LATEST_PRIOR_SEARCHES: f64 = 4.0;
 /// For how many latency goals refusals are remembered. All else is remembered for one.
 const REFUSAL_MEMORY_GOALS: f64 = 1.5;
 
@@ -28,6 +33,7 @@ pub(super) struct Load {
     served: FadingSum,
     refused: FadingSum,
     wait_seconds: FadingMean,
+    latest_wait_seconds: FadingMean,
     waits_measured: f64,
     /// What searches wait even when few are running, as on a slow network. No limit can shorten it.
     base_wait: Duration,
@@ -40,6 +46,7 @@ impl Load {
             served: FadingSum::new(goal, now),
             refused: FadingSum::new(goal.mul_f64(REFUSAL_MEMORY_GOALS), now),
             wait_seconds: FadingMean::new(goal, now),
+            latest_wait_seconds: FadingMean::new(goal.mul_f64(LATEST_WAIT_MEMORY), now),
             waits_measured: 0.0,
             base_wait: goal.mul_f64(LONGEST_BASE_WAIT),
         }
@@ -63,7 +70,9 @@ impl Load {
         }
         self.waits_measured += 1.0;
         // One search that was stuck for a minute must not outweigh hundreds that were prompt.
-        self.wait_seconds.add(wait.min(self.goal).as_secs_f64(), now);
+        let seconds = wait.min(self.goal).as_secs_f64();
+        self.wait_seconds.add(seconds, now);
+        self.latest_wait_seconds.add(seconds, now);
     }
 
     /// How many searches are served within one goal. A stall or an idle time says nothing about what the
@@ -77,8 +86,10 @@ impl Load {
         self.refused.value(now) / REFUSAL_MEMORY_GOALS / (self.served_per_goal(now) + 1.0)
     }
 
+    /// It rises quickly and falls slowly.
     pub fn mean_wait(&self, now: Instant) -> Duration {
-        Duration::from_secs_f64(self.wait_seconds.value(PRIOR_SEARCHES, now))
+        let latest = self.latest_wait_seconds.value(LATEST_PRIOR_SEARCHES, now);
+        Duration::from_secs_f64(self.wait_seconds.value(PRIOR_SEARCHES, now).max(latest))
     }
 
     /// How many times longer the queues behind `wait` could be before they take `target_share` of the time
@@ -94,9 +105,14 @@ impl Load {
     /// By Little's law, searches end within a time if no more are running than end in that time. The rate
     /// of a cluster that is not full understates what it can do, which the headroom makes up for.
     pub fn concurrency_for(&self, wait: Duration, target_share: f64, now: Instant) -> f64 {
-        let target = self.base_wait + self.queueing_target(target_share);
-        let ending_in_time = self.served_per_goal(now) * target.div_duration_f64(self.goal);
+        let ending_in_time =
+            self.served_per_goal(now) * self.target_wait(target_share).div_duration_f64(self.goal);
         ending_in_time.max(1.0) * self.headroom(wait, target_share)
+    }
+
+    /// The wait at which queues take `share` of the time that the base wait leaves of the goal.
+    pub fn target_wait(&self, share: f64) -> Duration {
+        self.base_wait + self.queueing_target(share)
     }
 
     fn queueing_target(&self, share: f64) -> Duration {

@@ -22,7 +22,7 @@ const QUEUEING_TARGET: f64 = 0.7;
 const QUEUEING_TARGET_WHILE_SHEDDING: f64 = 0.4;
 /// So many searches may always run in the whole cluster, however slow they are.
 const LEAST_SEARCHES: usize = 16;
-/// No more than so many run in the whole cluster, unless more than that end within a lease. Otherwise
+/// No more than so many run in the whole cluster, unless more than that end within a goal. Otherwise
 /// hundreds of coordinators would each take in a flood before any of them had measured a wait.
 const UNPROVEN_SEARCHES: f64 = 1600.0;
 /// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
@@ -32,6 +32,9 @@ const LEASE_GOALS: u32 = 2;
 /// A queue is an overload once the backlog's lateness, times how long the queue has lasted, passes this. Both
 /// count in goals. So a large excess is shed at once, and a small one only if it stays.
 const LATENESS_TOLERANCE: f64 = 0.5;
+/// A few waiting searches may only be behind one that is costly. So a queue is not judged until its searches
+/// but the first, times the goals that it has lasted, come to this.
+const LEAST_EVIDENCE: f64 = 1.5;
 /// If no search ends for a whole goal, the cluster has stalled. For this many goals afterwards, a backlog of
 /// up to as many goals' work is no overload.
 const STALL_GRACE_GOALS: u32 = 4;
@@ -169,10 +172,9 @@ impl<W> Policy<W> {
 
     /// How many searches may be running ahead of this account's next one.
     fn search_limit(&self, account: Account, now: Instant) -> f64 {
-        let wait = self.load.mean_wait(now).max(self.usage.mean_wait(account, now));
-        let concurrency = self.load.concurrency_for(wait, self.queueing_target(now), now);
-        let ending_in_a_lease = self.load.served_per_goal(now) * f64::from(LEASE_GOALS);
-        let most = ending_in_a_lease.max(UNPROVEN_SEARCHES / self.coordinators as f64);
+        let concurrency =
+            self.load.concurrency_for(self.wait_of(account, now), self.queueing_target(now), now);
+        let most = self.load.served_per_goal(now).max(UNPROVEN_SEARCHES / self.coordinators as f64);
         (concurrency * self.usage.limit_factor(account, now)).min(most).max(self.least_searches() as f64)
     }
 
@@ -186,7 +188,7 @@ impl<W> Policy<W> {
 
     fn may_wait(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
         match demand {
-            Demand::Read => !self.is_shedding(now) && !self.has_standing_queue(now),
+            Demand::Read => !self.is_shedding(now) && !self.has_standing_queue(account, now),
             Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
         }
     }
@@ -196,20 +198,26 @@ impl<W> Policy<W> {
     }
 
     /// Whether the queue of searches is too long, for too long, to be a burst or the remains of a stall.
-    /// It must have lasted a whole goal, since it takes that long to measure the rate after a rise in load.
-    fn has_standing_queue(&self, now: Instant) -> bool {
-        // As in CoDel, a single item is no queue. It may only be behind one costly search.
-        let Some(since) = self.reads.backlogged_since.filter(|_| self.reads.waiting.total() > 1) else {
-            return false;
-        };
+    fn has_standing_queue(&self, account: Account, now: Instant) -> bool {
+        let Some(since) = self.reads.backlogged_since else { return false };
         let lasted_goals = (now - since).div_duration_f64(self.goal);
+        if f64::from(self.reads.waiting.total() - 1) * lasted_goals < LEAST_EVIDENCE {
+            return false;
+        }
+        // Until the cluster is full, the rate says little about how soon it could serve the backlog.
+        let is_full = self.wait_of(account, now) > self.load.target_wait(QUEUEING_TARGET_WHILE_SHEDDING);
         let backlog = f64::from(self.reads.running.total() + self.reads.waiting.total());
-        let lateness_goals = backlog / self.load.served_per_goal(now) - 1.0;
         let is_left_by_stall = self.last_stall.is_some_and(|stall| {
             now < stall.seen_at + self.goal * STALL_GRACE_GOALS
                 && backlog <= stall.served_per_goal * f64::from(STALL_GRACE_GOALS)
         });
-        !is_left_by_stall && lasted_goals > 1.0 && lateness_goals * lasted_goals > LATENESS_TOLERANCE
+        let lateness_goals = backlog / self.load.served_per_goal(now) - 1.0;
+        is_full && !is_left_by_stall && lateness_goals * lasted_goals > LATENESS_TOLERANCE
+    }
+
+    /// The wait that this account's next search can expect once it runs.
+    fn wait_of(&self, account: Account, now: Instant) -> Duration {
+        self.load.mean_wait(now).max(self.usage.mean_wait(account, now))
     }
 
     fn look_for_stall(&mut self, now: Instant) {
