@@ -50,6 +50,7 @@ fn a_user_who_floods_the_cluster_is_the_one_who_is_refused() {
         assert_eq!(outcomes[0].missed(), 0);
         // It gets what the others leave. Those of its searches that came before any had to wait are late.
         let served = outcomes[1].served_after_ms.len();
+        println!("{served} served and {} in time, at a capacity of {capacity}", outcomes[1].in_time());
         assert!(served as f64 > 10.0 * capacity / 4.0 && outcomes[1].in_time() > served / 2, "{served}");
     });
 }
@@ -71,6 +72,7 @@ fn an_overload_is_served_at_capacity_refused_promptly_and_leaves_no_trace() {
             let overload = cluster.run(15, &[lawyers(times * capacity)]).remove(0);
             let served = overload.in_time() as f64 / 15.0 / capacity;
             let refused_within = percentile(&overload.refused_after_ms, 90);
+            println!("{times} times: {served:.2} served, nine in ten refusals within {refused_within} ms");
             assert!(served > 0.85 && refused_within < 50, "{times} times: {served}, {refused_within} ms");
             assert_undisturbed(&cluster.run(5, &[lawyers(capacity / 2.0)])[0]);
         }
