@@ -53,6 +53,10 @@ struct Peer {
     weight: Weight,
     /// How many shards this coordinator has asked it about, and has no answer for yet.
     in_flight: u32,
+    /// How many of its open attempts have been overtaken by the median node of their rounds.
+    overdue: u32,
+    /// Since when it has been overdue and said nothing. Other searches then avoid it before any round ends.
+    quiet_since: Option<Instant>,
     /// How many milliseconds after a round's median node it tends to answer, and when that was computed.
     lateness: Option<(f32, Instant)>,
 }
@@ -70,6 +74,13 @@ impl Peer {
     fn lateness(&self, now: Instant) -> f32 {
         let faded = |(ms, at): (f32, Instant)| ms / (now - at).div_duration_f32(LATENESS_HALVES_IN).exp2();
         self.lateness.map_or(0.0, faded)
+    }
+
+    fn load_score(&self, now: Instant) -> f32 {
+        // Half of the nodes are overdue in every round. Moving shards for that alone would make scans less shared.
+        let quiet = self.quiet_since.map(|since| now - since).filter(|&quiet| quiet >= GRACE);
+        let quiet_ms = quiet.unwrap_or_default().as_secs_f32() * 1e3;
+        FRAMES_SCORE + self.in_flight as f32 + self.lateness(now).max(quiet_ms)
     }
 
     /// `draw` is random, from 0 up to 1.
@@ -113,7 +124,7 @@ impl Peers {
             let seems_alive = seems_alive(node);
             to_check.extend((seems_alive && peer.begin_check(now)).then_some(node));
             let health = if seems_alive { peer.health(draw_for(node, random), now) } else { Health::Down };
-            NodeStatus { health, load: FRAMES_SCORE + peer.in_flight as f32 + peer.lateness(now) }
+            NodeStatus { health, load: peer.load_score(now) }
         };
         (nodes.iter().map(status_of).collect(), to_check)
     }
@@ -131,8 +142,10 @@ impl Peers {
     }
 
     pub fn heard_from(&self, node: NodeId) {
-        if let Some(peer) = self.known.lock().get_mut(&node).filter(|peer| peer.is_silent) {
-            peer.is_silent = false;
+        let mut peers = self.known.lock();
+        let Some(peer) = peers.get_mut(&node) else { return };
+        peer.quiet_since = peer.quiet_since.map(|_| Instant::now());
+        if std::mem::take(&mut peer.is_silent) {
             self.spoke.notify_waiters();
         }
     }
@@ -176,6 +189,17 @@ impl Peers {
         for (node, change) in changes {
             let peer = peers.entry(node).or_default();
             peer.in_flight = peer.in_flight.saturating_add_signed(change);
+        }
+    }
+
+    /// Changes the number of overdue attempts of each of `nodes`.
+    pub fn count_overdue(&self, nodes: impl IntoIterator<Item = NodeId>, change: i32) {
+        let mut peers = self.known.lock();
+        let now = Instant::now();
+        for node in nodes {
+            let peer = peers.entry(node).or_default();
+            peer.overdue = peer.overdue.saturating_add_signed(change);
+            peer.quiet_since = (peer.overdue > 0).then(|| peer.quiet_since.unwrap_or(now));
         }
     }
 

@@ -53,10 +53,18 @@ impl<'a> Stragglers<'a> {
         if attempt.open_shards == 0 && (number as usize) < self.first {
             attempt.took = Some(self.began.elapsed());
             self.ended += 1;
-            if self.median.is_none() && 2 * self.ended >= self.first {
+            if self.median.is_some() {
+                self.peers.count_overdue([node], -1);
+            } else if 2 * self.ended >= self.first {
                 self.median = attempt.took;
+                self.peers.count_overdue(self.unanswered(), 1);
             }
         }
+    }
+
+    /// The nodes of the attempts that the round began with, and that are still open.
+    fn unanswered(&self) -> impl Iterator<Item = NodeId> {
+        self.attempts[..self.first].iter().filter(|it| it.took.is_none()).map(|it| it.node)
     }
 
     /// Whether several nodes were asked, and most have yet to answer. Then the cause is not one of them.
@@ -91,6 +99,7 @@ impl Drop for Stragglers<'_> {
         let open = self.attempts.iter().filter(|attempt| attempt.open_shards > 0);
         self.peers.count_in_flight(open.map(|attempt| (attempt.node, -attempt.open_shards)));
         if let Some(median) = self.median {
+            self.peers.count_overdue(self.unanswered(), -1);
             // A node that was asked alone has no others to be compared with.
             self.peers.note_round(median, self.times().filter(|_| self.first > 1));
         }
@@ -132,6 +141,7 @@ mod tests {
         assert_eq!(loads(), [11.0, 11.0, 11.0, 10.0]);
         (0..2).for_each(|attempt| round.answered(NodeId(attempt), attempt));
         tokio::time::advance(Duration::from_millis(40)).await;
+        assert_eq!(loads(), [10.0, 10.0, 51.0, 10.0]);
         drop(round);
         assert_eq!(loads(), [10.0, 10.0, 20.0, 10.0]);
     }
