@@ -4,7 +4,9 @@
     boolean.py WORK --baseline OLD/target/release/tideline
 
 Searches go one at a time, to a node with one shard. Tideline's times include HTTP and signing the receipt, and the
-row `nothing` shows how long those take. tantivy runs inside the process that times it. The engines take turns.
+row `nothing` shows how long those take. tantivy runs inside the process that times it, on a second pass over the
+same searches. The column `new's scan` is measured in the same way: it is the node's own time for the scan, on a second
+pass. The engines take turns.
 All counts must agree, and so must the two programs' hits and score bits. WORK keeps the indexes for the next run.
 """
 
@@ -122,6 +124,12 @@ def time_tideline(node, requests):
     return ms, [(answer.get("count"), answer["hits"]) for answer in map(json.loads, replies)]
 
 
+def time_scans(node, requests):
+    with connect(node) as connection:
+        replies = [send(connection, "POST", COLLECTION + "/search", it | {"profile": True}) for it in requests]
+    return sum(json.loads(reply)["profile"]["ms"]["scan"] for reply in replies) / len(requests)
+
+
 def time_tantivy(tools, cores, row, searches):
     file = tools.work / "searches.json"
     file.write_text(json.dumps([{"form": row.form, "words": it, "count": row.wanted == "count"} for it in searches]))
@@ -136,10 +144,12 @@ def measure(name, tools, nodes, texts, options):
     for number in range(options.rounds):
         dice = random.Random(f"{name} {number}")
         searches = [draw(row, texts, dice) for _ in range(row.searches)]
+        requests = [request_for(row, words) for words in searches]
         answers = {}
         for engine, node in nodes.items():
-            ms, answers[engine] = time_tideline(node, [request_for(row, words) for words in searches])
+            ms, answers[engine] = time_tideline(node, requests)
             times.setdefault(engine, []).append(ms)
+        times.setdefault("new's scan", []).append(time_scans(nodes["new"], requests))
         assert all(it == answers["new"] for it in answers.values()), f"{name}: the programs disagree"
         if row.form != "near" and row.wanted != "listed":
             ms, found = time_tantivy(tools, options.cores, row, searches)
