@@ -18,7 +18,7 @@ use crate::crates_in;
 use crate::layers::LAYERS;
 
 /// The crates that still have cycles. This list should only ever shrink.
-const EXEMPT: &[&str] = &["codec", "scan", "sim"];
+const EXEMPT: &[&str] = &["codec", "sim"];
 
 /// The segments of a path such as `segment::rows`. The crate's root has none.
 type ModulePath = Vec<String>;

@@ -20,9 +20,11 @@ const SEGMENT_DOCUMENTS: u64 = 250_000;
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let argument = |place| std::env::args().nth(place).unwrap_or_default();
-    let (shape, documents) = (argument(2).parse().expect("a shape"), argument(3).parse().expect("a number"));
+    let shape = argument(2).parse().expect("a shape");
+    let documents = argument(3).parse().expect("a number");
     let corpus = Corpus::new(Settings { shape, documents, words: 50, ..Settings::default() });
-    let (view, engine) = (load(&corpus, argument(1))?, Engine::new(argument(4).parse().expect("threads")));
+    let view = load(&corpus, argument(1))?;
+    let engine = Engine::new(argument(4).parse().expect("threads"));
     let matter = Filter::In { attribute: "matter".into(), values: vec![Value::Keyword("m018".into())] };
     let dates = Filter::Range { attribute: "date".into(), min: 15_000, max: 15_036 };
     let filters = [("all", None), ("1% by matter", Some(matter)), ("1% by date", Some(dates))];
@@ -34,7 +36,8 @@ async fn main() -> Result<()> {
                 if line.contains(&argument(5)) {
                     let query = |number| query(&corpus, &view, kind, number, filter.clone(), limit);
                     let queries = (0..searches).map(query).collect::<Result<_>>()?;
-                    let (start, cpu_before) = (Instant::now(), cpu_time());
+                    let start = Instant::now();
+                    let cpu_before = cpu_time();
                     run(&engine, &view, queries, together).await?;
                     let [wall, cpu] =
                         [start.elapsed(), cpu_time() - cpu_before].map(|all| all / searches as u32);
@@ -56,14 +59,16 @@ async fn run(engine: &Engine, view: &View, queries: Vec<ShardQuery>, together: u
         if running.len() == together {
             running.join_next().await.expect("some run").expect("none panics")?;
         }
-        let (engine, view) = (engine.clone(), view.clone());
+        let engine = engine.clone();
+        let view = view.clone();
         running.spawn(async move { engine.search(view, query, Arc::new(NoAdvice)).await.map(drop) });
     }
     running.join_all().await.into_iter().collect()
 }
 
 fn load(corpus: &Corpus, folder: String) -> Result<View> {
-    let (schema, documents) = (corpus.schema(), corpus.settings().documents);
+    let schema = corpus.schema();
+    let documents = corpus.settings().documents;
     let disk = Arc::new(RealDisk::open(folder.into()).expect("a folder"));
     let shard = ShardStore::open(disk, "shard", schema.clone(), Default::default())?;
     for first in (shard.applied().0..documents).step_by(SEGMENT_DOCUMENTS as usize) {

@@ -12,7 +12,7 @@ use tideline_index::Selection;
 use tideline_model::{Ranking, Result, ShardQuery};
 use tideline_postings::{DocSet, Matcher, Pacer, Steps};
 
-use crate::Settings;
+use crate::settings::Settings;
 use crate::shards::Shards;
 
 /// A step takes about 0.2 ms.
@@ -30,9 +30,9 @@ pub struct Passing {
 }
 
 pub enum Progress {
-    /// So many more turns could begin at once. If none, other threads have the rest in hand.
+    /// This many more turns could begin at once. If it is 0, other threads are doing all that is left.
     Turns(usize),
-    /// For each segment. Only one turn returns this.
+    /// The result for each segment. Only one turn returns this.
     Done(Vec<Passing>),
 }
 
@@ -41,7 +41,7 @@ pub struct Filtering {
     paused: Mutex<Vec<Worker>>,
 }
 
-/// It ends with the result if it did the last task.
+/// A worker that does the last task ends with the result, and any other with `None`.
 type Worker = Steps<Result<Option<Vec<Passing>>>>;
 
 struct Shared {
@@ -105,7 +105,8 @@ impl Filtering {
 
 impl Shared {
     async fn work(self: Arc<Self>) -> Result<Option<Vec<Passing>>> {
-        let (segments, pace) = (self.shards.segments()?, &mut Pacer::default());
+        let segments = self.shards.segments()?;
+        let pace = &mut Pacer::default();
         let filter = self.query.filter.as_ref().expect("without a filter there are no workers");
         while let Some(task) = self.begin_task(segments.len()) {
             let mut state = match task {
@@ -116,7 +117,8 @@ impl Shared {
                     state
                 }
                 Task::Stretch(mut stretch) => {
-                    let (postings, documents) = (segments[stretch.segment].postings(), stretch.documents);
+                    let postings = segments[stretch.segment].postings();
+                    let documents = stretch.documents;
                     stretch.documents = match stretch.are_candidates {
                         true => stretch.matcher.confirm(postings, documents, pace).await?,
                         false => stretch.matcher.candidates(postings, documents, pace).await?,

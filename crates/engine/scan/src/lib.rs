@@ -2,7 +2,7 @@
 //!
 //! An [`Engine`] turns a query into a `Job`. The job's `Plan` cuts the shard into slices, which the
 //! scheduler's threads take in `Turns`. The code for each ranking scores a slice and offers documents
-//! to a `Collector`, which decides what is withheld, and so answers for the floor.
+//! to a `Collector`, which decides what is withheld, and so is responsible for the floor.
 //!
 //! Before there is a plan, `Filtering` finds the documents that pass the filter, also in turns. For the
 //! best few by text or by id it leaves positions unread, and `Confirming` reads only those that matter.
@@ -11,23 +11,17 @@
 //! codes once for all of them. What the codes cannot rule out waits on the job's `Shortlist`, and
 //! is `rescore`d as late as possible. A search with a large k keeps that list short by `speculation`.
 
-mod collector;
-mod confirming;
 mod engine;
 mod filtering;
 mod job;
-mod listing;
 mod plan;
-mod rescore;
+mod settings;
 mod shards;
 mod shared_scans;
 mod shortlist;
-mod sorted;
 mod speculation;
-mod sum;
-mod sweep;
-mod text;
 mod top;
 mod turns;
 
-pub use engine::{Engine, Settings};
+pub use engine::Engine;
+pub use settings::Settings;

@@ -5,7 +5,6 @@ use tideline_model::score::Bm25;
 use tideline_model::{Error, Ranking, Result, ShardQuery, Sort, TextQuery};
 use tideline_postings::DocSet;
 
-use crate::confirming::Confirming;
 use crate::filtering::Passing;
 use crate::shards::Shards;
 
@@ -17,25 +16,23 @@ const GOLDEN_STEP: u32 = 0x9e37_79b9;
 pub struct Plan {
     /// In the order of their positions.
     pub slices: Vec<Slice>,
-    /// In all slices.
+    /// The number of documents in all slices.
     pub documents: u64,
     pub bm25: Bm25,
-    /// If there is one, the slices hold only candidates for the filter, and it scans them.
-    pub confirming: Option<Confirming>,
 }
 
 /// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
 #[derive(Clone)]
 pub struct Slice {
     pub segment: u32,
-    /// Those that the snapshot holds and the filter passes. Never empty.
+    /// The documents that the snapshot holds and the filter passes. Never empty.
     pub passing: DocSet,
     pub documents: u32,
     pub position: ScanPosition,
 }
 
 impl Slice {
-    /// Of the ordinals within its bounds.
+    /// The share of the ordinals within its bounds that pass.
     pub fn share_passing(&self) -> f64 {
         f64::from(self.documents) / self.passing.bounds().len() as f64
     }
@@ -62,11 +59,11 @@ impl Plan {
     /// `passing` has an entry for each segment.
     pub fn new(shards: &Shards, query: &ShardQuery, slice_rows: u32, passing: Vec<Passing>) -> Result<Self> {
         shards.views.iter().try_for_each(|view| check_shape(view, query))?;
-        let confirming = Confirming::new(&passing);
+        let is_confirmed = passing.iter().all(|it| it.unconfirmed.is_none());
         let span = match query.ranking {
             Ranking::Vector(_) | Ranking::Sum { .. } | Ranking::Sorted(Sort::Sample(_)) => slice_rows,
             Ranking::Sorted(Sort::By { .. }) => u32::MAX,
-            Ranking::Listing if confirming.is_none() => u32::MAX,
+            Ranking::Listing if is_confirmed => u32::MAX,
             Ranking::Listing | Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
         };
         let mut slices = Vec::new();
@@ -76,11 +73,11 @@ impl Plan {
                 Slice { segment, documents: passing.len(), passing, position }
             }));
         }
-        // Not by identity too: that is an address, and the simulation must replay.
+        // Ties are not broken by the segment's identity, since that is an address and the simulation must replay.
         slices.sort_by_key(|slice| slice.position.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
         let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
-        Ok(Self { slices, documents, bm25, confirming })
+        Ok(Self { slices, documents, bm25 })
     }
 }
 

@@ -1,11 +1,12 @@
-//! Lets vector searches of the same rows share one sweep of them. No IO: the caller brings the time.
+//! Lets vector searches of the same rows share one pass over them. It does no IO, and the caller supplies the time.
 //!
-//! A search *joins* by waiting at each of its slices. In its own turns it *leads*: it takes the slices
-//! that it still lacks, and with each one those who wait there, whatever their filter or snapshot. So
-//! the longer searches wait for their turns, the more of them share a sweep, and the less each costs.
+//! A search *joins* by registering as waiting at each of its slices. In its own turns it *leads*: it sweeps
+//! the slices that it still lacks, and each sweep also serves the other searches that wait there, whatever
+//! their filter or snapshot. So the longer searches wait for their turns, the more of them share a sweep, and
+//! the less each costs.
 //!
-//! Left at that, sweeps for one or two searches would use every core that is free. So while searches
-//! overlap, a new one is *held* for a moment, which keeps the fetching of rows to a share of the cores.
+//! With nothing more, sweeps for one or two searches would use every free core. So while searches overlap, a
+//! new one is *held* for a moment, which limits the fetching of rows to a share of the cores.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -47,18 +48,18 @@ pub struct SharedScans {
     waiting: HashMap<ScanPosition, Vec<(MemberId, usize)>>,
     joined: u64,
     held: Vec<(MemberId, Instant)>,
-    /// By then the sweeps so far have been paid for out of [`FETCH_SHARE`].
-    paid_at: Instant,
-    /// The most members lately, and when.
+    /// Until this time, the sweeps so far have used up the CPU budget that [`FETCH_SHARE`] allows.
+    budget_free_at: Instant,
+    /// The highest number of members lately, and when it was seen.
     peak: (usize, Instant),
 }
 
 struct Member {
     job: Arc<Job>,
-    /// For each slice of its plan.
+    /// For each slice of its plan, whether that has yet to be swept for it.
     lacks: Vec<bool>,
     lacking: usize,
-    /// The slice that it led to last.
+    /// The slice that it last swept as a leader.
     cursor: Option<usize>,
 }
 
@@ -70,12 +71,12 @@ impl SharedScans {
             waiting: HashMap::new(),
             joined: 0,
             held: Vec::new(),
-            paid_at: now,
+            budget_free_at: now,
             peak: (0, now),
         }
     }
 
-    /// The job's plan has at least one slice.
+    /// The job's plan must have at least one slice.
     pub fn join(&mut self, job: Arc<Job>, now: Instant) -> (MemberId, Joined) {
         let id = MemberId(self.joined);
         self.joined += 1;
@@ -85,16 +86,17 @@ impl SharedScans {
         }
         let lacking = slices.len();
         self.members.insert(id, Member { job, lacks: vec![true; lacking], lacking, cursor: None });
-        // Clients who each wait for their last answer can't be joined by more than there are of them.
+        // If each client waits for one answer before it sends its next search, no more searches can come
+        // once all of the clients' are here. Holding this one would then gain nothing.
         let is_everyone_here = self.members.len() >= self.peak.0;
         if is_everyone_here || now > self.peak.1 + PEAK_MEMORY {
             self.peak = (self.members.len(), now);
         }
-        if now >= self.paid_at || is_everyone_here || self.members.len() >= MAX_QUERIES_PER_SWEEP {
+        if now >= self.budget_free_at || is_everyone_here || self.members.len() >= MAX_QUERIES_PER_SWEEP {
             return (id, Joined::Leads);
         }
         self.held.push((id, now));
-        (id, Joined::IsHeld((self.held.len() == 1).then_some(self.paid_at)))
+        (id, Joined::IsHeld((self.held.len() == 1).then_some(self.budget_free_at)))
     }
 
     /// The members that were held and have yet to be swept. Each now needs turns to lead in.
@@ -139,10 +141,11 @@ impl SharedScans {
     pub fn note_sweep(&mut self, searches: usize, began: Instant, now: Instant) {
         let fetching = FETCH_COST_IN_SEARCHES / (FETCH_COST_IN_SEARCHES + searches as f64);
         let cost = (now - began).mul_f64(fetching / (FETCH_SHARE * self.threads as f64));
-        self.paid_at = (self.paid_at.max(began) + cost).min(now + LONGEST_HOLD);
+        self.budget_free_at = (self.budget_free_at.max(began) + cost).min(now + LONGEST_HOLD);
     }
 
-    /// A leader begins where most wait, and goes round its plan from there, as those ahead of it do.
+    /// A leader begins at the slice where the most searches wait. It then goes round its plan in order, as the
+    /// earlier leaders do.
     fn next_position(&mut self, leader: MemberId) -> Option<ScanPosition> {
         let Member { job, lacks, cursor, .. } = self.members.get_mut(&leader)?;
         let slices = &job.plan().slices;

@@ -1,7 +1,7 @@
 //! The documents that their codes could not rule out, and whose vectors have not been read.
 //!
 //! Lower bounds raise a cutoff without any read: once `limit + 1` candidates surely score at least
-//! `threshold`, no document that surely scores less is kept. **The floor covers those** with no help.
+//! `threshold`, no document that surely scores less is kept. **The floor covers those** without being told.
 //! Each of the `limit + 1` is either withheld by some other cutoff, which is then at least `threshold`,
 //! or it is found. And if all are found, the limit withholds one, and the last hit is the floor.
 //!
@@ -38,12 +38,12 @@ impl Survivor {
 pub struct Shortlist {
     limit: usize,
     threshold: f32,
-    /// Up to this, `threshold` is only speculative.
+    /// Up to this value, `threshold` is only speculative.
     speculative_up_to: Option<f32>,
     /// In the order that they came in. Some may have fallen below `threshold` since they were pruned.
     survivors: Vec<Survivor>,
     pruned_len: usize,
-    /// Of distinct candidates, also those that were taken out for reading.
+    /// The highest lower bounds of distinct candidates, including those that were taken out for reading.
     lowers: Vec<f32>,
 }
 
@@ -54,7 +54,7 @@ impl Shortlist {
         Self { limit: limit as usize, threshold, speculative_up_to, survivors, pruned_len, lowers }
     }
 
-    /// One whose `threshold` proves nothing until it has risen above `speculative_up_to`.
+    /// A list whose `threshold` proves nothing until it has risen above `speculative_up_to`.
     pub fn speculative(limit: u32, threshold: f32, speculative_up_to: f32) -> Self {
         Self { speculative_up_to: Some(speculative_up_to), ..Self::new(limit, threshold) }
     }
@@ -122,12 +122,14 @@ impl Shortlist {
         let mut uppers: Vec<f32> = self.survivors.iter().map(|survivor| survivor.upper).collect();
         let first_left = nth_highest(&mut uppers, count);
         let mut ties = uppers[..count].iter().filter(|&&upper| upper == first_left).count();
-        let (mut best, mut taken) = (vec![self.survivors[0]; count + 1], 0);
+        let mut best = vec![self.survivors[0]; count + 1];
+        let mut taken = 0;
         keep(&mut self.survivors, |survivor| {
             let is_tie = survivor.upper == first_left && ties > 0;
             let is_taken = (survivor.upper > first_left) | is_tie;
             best[taken] = survivor;
-            (taken, ties) = (taken + usize::from(is_taken), ties - usize::from(is_tie));
+            taken += usize::from(is_taken);
+            ties -= usize::from(is_tie);
             !is_taken
         });
         self.pruned_len = self.survivors.len();
@@ -152,15 +154,16 @@ impl Shortlist {
     }
 }
 
-/// Counting from 0. The higher values end up before it. None is NaN.
+/// The value at this place from the top, counting from 0. The higher values end up before it. None may be NaN.
 pub fn nth_highest(values: &mut [f32], place: usize) -> f32 {
     *values.select_nth_unstable_by(place, |a, b| b.partial_cmp(a).unwrap_or(Ordering::Equal)).1
 }
 
-/// Like `retain`.
+/// Like `retain`, without a branch on whether an item is kept.
 #[inline]
 fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(T) -> bool) {
-    let (all, mut kept) = (items.as_mut_slice(), 0);
+    let all = items.as_mut_slice();
+    let mut kept = 0;
     for place in 0..all.len() {
         let item = all[place];
         all[kept] = item;
@@ -219,7 +222,8 @@ pub mod tests {
 
     #[test]
     fn a_list_is_pruned_whenever_it_has_doubled() {
-        let (mut waiting, mut prunings) = (Shortlist::new(10, 1.0), Vec::new());
+        let mut waiting = Shortlist::new(10, 1.0);
+        let mut prunings = Vec::new();
         for _ in 0..200 {
             waiting.append(list_of([(0.0, 1.0)]));
             prunings.push(waiting.pruned_len());

@@ -45,8 +45,8 @@ pub fn likely_hits(mean: f64) -> usize {
 impl Speculation {
     /// For a slice that would hold `expected_hits` if all were alike. `threshold` is a true cutoff.
     pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
-        let (is_off, kept) =
-            (self.is_suspended || expected_hits < MIN_EXPECTED_HITS, (FIRST_EXCESS * expected_hits) as u32);
+        let is_off = self.is_suspended || expected_hits < MIN_EXPECTED_HITS;
+        let kept = (FIRST_EXCESS * expected_hits) as u32;
         match self.lowest {
             Some(speculative) if !is_off && speculative > threshold => {
                 Shortlist::speculative(limit, speculative, speculative)

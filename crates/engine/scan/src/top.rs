@@ -72,8 +72,8 @@ impl Top {
         let usual = self.found.len().div_ceil(shards.views.len().max(1));
         let mut hits = Vec::from_iter(shards.views.iter().map(|_| Vec::with_capacity(usual + usual / 8)));
         for run in self.found.chunk_by(|a, b| a.segment == b.segment) {
-            let (segment, keys) =
-                (&segments[run[0].segment as usize], &mut hits[shards.owner(run[0].segment)]);
+            let segment = &segments[run[0].segment as usize];
+            let keys = &mut hits[shards.owner(run[0].segment)];
             for some in run.chunks(IDS_AT_ONCE) {
                 let ids = segment.ids(some.iter().map(|found| found.ordinal));
                 keys.extend(
@@ -93,7 +93,8 @@ impl Top {
         }
         let mut places = Vec::from_iter(self.found.iter().map(|found| found.score.descending()));
         let last = *places.select_nth_unstable(self.limit - 1).1;
-        let (mut kept, mut tied) = (0, Vec::new());
+        let mut kept = 0;
+        let mut tied = Vec::new();
         // Half are kept, so a branch would be guessed wrong half the time.
         for index in 0..self.found.len() {
             let found = self.found[index];

@@ -1,4 +1,4 @@
-//! Runs jobs as turns of the node's scheduler. Whoever lets go of a job last finishes it.
+//! Runs jobs as turns of the node's scheduler. The thread that drops the last reference to a job finishes it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -7,9 +7,8 @@ use parking_lot::Mutex;
 use tideline_scheduler::{Lane, RequestContext, Scheduler, Turn};
 use tokio::time::{Instant, sleep_until};
 
-use crate::job::{Job, Next};
+use crate::job::{Job, Next, sweep};
 use crate::shared_scans::{JobSlice, Joined, MemberId, SharedScans};
-use crate::sweep::sweep;
 
 /// A job that has used a whole turn, and has more that could run at once, wakes this many idle threads.
 /// Each of them does the same. So a lone search soon uses every core, and a busy node wakes none.
@@ -33,7 +32,7 @@ impl Turns {
     fn work(self: Arc<Self>, job: Arc<Job>, turn: &mut Turn) {
         loop {
             match guard(&job, || job.take_turn()) {
-                None | Some(Next::Turns(0)) => return let_go(job, turn),
+                None | Some(Next::Turns(0)) => return release_job(job, turn),
                 Some(Next::SharedScan) => return self.join(job, turn),
                 Some(Next::Turns(at_once)) if turn.is_over() => {
                     (0..self.helpers(job.lane(), at_once)).for_each(|_| self.submit(job.clone()));
@@ -52,7 +51,8 @@ impl Turns {
     }
 
     fn join(self: Arc<Self>, job: Arc<Job>, turn: &mut Turn) {
-        let (context, runtime) = (job.context.clone(), job.runtime.clone());
+        let context = job.context.clone();
+        let runtime = job.runtime.clone();
         let (member, joined) = self.shared_scans.lock().join(job, Instant::now());
         match joined {
             Joined::Leads => turn.continue_with(Lane::Batch, move |turn| self.lead(member, context, turn)),
@@ -77,7 +77,7 @@ impl Turns {
         loop {
             let unwanted = self.shared_scans.lock().leave_if_unwanted(member);
             if let Some(job) = unwanted {
-                return let_go(job, turn);
+                return release_job(job, turn);
             }
             let Some((participants, lacking)) = self.shared_scans.lock().next_sweep(member) else { return };
             self.sweep(participants, turn);
@@ -108,17 +108,17 @@ impl Turns {
         }
         turn.share_among(participants.iter().map(|(job, _)| &*job.context));
         self.shared_scans.lock().note_sweep(participants.len(), began, Instant::now());
-        participants.into_iter().chain(unwanted).for_each(|(job, _)| let_go(job, turn));
+        participants.into_iter().chain(unwanted).for_each(|(job, _)| release_job(job, turn));
         need_turns.into_iter().for_each(|job| self.submit(job));
     }
 }
 
-/// Where a panic unwinds, the job's other threads must not answer without this part.
+/// Fails the job if `work` panics, since its other threads must not answer without this part.
 fn guard<T>(job: &Job, work: impl FnOnce() -> T) -> Option<T> {
     catch_unwind(AssertUnwindSafe(work)).map_err(|_| job.abandon()).ok()
 }
 
-fn let_go(job: Arc<Job>, turn: &mut Turn) {
+fn release_job(job: Arc<Job>, turn: &mut Turn) {
     if let Some(job) = Arc::into_inner(job) {
         turn.count_time();
         _ = catch_unwind(AssertUnwindSafe(|| job.finish()));

@@ -59,7 +59,8 @@ pub async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, labe
     );
     let mut reported = std::mem::take(&mut *advisor.reported.lock());
     reported.sort_by(|a, b| b.cmp(a));
-    let (mut all, mut rest) = (case.all.hits.iter(), reported.iter());
+    let mut all = case.all.hits.iter();
+    let mut rest = reported.iter();
     let are_true = reported.iter().all(|&score| all.any(|key| key.score == score));
     assert!(are_true, "{label}: a report is false or repeated");
     let are_reported = answer.hits.iter().all(|hit| rest.any(|&score| score == hit.score));
@@ -116,12 +117,14 @@ async fn large_histories_with_enormous_documents() {
 
 #[tokio::test(start_paused = true)]
 async fn lifelike_corpora_in_several_blocks() {
-    let (engines, adversary) = (engines(), &mut Adversary::new(0));
+    let engines = engines();
+    let adversary = &mut Adversary::new(0);
     let documents = u64::from(BLOCK_ROWS) + 3000;
     for shape in [Shape::Plain, Shape::Hard] {
         let corpus =
             Corpus::new(tideline_corpus::Settings { seed: 1, documents, dimensions: 48, words: 12, shape });
-        let (schema, mut twin) = (corpus.schema(), Twin::new(&corpus.schema()));
+        let schema = corpus.schema();
+        let mut twin = Twin::new(&corpus.schema());
         for numbers in [0..documents - 500, documents - 1000..documents] {
             twin.write(&schema.validate_write(corpus.write(numbers)).unwrap());
         }
@@ -136,7 +139,9 @@ async fn lifelike_corpora_in_several_blocks() {
 #[tokio::test(start_paused = true)]
 async fn among_exact_duplicates_ids_decide() {
     let schema = Schema { dimensions: Some(3), metric: Metric::Dot, ..Schema::default() };
-    let (mut twin, vector, text) = (Twin::new(&schema), vec![0.3, -0.7, 0.1], TextQuery::new("same"));
+    let mut twin = Twin::new(&schema);
+    let vector = vec![0.3, -0.7, 0.1];
+    let text = TextQuery::new("same");
     for segment in 0..3 {
         let copy = |number: u32| {
             let id = format!("{}", number * 3 + segment).into();
@@ -155,7 +160,8 @@ async fn among_exact_duplicates_ids_decide() {
         vector: vector.clone(),
         weights: Weights { text: 1.0, vector: 2.0 },
     };
-    let (engines, adversary) = (engines(), &mut Adversary::new(0));
+    let engines = engines();
+    let adversary = &mut Adversary::new(0);
     for ranking in
         [Ranking::Listing, Ranking::Text(text), Ranking::Vector(vector), Ranking::Vector(vec![0.0; 3]), sum]
     {
@@ -175,12 +181,14 @@ async fn copies_of_a_vector_keep_their_own_text_scores() {
         (0..8).map(|_| rng.normal()).collect()
     };
     let copy = |number: u64| {
-        let (id, text) = (number.to_string().into(), if number % 7 < 3 { "word" } else { "" }.into());
+        let id = number.to_string().into();
+        let text = if number % 7 < 3 { "word" } else { "" }.into();
         Change::Upsert(Document { id, text, vector: Some(vector(number / 3)), ..Document::default() })
     };
     let mut twin = Twin::new(&schema);
     twin.write(&Write { changes: (0..12_000).map(copy).collect() });
-    let (engines, adversary) = ([Engine::new(1)], &mut Adversary::new(0));
+    let engines = [Engine::new(1)];
+    let adversary = &mut Adversary::new(0);
     for seed in 0..20 {
         let weights = Weights { text: 0.01 * (1 + seed) as f32, vector: 1.0 };
         let sum = Ranking::Sum { text: TextQuery::new("word"), vector: vector(!seed), weights };
@@ -193,10 +201,12 @@ async fn copies_of_a_vector_keep_their_own_text_scores() {
 #[tokio::test(start_paused = true)]
 async fn a_wrong_speculative_cutoff_loses_no_hit() {
     let schema = Schema { dimensions: Some(8), metric: Metric::Dot, ..Schema::default() };
-    let (mut twin, mut rng) = (Twin::new(&schema), SeededRng::new(&[0]));
+    let mut twin = Twin::new(&schema);
+    let mut rng = SeededRng::new(&[0]);
     let document = |number: usize| {
         let vector = (0..8).map(|i| rng.normal() + if i == number / 256 % 8 { 3.0 } else { 0.0 }).collect();
-        let (id, text) = (format!("{number:04}").into(), if rng.percent(30) { "word" } else { "" }.into());
+        let id = format!("{number:04}").into();
+        let text = if rng.percent(30) { "word" } else { "" }.into();
         Change::Upsert(Document {
             id,
             text,
@@ -205,9 +215,11 @@ async fn a_wrong_speculative_cutoff_loses_no_hit() {
         })
     };
     twin.write(&Write { changes: (0..4096).map(document).collect() });
-    let (engines, adversary) = (engines(), &mut Adversary::new(0));
+    let engines = engines();
+    let adversary = &mut Adversary::new(0);
     for number in 0..120 {
-        let (vector, text) = ((0..8).map(|_| rng.normal()).collect(), TextQuery::new("word"));
+        let vector = (0..8).map(|_| rng.normal()).collect();
+        let text = TextQuery::new("word");
         let ranking = match number % 2 {
             0 => Ranking::Vector(vector),
             _ => Ranking::Sum { text, vector, weights: Weights { text: 4.0, vector: 1.0 } },
@@ -229,9 +241,11 @@ async fn a_wrong_speculative_cutoff_loses_no_hit() {
 #[tokio::test(start_paused = true)]
 async fn a_second_block_is_summed_and_counted() {
     let schema = Schema { dimensions: Some(2), metric: Metric::Dot, ..Schema::default() };
-    let (mut twin, mut rng) = (Twin::new(&schema), SeededRng::new(&[0]));
+    let mut twin = Twin::new(&schema);
+    let mut rng = SeededRng::new(&[0]);
     let document = |number: u32| {
-        let (id, text) = (format!("{number:05}").into(), if rng.percent(30) { "word" } else { "" }.into());
+        let id = format!("{number:05}").into();
+        let text = if rng.percent(30) { "word" } else { "" }.into();
         // The best two are in different blocks, and are read together.
         let vector = match number {
             1 | BLOCK_ROWS => Some(vec![6.0, -8.0]),
@@ -240,7 +254,8 @@ async fn a_second_block_is_summed_and_counted() {
         Change::Upsert(Document { id, text, vector, ..Document::default() })
     };
     twin.write(&Write { changes: (0..BLOCK_ROWS + 2000).map(document).collect() });
-    let (vector, weights) = (vec![0.6, -0.8], Weights { text: 1.0, vector: 1.0 });
+    let vector = vec![0.6, -0.8];
+    let weights = Weights { text: 1.0, vector: 1.0 };
     let sum = Ranking::Sum { text: TextQuery::new("word"), vector: vector.clone(), weights };
     for (k, ranking) in [(1, Ranking::Vector(vector)), (500, sum)] {
         let case = twin.case(&Search { count: true, ..Search::top(k, ranking) }, Snapshot(1)).unwrap();
@@ -256,7 +271,8 @@ async fn a_shard_scores_by_the_statistics_of_the_whole_corpus() {
     let engines = engines();
     for seed in 0..40 {
         let adversary = &mut Adversary::new(seed);
-        let (mut whole, mut part) = (Twin::new(adversary.schema()), Twin::new(adversary.schema()));
+        let mut whole = Twin::new(adversary.schema());
+        let mut part = Twin::new(adversary.schema());
         let is_here = |id: &DocId| id.as_str().bytes().last().is_some_and(|byte| byte % 2 == 0);
         for _ in 0..12 {
             let mut write = adversary.write();

@@ -20,7 +20,8 @@ const DOCUMENTS: u64 = 6000;
 fn twin() -> Twin {
     let attributes = [("matter".to_owned(), AttributeKind::Integer)].into();
     let schema = Schema { attributes, cluster_by: Some("matter".into()), ..Schema::default() };
-    let (mut twin, mut rng) = (Twin::new(&schema), SeededRng::new(&[1]));
+    let mut twin = Twin::new(&schema);
+    let mut rng = SeededRng::new(&[1]);
     for numbers in [0..DOCUMENTS - 300, DOCUMENTS - 400..DOCUMENTS, 0..50] {
         let upsert = |number: u64| {
             let word = |rng: &mut SeededRng| match rng.below(400) {
@@ -44,7 +45,9 @@ fn matching(expression: &str) -> Filter {
 
 #[tokio::test(start_paused = true)]
 async fn the_best_few_are_those_of_all_that_match() {
-    let (twin, engines, adversary) = (twin(), engines(), &mut Adversary::new(0));
+    let twin = twin();
+    let engines = engines();
+    let adversary = &mut Adversary::new(0);
     let in_matter = Filter::In { attribute: "matter".into(), values: vec![Value::Integer(2)] };
     let filters = [
         matching("\"of the\""),

@@ -16,7 +16,8 @@ const WRITES: u64 = 5;
 
 /// Each seed is another model.
 fn corpus(seed: u64) -> Corpus {
-    let (documents, shape) = (4 * FILE_DOCUMENTS, Shape::Embedding);
+    let documents = 4 * FILE_DOCUMENTS;
+    let shape = Shape::Embedding;
     Corpus::new(tideline_corpus::Settings { seed, documents, dimensions: DIMENSIONS, words: 30, shape })
 }
 
@@ -40,7 +41,8 @@ fn spoil(mut write: Write, rng: &mut SeededRng) -> Write {
 
 /// The model changes with the third write. The fourth replaces documents, and the last stays in memory.
 fn twin() -> Twin {
-    let (mut twin, mut rng) = (Twin::new(&schema()), SeededRng::new(&[0]));
+    let mut twin = Twin::new(&schema());
+    let mut rng = SeededRng::new(&[0]);
     twin.write(&schema().validate_write(corpus(1).write(0..FILE_DOCUMENTS)).unwrap());
     for (model, first) in [(1, FILE_DOCUMENTS), (2, 2 * FILE_DOCUMENTS), (2, FILE_DOCUMENTS / 2)] {
         twin.shard.checkpoint().unwrap();
@@ -74,7 +76,9 @@ fn search(number: u64) -> Search {
 
 #[tokio::test(start_paused = true)]
 async fn outliers_and_a_change_of_model_lose_no_hit() {
-    let (mut twin, engines, adversary) = (twin(), engines(), &mut Adversary::new(0));
+    let mut twin = twin();
+    let engines = engines();
+    let adversary = &mut Adversary::new(0);
     for number in 0..300 {
         if number == 200 {
             twin.reopen();

@@ -54,7 +54,8 @@ impl Advisor for Progress {
     }
 
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
-        let (before, mut steps) = (self.found.fetch_add(found.count(), SeqCst), self.steps.lock());
+        let before = self.found.fetch_add(found.count(), SeqCst);
+        let mut steps = self.steps.lock();
         if done != steps.last().map_or(0.0, |step| step.0) {
             steps.push((done, before));
         }
@@ -114,9 +115,12 @@ async fn start_blocked(
     engine: &Engine,
     case: Case,
 ) -> (tokio::task::JoinHandle<bool>, std::sync::mpsc::Sender<()>, Arc<AtomicU32>) {
-    let (started, reports) = (Arc::new(Notify::new()), Arc::new(AtomicU32::new(0)));
+    let started = Arc::new(Notify::new());
+    let reports = Arc::new(AtomicU32::new(0));
     let (gate, opened) = std::sync::mpsc::channel();
-    let (opened, notify, counter) = (parking_lot::Mutex::new(opened), started.clone(), reports.clone());
+    let opened = parking_lot::Mutex::new(opened);
+    let notify = started.clone();
+    let counter = reports.clone();
     let advisor = watcher(move |_| {
         counter.fetch_add(1, SeqCst);
         notify.notify_one();
@@ -164,7 +168,8 @@ async fn a_short_search_does_not_wait_for_a_long_one() {
 
 #[tokio::test]
 async fn a_cheap_search_does_not_wait_for_an_expensive_one_to_end_its_turn() {
-    let (twin, engine) = (twin(), one_thread());
+    let twin = twin();
+    let engine = one_thread();
     let (expensive, gate, _) = start_blocked(&engine, with_many_terms(&twin)).await;
     let cheap = case(&twin, 5, 2);
     let answer = engine.search(cheap.view.clone(), cheap.query.clone(), Arc::new(NoAdvice)).await;
@@ -175,7 +180,8 @@ async fn a_cheap_search_does_not_wait_for_an_expensive_one_to_end_its_turn() {
 
 #[tokio::test]
 async fn a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn() {
-    let (twin, engine) = (twin(), one_thread());
+    let twin = twin();
+    let engine = one_thread();
     let (heavy, gate, _) = start_blocked(&engine, case(&twin, 10_000, 1)).await;
     let light = case(&twin, 5, 2);
     let answer = engine.search(light.view.clone(), light.query.clone(), Arc::new(NoAdvice)).await;
@@ -186,7 +192,8 @@ async fn a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn() {
 
 #[tokio::test]
 async fn dropping_a_search_stops_it() {
-    let (twin, engine) = (twin(), one_thread());
+    let twin = twin();
+    let engine = one_thread();
     let (long, gate, reports) = start_blocked(&engine, case(&twin, 5, 2)).await;
     long.abort();
     assert!(long.await.unwrap_err().is_cancelled());
@@ -198,8 +205,8 @@ async fn dropping_a_search_stops_it() {
 
 #[tokio::test]
 async fn a_full_engine_refuses_until_a_search_ends() {
-    let (twin, engine) =
-        (twin(), Engine::with_settings(Settings { threads: 1, max_searches: 1, ..Settings::small() }));
+    let twin = twin();
+    let engine = Engine::with_settings(Settings { threads: 1, max_searches: 1, ..Settings::small() });
     let (long, gate, _) = start_blocked(&engine, case(&twin, 5, 2)).await;
     let short = case(&twin, 5, 1);
     let search = || engine.search(short.view.clone(), short.query.clone(), Arc::new(NoAdvice));
@@ -254,7 +261,8 @@ async fn a_vector_of_another_length_is_refused() {
 
 #[tokio::test]
 async fn vectors_are_read_at_milestones_only_if_the_advisor_listens() {
-    let (engine, case) = (Engine::with_settings(Settings::small()), case(&twin(), 100, 2));
+    let engine = Engine::with_settings(Settings::small());
+    let case = case(&twin(), 100, 2);
     let percents = |steps: &[(f32, usize)]| Vec::from_iter(steps.iter().map(|step| (step.0 * 100.0).round()));
     assert_eq!(percents(&progress(&engine, &case, false).await), [100.0]);
 

@@ -20,7 +20,8 @@ fn engine(threads: usize, slice_rows: u32) -> Engine {
 /// Each case is first cancelled part of the way, or dropped, or neither, and then checked.
 pub async fn run_together(engine: &Engine, cases: &[Case], seed: u64) {
     let run = async |(number, case): (u64, &Case)| {
-        let (adversary, label) = (&mut Adversary::new(seed << 16 | number), format!("{seed}/{number}"));
+        let adversary = &mut Adversary::new(seed << 16 | number);
+        let label = format!("{seed}/{number}");
         let last_report = adversary.rng().below(12) as u32;
         let advisor = watcher(move |report| report == last_report);
         let doomed = engine.search(case.view.clone(), case.query.clone(), advisor.clone());
@@ -74,7 +75,8 @@ async fn lifelike_corpora_searched_all_at_once() {
             words: 6,
             shape,
         });
-        let (schema, mut twin) = (corpus.schema(), Twin::new(&corpus.schema()));
+        let schema = corpus.schema();
+        let mut twin = Twin::new(&corpus.schema());
         for numbers in [0..3000, 2500..4000, 100..400] {
             twin.write(&schema.validate_write(corpus.write(numbers)).unwrap());
         }
@@ -100,7 +102,8 @@ async fn a_flood_of_near_duplicates_is_read_along_the_way() {
     let document = |number: u32| {
         let side = if number.is_multiple_of(2) { 1.0 } else { -1.0 };
         // The query ignores the noise, but it makes the codes coarse.
-        let (detail, noise) = ((number * 7919 % 5000) as f32 * 1e-8, (number % 997) as f32 * 1e-3);
+        let detail = (number * 7919 % 5000) as f32 * 1e-8;
+        let noise = (number % 997) as f32 * 1e-3;
         let vector = Some(vec![side * 0.7, side * 0.3, detail, noise]);
         Change::Upsert(Document { id: number.to_string().into(), vector, ..Document::default() })
     };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tideline_index::SegmentView;
 use tideline_model::Score;
 
-use crate::collector::Collector;
+use super::collector::Collector;
 use crate::plan::Slice;
 
 /// Below one passing document in this many, going by ordinal beats walking the ids.

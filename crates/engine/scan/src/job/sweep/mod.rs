@@ -1,16 +1,18 @@
 //! Scans one slice of codes for all the jobs that want it, and shortlists what each cannot rule out.
 
+mod sum;
+
 use tideline_index::SegmentView;
 use tideline_kernels::Isa;
 use tideline_model::{Ranking, Result, Score};
 use tideline_postings::{DocSet, Scorer};
 use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
 
-use crate::job::Job;
+use super::Job;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
-use crate::sum::{self, VectorBounds};
 use crate::top::reaches;
+use sum::VectorBounds;
 
 /// One job's part in the sweep of one slice.
 pub struct SweepQuery<'a> {
@@ -45,7 +47,8 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepO
         threshold: output.threshold(),
     });
     first.block.sweep(first.isa, &Vec::from_iter(requests), |place, uppers| {
-        let (query, output) = (&queries[place], &mut outputs[place]);
+        let query = &queries[place];
+        let output = &mut outputs[place];
         match &mut output.vector_bounds {
             None => uppers.reaching(output.shortlist.threshold(), |row, upper| {
                 query.consider(query.base + row, Score::ZERO, upper, &mut output.shortlist);
@@ -66,7 +69,8 @@ impl SweepOutput {
 
 impl<'a> SweepQuery<'a> {
     fn new(job: &'a Job, slice: &'a Slice) -> Self {
-        let (isa, segment) = (job.settings.isa, &job.segments()[slice.segment as usize]);
+        let isa = job.settings.isa;
+        let segment = &job.segments()[slice.segment as usize];
         let bounds = slice.passing.bounds();
         let base = bounds.start - bounds.start % BLOCK_ROWS;
         let block = segment.codes().expect("the plan checked the dimensions").block(base / BLOCK_ROWS);
@@ -100,7 +104,8 @@ impl<'a> SweepQuery<'a> {
             return;
         }
         let [lower, upper] = self.block.close_bounds(&self.coded, ordinal - self.base);
-        let (mut lower, upper) = (self.job.blend(text, lower), self.job.blend(text, upper));
+        let mut lower = self.job.blend(text, lower);
+        let upper = self.job.blend(text, upper);
         if upper.value() < shortlist.threshold() {
             return;
         }
@@ -112,11 +117,13 @@ impl<'a> SweepQuery<'a> {
                 lower = Score::new(f32::NEG_INFINITY);
             }
         }
-        let (lower, upper, segment) = (lower.value(), upper.value(), self.slice.segment);
+        let lower = lower.value();
+        let upper = upper.value();
+        let segment = self.slice.segment;
         shortlist.push(Survivor { lower, upper, text, segment, ordinal });
     }
 
-    /// Takes in the text, if there is any.
+    /// Completes the shortlist. For a weighted sum, that means scoring the slice's text.
     pub fn finish(&self, SweepOutput { mut shortlist, vector_bounds }: SweepOutput) -> Result<Shortlist> {
         if let (Some(text), Some(bounds)) = (self.job.query.ranking.text(), vector_bounds) {
             let terms = self.job.segments().terms(std::iter::once(self.slice.segment), text);

@@ -1,14 +1,15 @@
-//! What the code that scores one slice hands its documents to.
+//! Takes the scored documents of one slice, and decides which of them the cutoff lets through.
 
 use tideline_model::{RankKey, Result, Score};
 
-use crate::job::Job;
+use super::Job;
 use crate::shards::Segments;
 use crate::top::{Found, reaches};
 
 /// Documents are passed on in batches, so that threads seldom meet at the job's lock.
 const MAX_BATCH: u32 = 256;
-/// The list of the best drops what ties with its last and loses, but that costs more than one look at the id.
+/// With more ties with the cutoff in a batch, their ids are compared here. The list of the best would drop the
+/// losers too, but at a higher cost.
 const MAX_UNCHECKED_TIES: usize = 8;
 
 /// Scoring code may leave a matching document out only if [`Self::admits`] refuses an upper bound
@@ -41,7 +42,7 @@ impl<'a> Collector<'a> {
         self.cutoff.as_ref().is_none_or(|cutoff| reaches(cutoff, score, || self.id(ordinal)))
     }
 
-    /// Whether it would, and would not be on an earlier page.
+    /// Whether the document would pass the cutoff, and would not be on an earlier page.
     #[inline]
     pub fn wants(&self, ordinal: u32, score: Score) -> bool {
         self.admits(ordinal, score) && !self.is_paged_past(ordinal, score)
@@ -76,8 +77,9 @@ impl<'a> Collector<'a> {
     /// Like [`Self::offer`], for documents of which most are known to reach [`Self::least_score`].
     #[inline]
     pub fn offer_all(&mut self, scored: impl Iterator<Item = (u32, Score)>) {
-        let (mut batch, segment, threshold) =
-            (std::mem::take(&mut self.batch), self.segment, self.least_score());
+        let mut batch = std::mem::take(&mut self.batch);
+        let segment = self.segment;
+        let threshold = self.least_score();
         batch.extend(scored.map(|(ordinal, score)| Found { score, segment, ordinal }));
         if batch.iter().filter(|found| found.score == threshold).count() > MAX_UNCHECKED_TIES {
             batch.retain(|found| self.admits(found.ordinal, found.score));
@@ -88,7 +90,7 @@ impl<'a> Collector<'a> {
         self.batch = batch;
     }
 
-    /// Fetches the newest cutoff, or fails if the search is over. For long loops to call.
+    /// Fetches the newest cutoff, or fails if the search is over. Long loops should call this.
     pub fn refresh(&mut self) -> Result<()> {
         self.flush();
         self.job.check_wanted()

@@ -14,10 +14,10 @@ use tideline_index::SegmentView;
 use tideline_model::{RankKey, Result, Score, TextQuery, score};
 use tideline_postings::{DocSet, Matcher, Pacer, Scorer, Steps, least_units};
 
-use crate::collector::Collector;
+use super::Job;
+use super::collector::Collector;
+use super::listing;
 use crate::filtering::{Passing, STEPS_PER_TURN};
-use crate::job::Job;
-use crate::listing;
 use crate::plan::Slice;
 
 /// A batch opens every term's list anew, so a smaller one would save nothing.
@@ -29,9 +29,9 @@ const CONTENDERS_PER_BATCH: usize = 16;
 type Contender = (u32, Score);
 
 pub struct Confirming {
-    /// By segment. Where there is none, every candidate matches.
+    /// A matcher for each segment. Where there is none, every candidate matches.
     matchers: Vec<Option<Arc<Matcher>>>,
-    /// Of the candidates so far. Their ratio says how large a batch must be to fill the list of hits.
+    /// How many candidates have been checked, and how many matched. Their ratio says how large a batch must be to fill the list of hits.
     checked: AtomicU64,
     confirmed: AtomicU64,
     paused: Mutex<Vec<SliceScan>>,
@@ -84,7 +84,8 @@ impl Confirming {
     }
 
     fn confirm(&self, job: &Job, segment: u32, batch: &[Contender]) -> Steps<Result<DocSet>> {
-        let (shards, matcher) = (job.shards.clone(), self.matchers[segment as usize].clone());
+        let shards = job.shards.clone();
+        let matcher = self.matchers[segment as usize].clone();
         let candidates: DocSet = batch.iter().map(|&(ordinal, _)| ordinal).collect();
         Steps::new(async move {
             let Some(matcher) = matcher else { return Ok(candidates) };

@@ -1,4 +1,4 @@
-//! When the survivors' vectors are read, and how.
+//! Decides when the full vectors of a shortlist's survivors are read, and scores them exactly.
 //!
 //! A read costs as much as two hundred bounds, and most early survivors are pushed out later. So
 //! they wait, and are read in rounds, the most promising first:
@@ -12,12 +12,12 @@
 use tideline_model::{Ranking, Result, Score, score};
 use tideline_vectors::BLOCK_ROWS;
 
-use crate::collector::Collector;
-use crate::job::Job;
+use super::Job;
+use super::collector::Collector;
+use super::sweep::sweep;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
 use crate::speculation::{Speculation, likely_hits};
-use crate::sweep::sweep;
 
 /// Milestones double from the first, until they are this far apart.
 const FIRST_MILESTONE: f64 = 1.0 / 32.0;
@@ -26,7 +26,7 @@ const MAX_MILESTONE_GAP: f64 = 1.0 / 4.0;
 const MAX_WAITING: usize = 16_384;
 const MAX_WAITING_PER_HIT: usize = 8;
 const READS_PER_TURN: usize = 1024;
-/// A read in the time that this many documents take to scan alone.
+/// Reading one vector takes as long as scanning this many documents for one search.
 const DOCUMENTS_PER_READ: u32 = 8;
 
 pub struct RescoreQueue {
@@ -37,19 +37,20 @@ pub struct RescoreQueue {
     due: Vec<Survivor>,
     missed: Vec<Slice>,
     readers: usize,
-    /// Survivors in all rounds so far.
+    /// The number of survivors in all rounds so far.
     taken: usize,
-    /// The share of the scan that the latest round was chosen from, and the latest that ended.
+    /// The share of the scan that was done when the latest round began, and when the latest finished round began.
     share_taken: f64,
     share_rescored: f64,
-    /// In a weighted sum, a text score that few documents exceed. See [`crate::sum`].
+    /// In a weighted sum, a text score that few documents exceed. See `sweep::sum`.
     ordinary_text: Score,
 }
 
 impl RescoreQueue {
     pub fn new(limit: u32) -> Self {
         let (speculation, due, missed, readers, taken, share_taken, share_rescored) = Default::default();
-        let (waiting, limit) = (Shortlist::new(limit, f32::NEG_INFINITY), limit as usize);
+        let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
+        let limit = limit as usize;
         Self {
             limit,
             waiting,
@@ -137,13 +138,14 @@ impl Job {
     }
 
     /// Takes a slice's survivors. Returns whether the caller must now see to it that the job gets a
-    /// turn. A job with too many survivors pays for them at once, which bounds its memory.
+    /// turn. A job with too many survivors reads them at once, which bounds its memory.
     pub fn shortlist(&self, slice: &Slice, matches: u64, new: Shortlist) -> Result<bool> {
         let mut rescore_queue = self.rescore_queue.lock();
         rescore_queue.speculation.learn(slice, self.expected_hits(slice), &new);
         rescore_queue.waiting.append(new);
         self.count_scanned(slice, matches);
-        let (started, is_overfull) = (rescore_queue.start_round(self), rescore_queue.is_overfull());
+        let started = rescore_queue.start_round(self);
+        let is_overfull = rescore_queue.is_overfull();
         drop(rescore_queue);
         if is_overfull {
             while self.rescore_some()?.is_some() && self.rescore_queue.lock().is_overfull() {}
@@ -159,7 +161,8 @@ impl Job {
         }
         rescore_queue.readers += 1;
         let rest = rescore_queue.due.len().saturating_sub(READS_PER_TURN);
-        let (mut part, missed) = (rescore_queue.due.split_off(rest), rescore_queue.missed.pop());
+        let mut part = rescore_queue.due.split_off(rest);
+        let missed = rescore_queue.missed.pop();
         drop(rescore_queue);
         part.sort_by_key(|survivor| survivor.segment);
         part.chunk_by(|a, b| a.segment == b.segment).try_for_each(|survivors| self.rescore(survivors))?;
@@ -180,15 +183,17 @@ impl Job {
         self.check_wanted()
     }
 
-    /// `survivors` are of one segment.
+    /// The `survivors` must all be of one segment.
     fn rescore(&self, survivors: &[Survivor]) -> Result<()> {
         let segment = &self.segments()[survivors[0].segment as usize];
         let codes = segment.codes().expect("the plan checked the dimensions");
         let mut collector = Collector::new(self, self.segments(), survivors[0].segment);
         let mut admitted = Vec::with_capacity(survivors.len());
         for survivors in survivors.chunk_by(|a, b| a.ordinal / BLOCK_ROWS == b.ordinal / BLOCK_ROWS) {
-            let (number, start) = (survivors[0].ordinal / BLOCK_ROWS, admitted.len());
-            let (block, base) = (codes.block(number), number * BLOCK_ROWS);
+            let number = survivors[0].ordinal / BLOCK_ROWS;
+            let start = admitted.len();
+            let block = codes.block(number);
+            let base = number * BLOCK_ROWS;
             // A loop that does nothing else has many cache misses open at once.
             admitted.extend(survivors.iter().map(|it| (base + block.first_duplicate(it.ordinal - base), it)));
             admitted[start..].sort_unstable_by_key(|it| it.0);
@@ -212,7 +217,7 @@ impl Job {
         }
     }
 
-    /// Never falls as `vector` rises, so it turns bounds into bounds.
+    /// The search's score for these two sides. It never falls as `vector` rises, so it turns bounds into bounds.
     #[inline]
     pub fn blend(&self, text: Score, vector: f32) -> Score {
         match self.query.ranking {

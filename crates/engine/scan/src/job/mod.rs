@@ -1,4 +1,14 @@
 //! One search of some of a node's shards, shared by the threads that work on it.
+//!
+//! The submodules scan a slice for each kind of ranking, and hand what they find to a `Collector`.
+
+mod collector;
+mod confirming;
+mod listing;
+mod rescore;
+mod sorted;
+mod sweep;
+mod text;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -15,20 +25,22 @@ use tideline_vectors::RotatedQueries;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::collector::Collector;
 use crate::filtering::{Filtering, Progress};
 use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
-use crate::rescore::RescoreQueue;
+use crate::settings::Settings;
 use crate::shards::{Segments, Shards};
-use crate::sorted::{self, SortedTop};
-use crate::sweep::sweep;
 use crate::top::{Found, Top};
-use crate::{Settings, listing, text};
+use collector::Collector;
+use confirming::Confirming;
+use rescore::RescoreQueue;
+use sorted::SortedTop;
+pub use sweep::sweep;
 
 const SMALL_SLICES_AT_ONCE: usize = 16;
+/// A search within all of the `TINY` limits runs on the caller's thread.
 const MAX_TINY_LIMIT: u32 = 100;
 const MAX_TINY_ROWS: u64 = 1 << 16;
-/// Or this many, for terms that no more documents hold than that.
+/// The limit on rows is higher if at most `MAX_TINY_ROWS` documents hold the search's terms.
 const MAX_TINY_ROWS_FOR_RARE_TERMS: u64 = 1 << 18;
 const MAX_TINY_VALUES: usize = 256;
 /// With more terms, a search takes too long to be tiny, or to share a sweep with others.
@@ -39,7 +51,7 @@ const MAX_SHORT_TURN_TERMS: usize = 256;
 /// What a job needs after a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
-    /// So many more turns could begin at once. With 0, this thread is done with the job.
+    /// This many more turns could begin at once. With 0, this thread is done with the job.
     Turns(usize),
     /// Its slices are to be swept in a scan that it shares with other jobs.
     SharedScan,
@@ -50,23 +62,26 @@ pub struct Job {
     pub shards: Arc<Shards>,
     pub settings: Settings,
     pub context: Arc<RequestContext>,
-    /// Of the task that waits for the answer.
+    /// The runtime of the task that waits for the answer.
     pub runtime: Handle,
     pub rescore_queue: Mutex<RescoreQueue>,
     pub rotated: RotatedQueries,
     advisor: Arc<dyn Advisor>,
-    /// Held here and not by the caller, since a job that was given up still waits in the queue.
+    /// The job's place among the engine's searches. The job holds it, and not the caller, since a job that
+    /// was given up still waits in the queue.
     place: OwnedSemaphorePermit,
     reply: oneshot::Sender<Result<Vec<ShardHits>>>,
     filtering: Filtering,
     plan: OnceLock<Plan>,
+    /// It is set before the plan if the plan's slices hold only candidates for the filter, and then scans them.
+    confirming: OnceLock<Confirming>,
     next_slice: AtomicUsize,
-    /// Of the documents that pass the filter.
+    /// How many of the documents that pass the filter have been scanned.
     scanned: AtomicU64,
-    /// For each shard.
+    /// The number of matches in each shard.
     matches: Vec<AtomicU64>,
     top: Mutex<Top>,
-    /// In place of `top`, for a sorted listing.
+    /// A sorted listing uses this in place of `top`.
     sorted: Mutex<SortedTop>,
     failure: OnceLock<Error>,
 }
@@ -80,7 +95,8 @@ impl Job {
         place: OwnedSemaphorePermit,
         reply: oneshot::Sender<Result<Vec<ShardHits>>>,
     ) -> Self {
-        let (shards, query) = (Arc::new(shards), Arc::new(query));
+        let shards = Arc::new(shards);
+        let query = Arc::new(query);
         Self {
             filtering: Filtering::new(shards.clone(), query.clone(), settings),
             rescore_queue: Mutex::new(RescoreQueue::new(query.limit)),
@@ -97,6 +113,7 @@ impl Job {
             place,
             reply,
             plan: OnceLock::new(),
+            confirming: OnceLock::new(),
             next_slice: AtomicUsize::new(0),
             scanned: AtomicU64::new(0),
             failure: OnceLock::new(),
@@ -105,7 +122,8 @@ impl Job {
 
     /// Whether it takes too little time to be worth a change of threads.
     pub fn is_tiny(&self) -> bool {
-        let (views, holding) = (&self.shards.views, self.query.statistics.holding.iter());
+        let views = &self.shards.views;
+        let holding = self.query.statistics.holding.iter();
         let is_rare = self.query.ranking.text().is_some()
             && holding.fold(0, |sum: u64, &it| sum.saturating_add(it)) <= MAX_TINY_ROWS;
         let max_rows = if is_rare { MAX_TINY_ROWS_FOR_RARE_TERMS } else { MAX_TINY_ROWS };
@@ -212,7 +230,8 @@ impl Job {
         self.scanned.load(Relaxed) as f64 / self.plan().documents.max(1) as f64
     }
 
-    /// The advisor takes this share's leaders to have been reported, so vectors count once rescored.
+    /// The advisor assumes that the best documents of this share have been reported. So the slices of a
+    /// vector search count only once their best documents have been rescored.
     fn share_done(&self) -> f32 {
         (if self.has_vector() { self.rescore_queue.lock().share_rescored() } else { self.share_scanned() })
             as f32
@@ -241,19 +260,23 @@ impl Job {
                 Progress::Turns(turns) => return Ok(Next::Turns(turns)),
                 Progress::Done(passing) => passing,
             };
+            if let Some(confirming) = Confirming::new(&passing) {
+                assert!(self.confirming.set(confirming).is_ok(), "one turn ends the filtering");
+            }
             let plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
-            // A tiny scan would wait longer than it takes, and many terms would hold the others up.
+            // A small scan would wait longer for others than it takes alone, and one with many terms would
+            // hold the others up.
             let is_long = plan.documents >= self.turn_documents().into();
             let is_shared =
                 self.settings.threads > 0 && self.has_vector() && is_long && !self.has_many_terms();
-            // Before the plan is seen, since a turn that was meant for the filter may begin at any time.
+            // This is set before the plan, since a turn that was queued for the filter may begin at any time.
             self.next_slice.store(if is_shared { plan.slices.len() } else { 0 }, Relaxed);
             assert!(self.plan.set(plan).is_ok(), "one turn ends the filtering");
             if is_shared {
                 return Ok(Next::SharedScan);
             }
         }
-        if let Some(confirming) = &self.plan().confirming {
+        if let Some(confirming) = self.confirming.get() {
             let paused = confirming.take_turn(self, || self.take_slice())?;
             return Ok(Next::Turns(paused + self.slices_left()));
         }
@@ -276,9 +299,10 @@ impl Job {
         self.plan().slices.get(self.next_slice.fetch_add(1, Relaxed))
     }
 
-    /// The next slice, and if that is small, some more that are.
+    /// Takes the next slice. If that one is small, it also takes some small ones that follow it.
     fn take_small_slices(&self) -> &[Slice] {
-        let (slices, small) = (&self.plan().slices, self.turn_documents() / SMALL_SLICES_AT_ONCE as u32);
+        let slices = &self.plan().slices;
+        let small = self.turn_documents() / SMALL_SLICES_AT_ONCE as u32;
         let end_from = |start: usize| {
             let next = slices.get(start..)?.iter().take(SMALL_SLICES_AT_ONCE);
             let count = next.take_while(|slice| slice.documents <= small).count().max(1);

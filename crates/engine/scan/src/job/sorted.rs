@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tideline_index::SortedPage;
 use tideline_model::{DocId, Error, RankKey, Result, Sort, SortKey, Value};
 
-use crate::job::Job;
+use super::Job;
 use crate::plan::Slice;
 
 /// The first documents that a job has found so far.

@@ -17,10 +17,10 @@ use tideline_model::{Score, score};
 use tideline_postings::{DocSet, Scored, Scorer, least_units};
 use tideline_vectors::{Request, UpperBounds};
 
+use super::SweepQuery;
 use crate::shortlist::{Shortlist, nth_highest};
-use crate::sweep::SweepQuery;
 
-/// A window with more would have a higher best bound, and so skip less.
+/// A window with more documents would have a higher best bound, and so skip less.
 const WINDOW_DOCUMENTS: u32 = 4096;
 /// The ordinary text score is raised if more than one document in so many must be swept again.
 const DOCUMENTS_PER_SECOND_SWEEP: u32 = 512;
@@ -34,7 +34,7 @@ pub enum VectorBounds {
 }
 
 impl VectorBounds {
-    /// For a sweep that is about to begin, when a sum must reach `threshold`.
+    /// Empty bounds for a sweep that is about to begin, in which a sum must reach `threshold`.
     pub fn new(query: &SweepQuery, threshold: f32) -> Self {
         let needed =
             query.block.is_pruned().then(|| vector_needed(query, query.job.ordinary_text(), threshold));
@@ -161,7 +161,7 @@ fn scan_dropped(
     undecided
 }
 
-/// For the documents, each with its text score, that the first sweep dropped too early. They ascend.
+/// Sweeps the documents that the first sweep dropped too early. They ascend, and each has its text score.
 fn sweep_again(undecided: Vec<(u32, Score)>, query: &SweepQuery, shortlist: &mut Shortlist) {
     let Some(best_text) = undecided.iter().map(|&(_, text)| text).max() else { return };
     let allowed = (query.slice.documents / DOCUMENTS_PER_SECOND_SWEEP) as usize;
@@ -207,7 +207,8 @@ fn highest_or_zero(values: &[f32]) -> f32 {
 /// The lowest score from 0 up that is enough.
 fn least_enough(is_enough: impl Fn(Score) -> bool) -> Score {
     let score = |bits| Score::new(f32::from_bits(bits));
-    let (mut low, mut high) = (0, f32::MAX.to_bits());
+    let mut low = 0;
+    let mut high = f32::MAX.to_bits();
     while low < high {
         let middle = low.midpoint(high);
         if is_enough(score(middle)) { high = middle } else { low = middle + 1 }

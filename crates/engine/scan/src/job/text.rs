@@ -3,7 +3,7 @@
 use tideline_model::{Result, score};
 use tideline_postings::{Scorer, least_units};
 
-use crate::collector::Collector;
+use super::collector::Collector;
 use crate::plan::Slice;
 
 pub fn scan(mut scorer: Scorer, slice: &Slice, collector: &mut Collector) -> Result<()> {
