@@ -26,6 +26,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The vector code and its bound](vector-code-and-bound.md): eight bits and an axis, and the codes that lost.
 - [A faster sweep](a-faster-sweep.md): four streams, packs of queries, 16-bit sums on AVX2, and trials of four bits.
 - [Principal prefixes](principal-prefixes.md): rotated codes that a sweep reads only in part, the basis, and where it gains nothing.
+- [Twice the rate on a full shard](full-shard.md): long scans starved at their last turn, a faster AVX2 kernel, and the targets that are still missed.
 - [Skipping text](block-max-skipping.md): block-max MaxScore in integers, measured against tantivy.
 - [Keyword speed](keyword-speed.md): through the real engine, ties and ids cost more than scoring.
 - [Boolean search](boolean-search.md): positions as bitsets, confirmed only for contenders, in steps that can pause.

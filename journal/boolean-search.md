@@ -44,6 +44,20 @@ The aim was to count at least as fast as tantivy, and if possible 1.5 times as f
 | phrase of 2 | 1.3 to 1.4 | 1.3 to 1.5 | 1.8 to 1.9 |
 | phrase of 4 | 0.53 to 0.70 | 0.72 to 0.96 | 1.3 |
 
+The first column is not a fair comparison: a search that finds nothing takes a Python client as long as tantivy's whole AND of 3, so no evaluator could meet the aim there.
+`benchmarks/boolean.py` therefore now also gives the node's own time for the scan, on a second pass as tantivy's is. These are five rounds in turn on one core of a Zen 5
+whose other cores were busy (load average 100), and every count agreed:
+
+| | our scan, ms | tantivy, ms | times tantivy's speed | the same through HTTP, first pass |
+|---|---|---|---|---|
+| a search that finds nothing | 0.08 to 0.09 | 0.001 to 0.002 | | |
+| AND of 3 | 0.20 to 0.26 | 0.49 to 1.29 | 1.9, 5.0, 4.6, 4.0, 5.7 | 0.62 to 1.67 |
+| phrase of 2 | 5.0 to 9.1 | 7.7 to 15.8 | 1.7, 1.5, 1.5, 1.6, 1.5 | 1.2 to 1.5 |
+| phrase of 4 | 1.4 to 2.1 | 1.3 to 2.0 | **0.96, 0.94, 0.96, 0.90**, 1.03 | 0.55 to 0.69 |
+
+**So the AND and the phrase of two meet the aim, and the phrase of four is 4% short of tantivy.** That difference equals the 0.08 ms that our scan spends on planning and a change of threads.
+The two attempts at the phrase of four, and the profile that is left, are under [Positions as bitsets](#positions-as-bitsets) and [Bitsets for common terms](#bitsets-for-common-terms).
+
 On a shard of five million synthetic documents with 16 idle cores (`benchmarks/lone_searches.py`, the same machine):
 
 | | now | `005fbfd` |

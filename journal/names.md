@@ -78,3 +78,15 @@ were a real copy, of `ByteAccount`, and are gone.
 | `chaos` | errand, strike, sighting, witness | `Action`, inject a fault, `NodeObservation`, marker document |
 | | `Caller`, `Client`, `Request`, `Reply`, `Truth` | `RecordingClient`, `VirtualUser`, `ApiCall`, `ApiReply`, `ExpectedCollections` |
 | `corpus` | `Dice` | `SeededRng` |
+
+## Scans and vectors
+
+| crate | old | new |
+|---|---|---|
+| `scan` | circuit, allowance | shared scan, CPU budget |
+| | `Rider`, `Catch`, alight, seat | `SweepQuery`, `SweepOutput`, deliver, participant |
+| | `Stop`, `Backlog` | `ScanPosition`, `RescoreQueue` |
+| | guess, `Guesser`, `Doubt`, fair hits | speculative cutoff, `Speculation`, `UnprovenSlice`, expected hits |
+| | light and heavy searches | cheap and expensive searches |
+| `vectors` | `Probe`, `Uppers`, `first_alike` | `CodedQuery`, `UpperBounds`, `first_duplicate` |
+| all three, with `kernels` | least | threshold |

@@ -100,20 +100,19 @@ that the default corpus would stop after six planes. It did, and with AVX2 that 
 ## Weighted sums
 
 A sweep by prefixes needs a least vector score, but that depends on the text, which is scored later. Assuming the best possible text prunes nothing, and a fixed share of
-the cutoff fails for models whose scores all lie close together. So a search learns the text score that one document in 128 exceeds, assumes that, and sweeps the few
+the cutoff fails for models whose scores all lie close together. So a search learns the text score that one document in 128 (now 512) exceeds, assumes that, and sweeps the few
 with better text again.
 
 ## Where it does not help
 
 A pass needs about 4 planes when one row in 1,000 is a hit, and 7 when one in 100 is. Each costs more than a twelfth of a whole code. So the top 1,000 of a million gains nothing, and the
 top 1,000 of 200,000 loses. By arithmetic, the [guessed cutoff](deep-searches.md) lets twice as many rows through as the final one. A tighter guess would save a sixth of the planes, but
-it would be wrong whenever the hits lie in a few matters, and was not built. Keeping whole codes beside the rotated ones would have taken 70% more memory.
+it would be wrong whenever the hits lie in a few matters, and was not built then ([a later trial](full-shard.md#the-top-1000) gained nothing). Keeping whole codes beside the rotated ones would have taken 70% more memory.
 
-## The full shard falls short
+## The full shard
 
-We wanted twice the rate on a full shard. With AVX2 the CPU for a request fell from 10.8 ms to 5.9, but the highest rate with p99 under a second rose only from 77 to 95 a core
-([the figures](../docs/explanation/vectors.md#what-it-gains)). The scheduler had changed too by then. Its passes are thinner in an open loop, and after a burst a few long scans wait for a second while the
-median is 80 ms. We suspect that each search leads from a place of its own, and that a scan counts as long from its tenth millisecond. Neither has been tested. We had no quiet machine with VNNI.
+At first the CPU for a request fell from 10.8 ms to 5.9 with AVX2, but the highest rate with p99 under a second rose only from 77 to 95 a core.
+[The next entry](full-shard.md) finds the cause in the scheduler, and has the final figures beside every target.
 
 ## Do the tests notice?
 
