@@ -218,3 +218,15 @@ fn as_write_error(error: Error) -> Error {
 fn too_large(why: String) -> Error {
     Error::new(ErrorCode::TooLarge, format!("too many documents pass the filter: {why}. Patch them in parts"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_never_fails_as_incomplete() {
+        let code = |code| as_write_error(Error::new(code, "cut off")).code;
+        assert_eq!(code(ErrorCode::Incomplete), ErrorCode::ShardUnavailable);
+        assert_eq!(code(ErrorCode::NoQuorum), ErrorCode::NoQuorum);
+    }
+}

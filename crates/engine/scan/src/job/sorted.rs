@@ -96,3 +96,35 @@ impl SortedTop {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offer(top: &mut SortedTop, limit: usize, value: &[u8]) {
+        let sort = Sort::By { attribute: "any".into(), descending: false };
+        top.offer(&sort, limit, SortKey { value: Some(value), id: "d" }, 0);
+    }
+
+    #[test]
+    fn the_candidates_are_trimmed_to_the_limit_once_they_are_more_than_twice_as_many() {
+        let mut top = SortedTop::default();
+        let held = (1..=8).rev().map(|value| {
+            offer(&mut top, 3, &[value]);
+            top.found.len()
+        });
+        assert_eq!(Vec::from_iter(held), [1, 2, 3, 4, 5, 6, 3, 4]);
+        offer(&mut top, 3, &[9]);
+        assert_eq!(top.found.len(), 4, "it comes after one that was dropped");
+    }
+
+    #[test]
+    fn a_job_fails_only_if_its_first_candidates_alone_take_too_many_bytes() {
+        let half = vec![0; Value::MAX_RETURNED_BYTES / 2];
+        for (limit, is_too_large) in [(2, false), (3, true)] {
+            let mut top = SortedTop::default();
+            (0..3).for_each(|_| offer(&mut top, limit, &half));
+            assert_eq!((top.found.len(), top.is_too_large), (limit, is_too_large));
+        }
+    }
+}
