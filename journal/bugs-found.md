@@ -112,3 +112,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A collection made during a drain could silently get fewer replicas, or a final 400** (an independent fault run, and then reading). It is now refused for as long as the drain leaves too few nodes.
   A drain that began in the same moment could still slip between the check and the command, [until the command spelled the number out](rolling-upgrades.md). Collections made so earlier keep their number: `GET /v1/collections` shows it.
 - **A rerun accepted `timeout_ms: 0`, which a search and a report refuse** (reading). The three routes each had their own copy of the conversion, and now share one. No answer was affected.
+- **A program that was too old for its cluster would have waited for ever without saying why** (reading, before any release): see [rolling upgrades](rolling-upgrades.md#what-an-old-program-met).
+- **The simulation judged readiness by the real clock** (seeds that failed on a starved machine and passed when replayed): see [the simulation](simulation.md#the-harness-read-the-real-clock). No node was at fault.

@@ -62,3 +62,8 @@ All four ran for five minutes at `73a33ab`, on a busy machine, and found nothing
 
 All four ran at `977c70a`, on a busy machine, and found nothing: `wire` for five minutes on 44,703 inputs, and for half as long `http` on 103,083,
 `expression` on 67,412 and `segment` on 2,578.
+
+## After sorts, facets, patches and tagged messages
+
+All four ran for 20 minutes at `e255842`, with the sanitizer, on a busy machine, and found nothing: 280,527 inputs for `http`, 723,920 for `expression`,
+141,469 for `wire` and 11,716 for `segment`. The slowest input took 17 s of the 20 that are allowed. The one slow input that was kept is the known chain of 14 `W/n`.

@@ -165,6 +165,40 @@ The first row is now on the script's list. Its 23 change only when something is 
 The second row was chosen by hand and is not on the list. Of its 17, two write a reservation again and are equivalent. Four change when a stalled recovery starts over, and four
 move the limit on uncommitted entries, **which no test reaches**. Seven drop one of Raft's settings that bear on its name, its timing, its memory or whether it keeps running, not on what is committed.
 
+## Sorts, facets, `related`, patches and the prefix bound
+
+A first run over these rules was stopped early, because it showed that most of them were tested only through a whole node. Even the test of `Counts::finder`
+passed when `last_key` returned nothing, since it then asked for no key. So we first wrote tests in the crates that hold the rules, and then ran each file against those.
+
+**Of 972 mutants, 114 survived. 37 now have a test, 68 have a reason, and 9 have neither. None showed a bug in the code.**
+
+| code | mutants | caught | timed out | unviable | survived | now with a test | with a reason |
+|---|---|---|---|---|---|---|---|
+| `model`: sorts, facets, counts, `related`, patches | 266 | 210 | 5 | 39 | 12 | 2 | 10 |
+| `protocol`: the proof | 24 | 22 | 0 | 2 | 0 | | |
+| `protocol`: a facet's top | 41 | 26 | 2 | 11 | 2 | 2 | 0 |
+| `vectors`: the prefix bound | 84 | 73 | 0 | 1 | 10 | 10 | 0 |
+| `index`: patched columns, sorted pages, tallies | 181 | 126 | 2 | 14 | 39 | 8 | 31 |
+| `scan`: sorted listings | 31 | 13 | 0 | 5 | 13 | 12 | 1 |
+| `state`: rules, commands, replicas, versions | 227 | 190 | 0 | 33 | 4 | 0 | 4 |
+| `replication`: group commit, applying in batches | 57 | 32 | 3 | 8 | 14 | 0 | 14 |
+| `node`: preconditions, patches by filter | 61 | 33 | 0 | 8 | 20 | 3 | 8 |
+
+The survivors that got a test were run again and caught, except the three of `node`. These would have mattered:
+
+- **The prefix bound's margins for rounding could shrink or change their sign.** They have so much to spare that no vector in the tests needs them. Each is
+  now checked against the argument at the top of its file.
+- **A sorted scan could keep every candidate,** and give the right answer from memory without bound.
+- **The log of patches could count as no memory at all.**
+
+The last two rows are not on the script's list. The 14 of `replication` change only when a group or a batch begins, or how large it is, and one of them lets
+a group exceed its 256 writes. Eight of `node` choose another thread, a needless look-up or another size of page. **Its other nine are real gaps.** Seven
+move the exact limits of a patch by filter or the memory that it reserves, and two change the error when a purge lands between two pages of its listing.
+Most need over 100,000 documents to show.
+
+Many excused mutants had been named by their line, and those lines had moved. They are now named by function and column. The older files of the list were not run again,
+though some of the scan and `Removals::holding` have been rewritten since. The coordinator's rounds for tallies and the measurement of a basis's distortion have not been mutated whole.
+
 ## What was not run
 
 - Only a crate's own tests ran, and of those not the replication model check, the scan's three largest corpora, or

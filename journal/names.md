@@ -90,3 +90,12 @@ were a real copy, of `ByteAccount`, and are gone.
 | | light and heavy searches | cheap and expensive searches |
 | `vectors` | `Probe`, `Uppers`, `first_alike` | `CodedQuery`, `UpperBounds`, `first_duplicate` |
 | all three, with `kernels` | least | threshold |
+
+## The simulation and the fuzzers
+
+| crate | old | new |
+|---|---|---|
+| `sim` | weather, sequel, amnesia, strike | `NetworkConditions`, `FollowUp`, `DataLoss`, inject |
+| | custodian, `--shortages` | `RetentionClient`, `--scenario shortages` |
+| `fuzz` | `Tap`, `Live` | `Interceptor`, `LiveNode` |
+| `codec` | `v1::ledger` | `v1::state` |

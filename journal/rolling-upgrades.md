@@ -44,3 +44,29 @@ would close the way back.
 | A flag that makes today's program claim version 2 | It shares every type with today's, so it can't show that a message has changed. We had that test already. |
 | A program stored in the repository | Tens of megabytes for each version and each processor. |
 | **Building the old commit** | Chosen. It is built once, without optimisation, and only the program is kept. A source archive has no history, so there the tests are skipped. |
+
+The build takes 10.5 minutes of CPU, and the five tests two to three minutes on a busy machine.
+
+## Runs
+
+`tideline chaos run --upgrade-from` started each cluster with a release build of `8dcfddd`, and upgraded it to a development build during 90 s of
+faults, at 150 actions a second. In each run one node went back to the old program for a while, and in the end every shard had four replicas.
+All ran on one busy machine, so none had a partition or a power loss. With small thresholds, messages go through relays, and logs are compacted all the time.
+
+| seed | nodes | small thresholds | faults | searches answered | writes that took effect | refusals by name | breaches |
+|---|---|---|---|---|---|---|---|
+| 11 | 5 | no | 37 | 4,900 | 3,449 | 6 | 0 |
+| 12 | 5 | yes | 33 | 5,603 | 3,324 | 6 | 0 |
+| 13 | 7 | yes | 44 | 6,966 | 2,790 | 8 | 0 |
+| 21 | 5 | no | 49 | 5,632 | 3,867 | 6 | 0 |
+| 22 | 7 | yes | 48 | 7,849 | 4,268 | 6 | 0 |
+| 23 | 5 | yes | 46 | 5,468 | 3,546 | 5 | 0 |
+| 24 | 6 | no | 46 | 5,382 | 3,719 | 6 | 0 |
+
+The last four were of `3c1b0c1`, and the first three of a commit an hour older. Between the two programs, most types that are sent or stored were
+renamed or moved. Apart from version 3, the only new message is the request for a node's usage. An old node drops it, so its usage is missing until it is upgraded.
+
+## Not shown
+
+- The old program's own check, which ends the process when it applies the raise, has only a unit test. In every run the handshake refused it first.
+- Nothing stops a later change from writing, before the version has risen, something that the old program misreads. Only these tests would notice.

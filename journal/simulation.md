@@ -60,3 +60,15 @@ voters. It was not repeated on `a00251c`, which changes only how a `match` reads
   a former voter to forget too.
 - It can't see a race inside one blocking call, such as a write that lands during a merge, because those run
   whole. Nor did it see a rejoin that never catches up under steady load, because its load ends.
+
+## The harness read the real clock
+
+On a starved machine, 21 of 300 new seeds failed because a healed node never became ready, and the three that we replayed passed. The harness asked
+each node whether it was ready from outside that node's runtime, where tokio gives the real time. A node is ready only if it has heard from a leader lately.
+Simulated time usually runs far ahead of real time, so every announcement seemed new, and a node that had long been cut off passed for ready. When
+real time ran ahead, every announcement seemed old.
+
+Stopping the process for 170 s made 3 of 6 seeds fail. The harness now enters the node's runtime before it looks, and the same six pass, with the same totals
+whether the process is stopped or not. The check is stricter than it was, and the faults that wait for a ready node now wait for one that really is.
+
+After that, the 200 seeds of the two batches with failures passed, and so did 6,800 new ones: half ordinary, a quarter with shortages, and a quarter in which a collection goes from two replicas to as many as five.
