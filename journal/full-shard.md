@@ -112,7 +112,7 @@ It gained nothing. We believe that the poorest slice sets the cutoff either way,
 ## Filters that pass 1%
 
 A search of one matter is still 0.06 to 0.12 ms dearer than it was. The first 0.06 ms is not in the kernel: the default corpus has no basis, runs the same kernel as `005fbfd`, and loses that much too. We
-profiled searches inside one matter of 200,000 documents, 9,000 rows on average, on one core of the busy Zen 5:
+profiled searches inside one matter of 200,000 documents, 9,000 rows on average, on one core of the busy Zen 5, once each:
 
 | µs a search | `005fbfd` | now |
 |---|---|---|
