@@ -197,7 +197,9 @@ move the exact limits of a patch by filter or the memory that it reserves, and t
 Most need over 100,000 documents to show.
 
 Many excused mutants had been named by their line, and those lines had moved. They are now named by function and column. The older files of the list were not run again,
-though some of the scan and `Removals::holding` have been rewritten since. The coordinator's rounds for tallies and the measurement of a basis's distortion have not been mutated whole.
+though some of the scan and `Removals::holding` have been rewritten since. The measurement of a basis's distortion has not been mutated.
+A run over the coordinator's rounds for tallies was stopped after 27 of its 49 mutants, and is not in the table. Five survived, and have no test:
+three change the memory that `related` reserves, and two the limit on the bytes of a facet's values.
 
 ## What was not run
 

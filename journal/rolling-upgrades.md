@@ -62,8 +62,10 @@ All ran on one busy machine, so none had a partition or a power loss. With small
 | 22 | 7 | yes | 48 | 7,849 | 4,268 | 6 | 0 |
 | 23 | 5 | yes | 46 | 5,468 | 3,546 | 5 | 0 |
 | 24 | 6 | no | 46 | 5,382 | 3,719 | 6 | 0 |
+| 31 | 5 | yes | 49 | 7,501 | 4,930 | 5 | 0 |
+| 32 | 5 | no | 48 | 5,437 | 4,089 | 6 | 0 |
 
-The last four were of `3c1b0c1`, and the first three of a commit an hour older. Between the two programs, most types that are sent or stored were
+Seeds 31 and 32 upgraded to `8f485b7`, seeds 21 to 24 to `3c1b0c1`, and the first three to a commit an hour older than that. Between the two programs, most types that are sent or stored were
 renamed or moved. Apart from version 3, the only new message is the request for a node's usage. An old node drops it, so its usage is missing until it is upgraded.
 
 ## Not shown
