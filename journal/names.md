@@ -99,3 +99,15 @@ were a real copy, of `ByteAccount`, and are gone.
 | | custodian, `--shortages` | `RetentionClient`, `--scenario shortages` |
 | `fuzz` | `Tap`, `Live` | `Interceptor`, `LiveNode` |
 | `codec` | `v1::ledger` | `v1::state` |
+
+## Searching and scheduling
+
+| crate | old | new |
+|---|---|---|
+| `search` | `Line`, `Shift`, `Started`, `Advice` | `ReplyChannel`, `LeafTask`, `JobHandle`, `ScanAdvisor` |
+| | way, `Aim`, `Standing`, blame | `Route`, `Strategy`, `NodeStatus`, record a fault |
+| | home, chain of relief | preferred replica, chained declustering |
+| | trust, price, debts | `Weight`, load score, shards in flight |
+| | probation, rehearsal, mute | open circuit, health check, silent |
+| | `Room`, `Claim`, `Ticket` | `ContentMemory`, `Reservation`, `Registration` |
+| `scheduler` | door, line, patience, allowance | `Admission`, its queue, queue timeout, `MAX_LEAD` |

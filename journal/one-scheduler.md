@@ -4,6 +4,8 @@ Each node runs all CPU work of requests in short turns, and charges each turn to
 its own have lately waited, with no counts pooled between nodes, and sheds the heaviest users first. One health state for a node replaces
 probation, trust and four kinds of doubt. [docs/explanation/load.md](../docs/explanation/load.md) explains the result on one page.
 
+[A later entry](admission.md) replaces the admission policy described here, and restores some of the old rules for a node's health.
+
 ## The problem
 
 [The door](the-door.md) counted searches, which differ a hundredfold in cost, and knew nothing of who sent them. Beside one user with 300 deep searches in
