@@ -443,3 +443,31 @@ Read by someone who had changed none of them.
 
 **Deleting outdated files to make room** can't lose an acknowledged write under [the promised faults](../docs/reference/faults.md). It happens only to files that end before a write which a majority have in their
 checkpoints, and only after a peer has listed its own. But the peer's files are not read first. If that majority then proves damaged or lost, the old part of the shard is no longer there to be salvaged by hand.
+
+### From `8dcfddd` to `fbeee42`
+
+Read by someone who had changed none of them. Most of the change is new names and comments. To see past those, we compared the numbers,
+comparisons and assertions of every changed test file before and after, and read each file that had lost one. No fault test's limits,
+timing, load or seeds were loosened.
+
+- **The simulation judges readiness by each node's simulated clock** (`d8393ee`). The old test was wrong, because it read the real clock, by
+  which a node that had long been cut off could pass for ready. The new one is stricter, and changes no limit or seed. We looked at the harness's other
+  readings of a node, and found none that depends on the time.
+- **The model of admission** has all eleven tests of `005fbfd`, with the same clusters, loads, seed and limits.
+  `the_highest_rate_with_its_bursts_is_admitted` is no longer ignored, and its looser stand-in is gone.
+- **The overloads of whole nodes** (`overload.rs`) and of the simulation (`load.rs`) only print their margins now. When the new admission policy
+  failed one of the latter, the policy was mended (`7c8609b`) and the test was left alone.
+- **The four cases that were weaker than at `005fbfd` are as strict again.** Each has its old steps and limits:
+
+  | case | test |
+  |---|---|
+  | a late node | `a_node_that_keeps_being_late_is_left_out_of_most_searches_even_in_an_overload` |
+  | an unready node | `slow_nodes_are_no_excuse_for_an_unready_one`, which now also says which node is left out |
+  | a short search beside a top-10,000 one | `a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn` |
+  | a node that is seldom late | `only_a_node_that_is_often_late_loses_work_at_any_rate_of_searches` |
+
+- **A fifth case was weaker too,** which earlier readers had missed. At `005fbfd`, other searches avoided a node as soon as it was overdue in a
+  round, without waiting for that round to end. The rule and its assertion had both gone, and `3c1b0c1` restores them.
+- **`a_node_that_keeps_failing_after_its_checks_is_left_out_for_most_of_the_time`** keeps its limit. It now also reports the node's late answers, because a
+  weight has replaced the growing pause between health checks.
+- **The model of replication** asks for a majority of a shard's replicas, where it asked for two. That is the same for three replicas, and stricter for four.
