@@ -285,6 +285,54 @@ outcomes in reverse order, a patch that doesn't look for its document, and facet
 
 **Not tried:** full disks, flipped bits and drains on separate machines, the release build, API keys, and the benchmark's overloads beside the faults.
 
+## After rolling upgrades and the new admission policy
+
+This check was of the release build of `fbeee42`, by someone who had written none of it. Four clusters shared nine machines of three cores, with
+the clients on two more. There were two rounds, each on new clusters and with four minutes of overlapping faults.
+
+| cluster | seeds | writes | searches checked | searches `overloaded` |
+|---|---|---|---|---|
+| 9 nodes with the small thresholds | 92011, 92021 | 4,674; 5,652 | 10,019; 9,842 | 2,885; 3,288 |
+| 36 nodes, which use relays | 92012, 92022 | 8,740; 8,707 | 10,309; 13,713 | 5,189; 384 |
+| 9 nodes, upgraded from the program of `8dcfddd` | 92013, 92023 | 7,942; 8,192 | 13,319; 11,982 | 59; 2,032 |
+
+In the third, one node went back to the old program for a while. A fourth replica was refused by name 187 times during the upgrades, and was never
+granted before the last node's turn. Every shard then had four within 22 s, while the faults went on.
+
+The fourth cluster had five nodes, API keys, HTTPS and a memory limit of 192 MiB, and was upgraded too. `tideline chaos` has no keys, so a
+script recorded its 40,977 requests, and a second pass judged them. That pass caught all seven lies that we planted in an earlier record.
+
+| faults that struck, in all clusters | 695 |
+|---|---|
+| kills (of the leader); SIGTERMs | 267 (62); 68 |
+| pauses of a node (of the leader); of a machine | 194 (67); 2 |
+| old disks, empty disks, flipped bits | 43, 25, 29. Another 29 were skipped, mostly since an earlier one's node was not ready yet |
+| power loss of one machine, of all nine | 7, 5 |
+| partitions (one-way); spells of a bad network, of a slow disk | 12 (4); 2, 2 |
+| disks filled to the last byte; clock jumps | 29; 10 |
+
+[The list of promises](../docs/reference/promises.md#the-last-check-from-outside) has the counts for each promise. **None of the five was broken,**
+nor any promise about keys, holds or upgrades. No node ended by itself, and all were ready within 1.2 s of the start of each audit.
+
+**The audit log lost lines that it should have kept.** Of 11,808 requests that were answered with 200, 263 had no line afterwards. 63 of those
+came in the last second before a loss of power, which the guide allowed. The other 200 came just before their node's process ended, by SIGKILL or by
+SIGTERM. The log is synced by a timer a second after a write, so those lines were never synced, and a loss of power up to 94 s later dropped them.
+Of the 263, 85 were changes, such as revocations and holds. Runs without a loss of power, with the same kills and full disks, lost no such line.
+This is not mended. Syncing the newest file when a node starts and when it stops would close most of the gap, and
+[the guide](../docs/guides/access.md#the-audit-log) now states it.
+
+**An overload during faults.** The benchmark offered 5,000 searches a second for 15 s at a time, and 100 a second in between. Of the 5,000, the 36 nodes
+served 210 to 374 a second, and in the second round the nine that were being upgraded served 267 to 1,267. Of the 100, 24 to 86 were served. All four
+clusters shared the same 27 cores, so these are no measure of speed. All 913 sampled answers were right.
+
+**The simulation** passed all 100,000 seeds from 5,000,000 on: 70,000 ordinary ones, 20,000 with shortages and 10,000 with added replicas. They had
+2.0 million faults, 11.7 million writes and 13.5 million answered searches. On one machine, the release build of `eb5cdf7` had passed eight shorter
+runs of the checker and three of the script for keys.
+
+**Not tried on separate machines:** drains, added or replaced machines, a staged stale voter or lone replica, forged cutoffs, a forced recovery, imports
+and the console. Requests came from many users, but nothing judged their shares. Memory ran out only in the cluster with keys, and descriptors and maps never did.
+No shard had more than about 75,000 documents.
+
 ## Does the checker catch a broken system?
 
 Planted records show that it reads a lie. To see that the load and the faults also bring one out, we broke a copy of the program, one rule at a
@@ -471,3 +519,7 @@ timing, load or seeds were loosened.
 - **`a_node_that_keeps_failing_after_its_checks_is_left_out_for_most_of_the_time`** keeps its limit. It now also reports the node's late answers, because a
   weight has replaced the growing pause between health checks.
 - **The model of replication** asks for a majority of a shard's replicas, where it asked for two. That is the same for three replicas, and stricter for four.
+  One thing is a little weaker. To show that a move can end, the model now looks for the newcomer among the replicas, and no longer checks that the
+  old replica has left. No safety property rests on that, and `a_move_needs_both_majorities_and_ends_when_the_new_one_has_the_past` asserts it.
+- **As strict as before:** the test of going back to an older program, which still requires that the cluster's version has not risen, and the
+  runbook's rolling restart, whose load moved to a shared helper with the same assertions.
