@@ -4,6 +4,7 @@
     large_run run --folder CLUSTER --host HOST --data FOLDER --out FOLDER --documents N      on every host at once
     large_run report FETCHED          once each host's --out has been copied to a folder of its own in FETCHED
     large_run check FETCHED           holds the sampled answers against the reference; it needs no cluster
+    large_run plot SECONDS.csv WINDOWS.csv PLOT.png      draws the two tables that `report` wrote
     large_run rehearse --work FOLDER --documents 80000 --rate 100 --threads 2       all of it on this machine
 
 `large_run` stands for `python3 benchmarks/large_run`. Every host needs that folder, CLUSTER and the two programs.
@@ -38,8 +39,8 @@ def add_run_options(parser):
     parser.add_argument("--steady-seconds", type=int, default=300)
     parser.add_argument("--short-seconds", type=int, default=30, help="of the flood, the overload and the lost cutoffs")
     parser.add_argument("--merge-seconds", type=int, default=150, help="the longest wait for merges after the load")
-    parser.add_argument("--copy-seconds", type=int, default=90, help="for the emptied machine's copy")
-    parser.add_argument("--restart-seconds", type=int, default=30, help="for all nodes to start without cutoffs")
+    parser.add_argument("--copy-seconds", type=int, default=50, help="for the emptied machine's copy")
+    parser.add_argument("--restart-seconds", type=int, default=20, help="for all nodes to start without cutoffs")
 
 
 def parse_options():
@@ -61,6 +62,9 @@ def parse_options():
     add_run_options(commands.add_parser("run", parents=[common]))
     for name in ("report", "check"):
         commands.add_parser(name, parents=[common]).add_argument("fetched", type=Path)
+    plot = commands.add_parser("plot")
+    for name in ("seconds", "windows", "target"):
+        plot.add_argument(name, type=Path)
 
     rehearse = commands.add_parser("rehearse", parents=[common], description="Other options go to `run`.")
     rehearse.add_argument("--work", type=Path, required=True)
@@ -96,6 +100,11 @@ def main():
         report.write(report.Records(options.fetched, options.name))
     elif options.command == "check":
         report.check(report.Records(options.fetched, options.name), options.generator)
+    elif options.command == "plot":
+        # Only this needs matplotlib.
+        import plot
+
+        plot.draw(options.seconds, options.windows, options.target)
     else:
         rehearse(options, others)
 

@@ -14,8 +14,8 @@ from plan import LEAD_IN_SECONDS, sleep_until, timetable
 
 USERS = 6000
 FLOOD_IN_FLIGHT = 300
-# A node checkpoints 20 s after a write at the latest, and merges after that.
-CHECKPOINT_SECONDS = 21
+# A node checkpoints 20 s after a write at the latest, and begins its last merges 5 s after that.
+LAST_MERGES_BEGIN_SECONDS = 27
 # The merges are over once nineteen nodes in twenty use less than this.
 IDLE_CORES = 0.15
 NOTICE_SECONDS = 6
@@ -87,7 +87,7 @@ class Generator(Host):
             return spent[len(spent) * 19 // 20] / 4 < IDLE_CORES
 
         deadline = time.time() + self.options.merge_seconds
-        time.sleep(CHECKPOINT_SECONDS)
+        time.sleep(LAST_MERGES_BEGIN_SECONDS)
         wait_for(lambda: is_idle() or time.time() > deadline, 0)
         self.note("merged" if time.time() < deadline else "still merging")
 
