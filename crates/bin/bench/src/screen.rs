@@ -2,8 +2,9 @@
 //! checked on a hundred million documents in minutes.
 //!
 //! The reference reads a document's tokens once for each search. Here they are read once for all.
-//! Every document still gets its exact score for every search, by the formulas of `tideline-model`.
-//! It is kept from the reference only if the reference has already seen enough that score higher.
+//! Every document is still scored for every search, by the formulas of `tideline-model`, except that
+//! a vector is first tried with a quick upper bound. A document is kept from the reference only if the
+//! reference has already seen enough that score higher.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -12,6 +13,10 @@ use tideline_model::score::{self, Bm25};
 use tideline_model::{
     Document, Filter, Query, Ranking, Score, Search, Statistics, TextQuery, Value, analyzer,
 };
+
+/// Times the two vectors' lengths, this is more than [`rough_dot`] can be wrong by. Even one sum of all
+/// 8,192 possible dimensions would round by at most 8,192 x 2^-24 of that, which is half as much.
+const DOT_MARGIN: f32 = 1e-3;
 
 /// The terms of all the searches, numbered.
 pub struct Vocabulary<'a> {
@@ -85,6 +90,7 @@ pub struct Screen<'a> {
 struct Screened<'a> {
     query: &'a Query,
     bm25: Bm25,
+    vector_length: f32,
     /// The text score of the current document, if it has any of the terms.
     units: Option<u64>,
     /// Rank fusion uses both, for its two sides.
@@ -110,6 +116,7 @@ impl<'a> Screen<'a> {
             screen.searches.push(Screened {
                 query: &search.query,
                 bm25: Bm25::new(search.query.text().unwrap_or(&TextQuery::default()), statistics),
+                vector_length: length(query_vector(&search.query)),
                 units: None,
                 best: [BestScores::new(depth), BestScores::new(depth)],
             });
@@ -119,11 +126,11 @@ impl<'a> Screen<'a> {
 
     pub fn searches_for(&mut self, document: &Document) -> Vec<usize> {
         self.searches.iter_mut().for_each(|search| search.units = None);
-        let (length, frequencies) = self.vocabulary.read(&document.text);
+        let (tokens, frequencies) = self.vocabulary.read(&document.text);
         for (term, frequency) in frequencies {
             for &(search, place) in &self.vocabulary.uses[term] {
                 let Screened { units, bm25, .. } = &mut self.searches[search];
-                *units.get_or_insert(0) += bm25.units(place, frequency, length);
+                *units.get_or_insert(0) += bm25.units(place, frequency, tokens);
             }
         }
         let passed = self
@@ -131,27 +138,62 @@ impl<'a> Screen<'a> {
             .iter()
             .filter_map(|(&attribute, by_value)| by_value.get(document.attributes.get(attribute)?));
         let searches = self.unfiltered.iter().chain(passed.flatten()).copied();
-        searches.filter(|&search| self.searches[search].could_return(document)).collect()
+        let length = length(document.vector.as_deref());
+        searches.filter(|&search| self.searches[search].could_return(document, length)).collect()
     }
 }
 
 impl Screened<'_> {
-    fn could_return(&mut self, document: &Document) -> bool {
+    /// `length` is that of the document's vector.
+    fn could_return(&mut self, document: &Document, length: f32) -> bool {
         let by_text = self.units.map(score::text);
-        let by_vector = |query: &[f32]| document.vector.as_ref().map(|vector| score::vector(query, vector));
         let [first, second] = &mut self.best;
+        let margin = DOT_MARGIN * self.vector_length * length;
+        // The score that `total` makes of a vector score must not fall as that rises.
+        let offer_vector = |best: &mut BestScores, query: &[f32], total: &dyn Fn(Score) -> Score| {
+            let Some(vector) = &document.vector else { return true };
+            let upper_bound = Score::new(rough_dot(query, vector) + margin);
+            best.has_room_for(total(upper_bound)) && best.offer(total(score::vector(query, vector)))
+        };
         match self.query {
-            Query::Ranked(Ranking::Text(_)) => first.offer(by_text),
-            Query::Ranked(Ranking::Vector(vector)) => first.offer(by_vector(vector)),
-            Query::Ranked(Ranking::Sum { vector, weights, .. }) => {
-                let sum = |by_vector| score::sum(*weights, by_text.unwrap_or(Score::ZERO), by_vector);
-                by_vector(vector).is_none_or(|by_vector| first.offer(Some(sum(by_vector))))
+            Query::Ranked(Ranking::Text(_)) => by_text.is_some_and(|score| first.offer(score)),
+            Query::Ranked(Ranking::Vector(query)) => offer_vector(first, query, &|score| score),
+            Query::Ranked(Ranking::Sum { vector, weights, .. }) => offer_vector(first, vector, &|score| {
+                score::sum(*weights, by_text.unwrap_or(Score::ZERO), score)
+            }),
+            Query::Rrf(rrf) => {
+                let is_among_texts = by_text.is_some_and(|score| first.offer(score));
+                offer_vector(second, &rrf.vector, &|score| score) || is_among_texts
             }
-            // Both sides must see the document, so this `|` does not stop early.
-            Query::Rrf(rrf) => first.offer(by_text) | second.offer(by_vector(&rrf.vector)),
             Query::Ranked(Ranking::Listing | Ranking::Sorted(_)) => true,
         }
     }
+}
+
+/// Sums in f32, which is several times quicker than the exact score's f64.
+fn rough_dot(a: &[f32], b: &[f32]) -> f32 {
+    let (a_chunks, a_rest) = a.as_chunks::<32>();
+    let (b_chunks, b_rest) = b.as_chunks::<32>();
+    let mut sums = [0.0; 32];
+    for (a, b) in a_chunks.iter().zip(b_chunks) {
+        for lane in 0..32 {
+            sums[lane] += a[lane] * b[lane];
+        }
+    }
+    let halves: [f32; 16] = std::array::from_fn(|lane| sums[lane] + sums[lane + 16]);
+    halves.into_iter().chain(a_rest.iter().zip(b_rest).map(|(a, b)| a * b)).sum()
+}
+
+fn query_vector(query: &Query) -> Option<&[f32]> {
+    match query {
+        Query::Ranked(Ranking::Vector(vector) | Ranking::Sum { vector, .. }) => Some(vector),
+        Query::Rrf(rrf) => Some(&rrf.vector),
+        Query::Ranked(_) => None,
+    }
+}
+
+fn length(vector: Option<&[f32]>) -> f32 {
+    vector.map_or(0.0, |vector| rough_dot(vector, vector).sqrt())
 }
 
 /// The highest scores so far, as [`Score::descending`] numbers, so that the heap's top is the lowest.
@@ -167,15 +209,18 @@ impl BestScores {
     }
 
     /// False if `limit` documents scored strictly higher. A tie is left for the reference to decide.
-    fn offer(&mut self, score: Option<Score>) -> bool {
-        let Some(score) = score.map(Score::descending) else { return false };
-        if self.heap.len() == self.limit {
-            if self.heap.peek().is_some_and(|&lowest| score > lowest) {
-                return false;
-            }
+    fn has_room_for(&self, score: Score) -> bool {
+        self.heap.len() < self.limit || self.heap.peek().is_some_and(|&lowest| score.descending() <= lowest)
+    }
+
+    fn offer(&mut self, score: Score) -> bool {
+        let has_room = self.has_room_for(score);
+        if has_room {
+            self.heap.push(score.descending());
+        }
+        if self.heap.len() > self.limit {
             self.heap.pop();
         }
-        self.heap.push(score);
-        true
+        has_room
     }
 }
