@@ -70,6 +70,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Sixty million documents on 400 nodes](the-large-run.md): the rehearsals, the prediction, the run and the check of its answers.
 - [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, shares for a starved node, and cures that lost.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
+- [Results on 400 machines](results-on-400-machines.md) and [on small clusters](results-on-small-clusters.md): the figures of earlier versions.
 
 ## Custody and access
 

@@ -46,7 +46,7 @@ The first load is back, with no warm-up, and passes. All runs here were on 32 co
 | with early links, and that first form of the feed | none of 317, on 13 cores | 206 ms |
 
 One run each, and **all three still exchanged keys by P-384**. The second row's machine lost more time to its host. The third then killed 50 nodes: none of 283 searches was late, at p99 279 ms, and all 107 answers
-that were checked were right. [docs/explanation/scale.md](../docs/explanation/scale.md#1000-nodes) has a run on the final code, which is much the same. Whether early links
+that were checked were right. [Another entry](results-on-small-clusters.md#1000-nodes) has a run on the final code, which is much the same. Whether early links
 are still needed with X25519 was not measured, nor what the slower feed gains alone.
 
 ## Wrong guesses, and what is left

@@ -4,7 +4,7 @@ The capacity model of this entry took its costs from a calibration on the user's
 constants from ours, and was wrong by up to 112%. Even the calibrated one came within 25% in only two of eight
 predictions.
 
-[docs/explanation/capacity.md](../docs/explanation/capacity.md) has the model and its eight predictions. This is how it came about.
+[A model of three numbers](the-large-run.md#the-model) has since replaced it.
 
 ## The first model had our machines in it
 
@@ -47,6 +47,57 @@ The 0.7 that is kept for ten times the machines was chosen by eye, from the 48 n
 
 A cost for each packet was planned and left out. A busy node spends a fixed budget of them, and we expected the calibration's
 highest rates to have paid for it.
+
+## The calibrated model, as it was
+
+`benchmarks/calibrate.py`, its results and this model are in commit 8dcfddd.
+
+The calibration takes about five minutes. By itself it fills one machine with nodes of two cores. With `--url` it uses a small cluster of yours, and so
+also pays for your network. It loads shards of two sizes, and measures:
+
+- the CPU of a search, with the cluster saturated: text, vector and weighted sum; everywhere and in one matter; k = 10, 1,000 and 10,000;
+- what a search costs only once, and what one more shard on a machine adds;
+- the CPU of a small write;
+- the real highest rate of the default mix, at each size.
+
+A search costs something once, and something on every machine. That is read from the measurements along straight lines, by the machine's
+documents and its [quota of hits](../docs/explanation/cutoffs.md). Rank fusion is a text search and a vector search, both as deep as its window. Then
+
+    highest rate = (cores x usable x kept - CPU of the writes) / CPU of the mean search
+
+- **Usable** is the share of the cores that those costs explained at the calibration's own highest rates. The rest went to bursts, tails and
+  packets. Packets have no term of their own, since the program that was calibrated had a fixed budget of them. Today's has none, and on small shards its highest rate
+  [was a sixth lower](relays-without-timers.md#on-forty-machines) where packets are expensive.
+- **Kept** is 0.7 for every ten times as many machines as were calibrated. It is the only fitted number, and a rough one.
+
+Memory, disk and network are counted from bytes a document, a frame and a hit. Memory includes the page cache for one copy of the exact
+vectors, [without which searches cost more](../docs/explanation/performance.md#a-full-shard).
+
+It knows only documents like the benchmark's, with 768 dimensions and 200 words. It leaves out the voters, for which four cores
+each were enough at 400 machines, and any slack for a failure: plan to run at 70% of the highest rate.
+
+## How well it predicted
+
+Eight predictions were announced, each was committed before its run (20d701d, c2d56b4), and each was run once.
+**Two were within 25%, and all were within a factor of two.** So size a first cluster with it, and then measure that cluster.
+
+| calibrated on | machines x cores | documents | mix | predicted | served | error |
+|---|---|---|---|---|---|---|
+| 12 x 2 cores, pinned on one Zen 3 machine | 24 x 1 | 1.92 million | default | 1,151 | 578 | +99% |
+| | 24 x 1 | 1.92 million | vectors | 471 | 345 | +37% |
+| | 24 x 1 | 1.92 million | deep | 1,145 | 709 | +61% |
+| | 6 x 4 | 1.8 million | default | 1,653 | 2,216 | -25.4% |
+| | 40 x 1/2, with 80 shards and relays | 1.2 million | default | 987 | 972 | **+2%** |
+| 4 of ten Zen 5 virtual machines | 10 x 2 | 2 million | default | 1,884 | 2,798 | -33% |
+| | 10 x 2 | 2 million | vectors | 1,007 | 1,576 | -36% |
+| | 10 x 2 | 400,000 | deep | 4,180 | 4,022 | **+4%** |
+
+![Predicted against served](plots/predictions.png)
+
+Both calibrations had shards of 12,500 and 100,000 documents. The pinned runs were of 00ad6cc, and the others of 873ba29.
+Of the runs' answers 94 and 153 were checked against the
+reference, and all were right. Nothing was fitted afterwards. Neither hit is strong: *kept* was chosen knowing a run on 48 nodes,
+and in the last row two errors cancelled.
 
 ## Why six of eight missed
 

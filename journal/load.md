@@ -4,7 +4,7 @@ The first design for load chose each replica by a score of its load and lateness
 their next replica once. Vector searches without a filter went to one preferred replica, so that they could share its
 scans. Its admission control was later replaced: see [one scheduler](one-scheduler.md).
 
-[docs/explanation/scale.md](../docs/explanation/scale.md) has the results of later code. Unless it says otherwise, a figure here is from ten 2-core virtual
+[Another entry](results-on-small-clusters.md) has the results of later code. Unless it says otherwise, a figure here is from ten 2-core virtual
 machines, with the default mix and 200 writes a second. Their hosts had other tenants: the same ten machines held 2,244
 searches a second on 40,000 documents each, and a few minutes later failed 1,700, with up to 15% of their time stolen.
 So only figures taken side by side are compared.

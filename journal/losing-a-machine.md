@@ -72,7 +72,7 @@ Each figure is p99 in ms, the worse of the 10 s of the fault and the 10 s after 
 rate, and 63 or 64 of its answers were checked: all were right. No gap between answers reached 0.2 s in the runs that counted gaps so (all but
 the first and third on 28).
 
-[docs/explanation/scale.md](../docs/explanation/scale.md#a-machine-fails) has the latest runs, and d624f75 on 28 nodes. Before that, on 28, where no search failed (the first and third had extra logging):
+[Another entry](results-on-small-clusters.md#a-machine-fails) has the latest runs, and d624f75 on 28 nodes. Before that, on 28, where no search failed (the first and third had extra logging):
 
 | | 0203abe | 0203abe | about eefb19f |
 |---|---|---|---|

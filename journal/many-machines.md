@@ -4,7 +4,7 @@ To reach 400 machines, followers poll the log less often, the leader confirms ma
 bounded number of threads. The first large run then showed that packets, and not scans, were the limit, which led to
 [relays](relays.md). This entry records the first two large runs and what went wrong in them.
 
-[docs/explanation/400-machines.md](../docs/explanation/400-machines.md) has the results and the machines. [Load](load.md) has replica choice and admission.
+[Another entry](results-on-400-machines.md) has the results and the machines. [Load](load.md) has replica choice and admission.
 
 The first large run (88ef731) held 1,500 searches a second at p99 736 ms on 8 million documents, and failed on 20 million. It
 kept 78% of the rate of ten machines on a hundred, and 39% on 400. A coordinator took 12 to 30 ms for a search, an overload through

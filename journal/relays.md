@@ -38,7 +38,7 @@ had other gains too, and the machines were not the same ones.
 
 With b950ef6, p99 by the second stayed between 200 and 560 ms, as without faults, while a node was killed, paused, cut off
 or slow; every node was a relay. ([That run had two stuck nodes.](many-machines.md#what-went-wrong-this-time))
-[docs/explanation/400-machines.md](../docs/explanation/400-machines.md) has the later runs.
+[Another entry](results-on-400-machines.md) has the later runs.
 
 On the development machine: 100 processes and shards, one coordinator, 150 searches a second at k = 10 for 6 s, three
 runs of each in turn. The load average was 90 to 130, **most runs missed most of their searches**, and a starved process

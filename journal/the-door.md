@@ -68,7 +68,7 @@ It may be a tenth too low. Old (a00251c) and new (84fdd0a) then ran in turn:
 | 2 | old | 96, 81, 88 | 18, 22, 15 | 2,316, 2,528, 2,836 |
 | | new | 125, 121, 117 | 0.4, 0.5, 0.3 | 953, 975, 932 |
 
-The three nodes from the top of this page went from 67, 23 and 10% to 114, 116 and 99% (df2827e, once each). [docs/explanation/scale.md](../docs/explanation/scale.md#overload) has the runs with pools and on separate machines.
+The three nodes from the top of this page went from 67, 23 and 10% to 114, 116 and 99% (df2827e, once each). [Another entry](results-on-small-clusters.md#overload) has the runs with pools and on separate machines.
 
 **What it costs.** When shedding begins, those in the line are refused after waiting up to 0.7 s, and not at once. At twice the rate that is about a tenth of the refusals
 of 15 s. At 1.2 times, where shedding starts afresh with most bursts, it is over half, and 3 to 8% were refused where the old code sometimes got through with late answers.
@@ -168,7 +168,7 @@ new keeper as it took over left 59%, before this change. At 70% of the rate the 
 
 ## What it does not cover
 
-**Pools miss the target again** ([the figures](../docs/explanation/scale.md#overload)). The highest rate of 56 nodes rose by half, and what they serve under overload by only a seventh, so 113% became 86%. We have no profile of that run. On forty nodes
+**Pools miss the target again** ([the figures](results-on-small-clusters.md#overload)). The highest rate of 56 nodes rose by half, and what they serve under overload by only a seventh, so 113% became 86%. We have no profile of that run. On forty nodes
 the first two seconds lost most of a second's answers, and the rest ran at about the highest rate. Each refusal also still costs a parsed request.
 
 Three nodes of two cores, one step of 8 s each, on a busy machine:

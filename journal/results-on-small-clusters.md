@@ -1,17 +1,15 @@
-# Scale
+# Results on small clusters, between the large runs
 
-Tideline is designed for 2 billion documents, and has been run with 40 million. There are three kinds of figure, kept apart:
-
-- **[The run on 400 machines](400-machines.md)** was made with commit 513e2f3, and could not be repeated.
-- **Later code** was measured on ten machines, or with many nodes on one. Each figure names its commit, below the table.
-- **[What 2 billion documents need](#extrapolated-not-measured)** comes from a model, and is not measured.
+After [the run on 400 machines](results-on-400-machines.md), each cure was measured on ten machines or with many nodes on one. Most
+targets were met there, but faults and overloads still missed theirs now and then. This entry keeps those figures, each with
+its commit; [Scale](../docs/explanation/scale.md) has today's.
 
 | | target | 513e2f3, on 400 machines | later code, on small clusters |
 |---|---|---|---|
 | 400 shards x 3, 200 writes a second, 5 minutes | 1,500 searches a second, p99 under 1 s | p99 551 ms on **20 million documents**; 40 million held only 1,020 a second | not repeated |
-| From 10 to 100 to 400 machines | 80% of the rate kept | 118% and 93% at two sizes, [with doubts](400-machines.md#growth): 54% of another set of forty | not repeated |
+| From 10 to 100 to 400 machines | 80% of the rate kept | 118% and 93% at two sizes, [with doubts](results-on-400-machines.md#growth): 54% of another set of forty | not repeated |
 | Coordinator CPU, k = 10 and 10,000 | 10 and 30 ms | 6.6 and 14.5 ms | [on one machine](#the-coordinators-cpu-c3b7be3): at most 5.8 and 12.9 ms |
-| Top 10,000 of 400 shards | 20,000 hits, 1/50 of the bytes, under 1% repaired | 19,500 hits | [19,600, 1/184, 0.7%](cutoffs.md) |
+| Top 10,000 of 400 shards | 20,000 hits, 1/50 of the bytes, under 1% repaired | 19,500 hits | [19,600, 1/184, 0.7%](../docs/explanation/cutoffs.md) |
 | The same with 20 ms, or every cutoff lost | 40,000 hits, the same answer | | 19,605, the same answer |
 | A machine fails at 70% of the highest rate | no search fails, p99 at most doubles | none failed; p99 2.3 times if killed (**missed**), else at most 1.7 | [of nine](#a-machine-fails): none failed, and 14 of 15 faults stayed within 1.8 times; one took 2.2 (**missed**). Of 28: met in two runs, but a third had refusals while its host was busy (**missed**) |
 | The leader fails | the same; searches go on within 2 s | no second without answers; p99 2.7 times if paused (**missed**), else at most 1.5 | no gap of 0.1 s. Of nine: 13 of 15 within 1.7 times; one took 2.1, and one caused 182 refusals (**missed**). Of 28: as above |
@@ -21,7 +19,7 @@ Tideline is designed for 2 billion documents, and has been run with 40 million. 
 | Sphinx, k = 10 and 10,000 | twice its rate | | 5.4 and 10.6 times |
 | [The capacity model](capacity.md) | one run predicted within 25% | an earlier model was 73 to 112% too high | 2 of 8 were, at 2% and 4%; the rest were 25.4 to 99% off |
 
-A highest rate is the best step of 10 s that [`tideline bench`](../guides/bench.md) passed, and [short steps flatter](../../journal/bench.md).
+A highest rate is the best step of 10 s that [`tideline bench`](../docs/guides/bench.md) passed, and [short steps flatter](bench.md).
 
 ## Ten machines (873ba29)
 
@@ -29,7 +27,7 @@ Ten virtual machines of 2 cores (Zen 5), with three voters on an eleventh and th
 documents in 10 shards x 3, and took the default mix with 100 writes a second. The highest rate was 2,798 a second.
 Each figure is of one run. 109 sampled answers were checked, and all were right.
 
-![Searches and latency by the second, on ten machines](../plots/10-machines.png)
+![Searches and latency by the second, on ten machines](plots/10-machines.png)
 
 - **One machine was killed** at second 21, at 70% of that rate. It took no client's requests. None of 69,670 searches failed
   or was late, and p99 over 10 s went from 232 to 330 ms. It was still rising when the run ended, 13 s later.
@@ -38,8 +36,8 @@ Each figure is of one run. 109 sampled answers were checked, and all were right.
 
 ## Overload
 
-[Load](load.md) explains how it is handled. `benchmarks/load.py` and `benchmarks/overload.py` jump from 70% of a rate R to several times that rate, for 15 s. R is what release 0.1 held for a minute.
-These ran on virtual machines (Zen 5), and [the journal](../../journal/one-scheduler.md#results) has each run, beside those of 0.1.
+[Load](../docs/explanation/load.md) explains how it is handled. `benchmarks/load.py` and `benchmarks/overload.py` jump from 70% of a rate R to several times that rate, for 15 s. R is what release 0.1 held for a minute.
+These ran on virtual machines (Zen 5), and [the journal](one-scheduler.md#results) has each run, beside those of 0.1.
 
 | | R | served in time at twice R | at five times | ms within which nine in ten refusals came |
 |---|---|---|---|---|
@@ -65,7 +63,7 @@ Fewer searches share fewer packets. At 20 a second, on a very busy machine (2448
 ## 1,000 nodes
 
 `benchmarks/many_nodes.py`: 1,000 processes on one quiet machine of 32 cores (Zen 3), with 994 shards x 3 of 100 documents, and 10 searches and 50 writes a second over all nodes.
-Each column is one run. [The journal](../../journal/a-thousand-nodes.md) has the other runs, which all failed, and why.
+Each column is one run. [The journal](a-thousand-nodes.md) has the other runs, which all failed, and why.
 
 | | just before f4a439d | 977c70a |
 |---|---|---|
@@ -105,13 +103,13 @@ Figures are p99 in ms at 70% of the highest rate, the worst of the fault's 10 s,
 **The second run failed for 90 s in a row,** and refused 2,359 searches in a window with no fault too. Its host took 571 core-seconds from it, against 31 from the runs of nine. That is the
 likely cause, but it is not proven. In a shorter run afterwards, a late node gave 592 ms and a starved one 629, beside 456 with no fault, and nothing was refused. The third column is a whole run made afterwards, on another machine, whose host took 6 core-seconds but where other tests used 8 cores, and at first 20. No search failed in it, but its three calm windows differed, at 141, 366 and 372 ms.
 
-A copy is of 330 to 400 MB, and is timed from the node's start until it is ready. No gap between answers reached 0.1 s. [The journal](../../journal/losing-a-machine.md#figures) has the causes, and all other runs.
+A copy is of 330 to 400 MB, and is timed from the node's start until it is ready. No gap between answers reached 0.1 s. [The journal](losing-a-machine.md#figures) has the causes, and all other runs.
 
 ## Beside Sphinx (0203abe)
 
 `benchmarks/sphinx.py`: Sphinx 2.2.11 with a distributed index, and Tideline, each as 4 processes on the same 8 cores of a quiet
 machine. Both had a million texts in 16 shards, the same keyword queries and 24 clients in closed loops. These are the medians and ranges of
-[three runs in turn](../../benchmarks/results/sphinx.csv). 33 of Tideline's answers were checked.
+[three runs in turn](../benchmarks/results/sphinx.csv). 33 of Tideline's answers were checked.
 
 | k | Sphinx, a second | Tideline | times | Sphinx, CPU ms | Tideline |
 |---|---|---|---|---|---|

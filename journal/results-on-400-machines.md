@@ -1,8 +1,10 @@
-# The run on 400 machines
+# Results on 400 machines, with version 0.1
 
-The largest run was 40 million documents on 400 machines, a fiftieth of what Tideline is designed for. **All here is of
-commit 513e2f3,** unless another is named, and each figure was measured once. Admission, the choice and placement of replicas, and the
-way that writes travel have changed since. [Scale](scale.md) has what was measured of that, on small clusters.
+An early version held 1,500 searches a second on 20 million documents and 400 machines, but not on 40 million. It lost
+seconds of answers in an overload, and a killed machine more than doubled p99. Admission, the choice of replicas and the
+path of writes were all changed as a result, and [the run was made again](the-large-run.md).
+
+**All figures here are of commit 513e2f3,** unless another is named, and each was measured once.
 
 | | target | measured | |
 |---|---|---|---|
@@ -33,11 +35,11 @@ hardware. **One set of machines can be much slower than the next.** The same pro
 ten, and failed 2,700 on another. Eight of the 400 had more than 30% of their time stolen by their hosts.
 
 There were no API keys; nodes talk over TLS. The code had a
-[fault of admission](../../journal/overload.md#a-load-that-begins-on-an-idle-cluster) that was fixed later.
+[fault of admission](overload.md#a-load-that-begins-on-an-idle-cluster) that was fixed later.
 
-The load is [`tideline bench`](../guides/bench.md#from-many-machines) from one more machine: the default mix, with its bursts, and
+The load is [`tideline bench`](../docs/guides/bench.md#from-many-machines) from one more machine: the default mix, with its bursts, and
 200 writes a second, spread over all nodes that hold replicas. A highest rate is the best step of 10 s that passed, and
-[short steps flatter](../../journal/bench.md).
+[short steps flatter](bench.md).
 
 Sampled answers were checked against the reference afterwards, and all were right: 52 of the 5 minutes on 20 million
 documents, 33 of the faults and the overload on 400 machines, 32 on 100 machines, 162 on 10 and 62 on 1,000 nodes. None was checked on
@@ -45,12 +47,12 @@ documents, 33 of the faults and the overload on 400 machines, 32 on 100 machines
 
 ## Five minutes, and faults
 
-![Searches and latency by the second, on 400 machines](../plots/400-machines.png)
+![Searches and latency by the second, on 400 machines](plots/400-machines.png)
 
 In the 5 minutes the mean node used 1.05 cores (1.43 with the kernel and the tunnel), 1.1 GB of heap for three collections
-of 68 million documents in all, and 15 threads. The median search took 210 ms, much of it in [relays](../../journal/relays.md)
-that then waited for packets to fill, and [no longer do](../../journal/relays-without-timers.md). The leader used 0.7 of a core. Threads [don't grow with a node's shards](../../journal/many-machines.md#threads-c537459),
-but connections [then grew](../../journal/links.md) with the nodes that it wrote to. The run followed a step of 10 s at the same rate that failed, mostly by that
+of 68 million documents in all, and 15 threads. The median search took 210 ms, much of it in [relays](relays.md)
+that then waited for packets to fill, and [no longer do](relays-without-timers.md). The leader used 0.7 of a core. Threads [don't grow with a node's shards](many-machines.md#threads-c537459),
+but connections [then grew](links.md) with the nodes that it wrote to. The run followed a step of 10 s at the same rate that failed, mostly by that
 fault of admission. No corpus between 20 and 40 million was tried.
 
 The faults came at 2,240 searches a second on 8 million documents. Each lasted about 10 s, and the four machines with
@@ -75,7 +77,7 @@ an otherwise idle cluster.
 
 ## Growth
 
-![The highest rate against the number of machines](../plots/growth.png)
+![The highest rate against the number of machines](plots/growth.png)
 
 With one program the rate did not fall from 10 machines to 400. Three things flatter that.
 
@@ -87,19 +89,19 @@ With one program the rate did not fall from 10 machines to 400. Three things fla
   refused in part, probably by the fault of admission. An older program passed 4,500 on other machines.
 
 At 400 the limit is the tail, not the cores: at 3,700 a second, which failed, the mean machine still had a fifth idle.
-[The journal](../../journal/many-machines.md#the-second-time-on-400-machines) has what is known of that.
+[The journal](many-machines.md#the-second-time-on-400-machines) has what is known of that.
 
 ## Overload
 
-![Searches in time, late, refused and failed under overload](../plots/overload.png)
+![Searches in time, late, refused and failed under overload](plots/overload.png)
 
-Coordinators then [pooled their counts](../../journal/overload.md). On 400 machines a jump
+Coordinators then [pooled their counts](overload.md). On 400 machines a jump
 from 70% to twice the highest rate still lost nearly all of four seconds, and two more later. 6,658 of 127,510 searches got no
 answer in 3 s, and 61,965 were refused, after 6 ms at the median.
 
 ## 1,000 nodes
 
-![Searches and latency by the second, on 1,000 nodes](../plots/1000-nodes.png)
+![Searches and latency by the second, on 1,000 nodes](plots/1000-nodes.png)
 
 Two or three to a machine, with 994 shards of 500 documents, and 100 searches and 200 writes a second through 100 nodes.
 The run began with the cluster's first ranked search. Ten searches took over a second. At second 21 every twentieth node was killed for
