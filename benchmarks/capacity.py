@@ -12,11 +12,11 @@ import argparse
 
 # The CPU that a search takes on each node, on a Zen 5 that is fully loaded, is
 # MS_AT_A_MILLION x (millions of documents in a shard) ^ GROWTH.
-MS_AT_A_MILLION = 1.9
+MS_AT_A_MILLION = 1.83
 # A larger shard's hits are rarer, so more of its documents are ruled out early.
-GROWTH = 0.6
+GROWTH = 0.65
 # The nodes' share of their machines at the highest rate. Bursts, the network and the slowest machine take the rest.
-USABLE = 0.64
+USABLE = 0.59
 # The share of the highest rate to plan for, which leaves room for a machine to fail.
 PLANNED = 0.7
 

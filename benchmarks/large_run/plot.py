@@ -36,7 +36,11 @@ def draw(seconds_path, windows_path, target):
         ("stolen_cores", "taken by the host"),
     ):
         cores.plot(seconds, column(name), label=label, linewidth=0.7)
-    cores.set(ylabel="cores of the mean machine", xlabel="second", ylim=0)
+    cores.set(
+        ylabel="cores, mean machine",
+        xlabel="second",
+        ylim=(0, 1.4 * max(float(row["busy_cores"]) for row in rows.values())),
+    )
     for window in read(windows_path):
         if window["window"] != "faults":
             begins = int(window["second"])
