@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures rows of docs/explanation/performance.md, and prints each figure and how it stands to its target.
+"""Measures one shard beside FAISS and tantivy, and prints each figure and how it stands to its target.
 
     pip install -r benchmarks/requirements.txt
     benchmarks/run.py text size                   some rows

@@ -127,7 +127,7 @@ steps of 5 s and the last with newer code. The calibration happened to be the 1,
 
 ## The stretch to 2 billion
 
-The pinned calibration gives the default mix 27 ms on a shard of 5 million. [One such shard](../docs/explanation/performance.md#a-full-shard), on the
+The pinned calibration gives the default mix 27 ms on a shard of 5 million. [One such shard](figures-of-the-first-release.md#a-full-shard), on the
 same kind of machine, took 21 ms with older code, and with its vectors out of the cache. Costs grow more slowly than straight lines through small
 shards say, so the model should err towards too many cores. Nothing has shown how a node of 50 cores or more behaves.
 

@@ -125,3 +125,6 @@ One async thread in place of two, on 36 small nodes of the busy machine, took 19
 - A rank fusion needs the vector ranks of only some documents, but finding out which would take another round and another proof.
 - A search inside one matter is held for company like any other, though it seldom gets any. Eight clients of one node got 2,600 searches a second, where `005fbfd` gave them 5,000, and two fifths of a search's time
   was spent in the queue. We did not show that the hold is the cause.
+  A later trial points that way. It let a search that reads under half of the rows start without a hold, in a throwaway switch, on four busy cores, for two runs of a second each.
+  Eight clients inside one matter got 916 and 1,078 searches a second with the hold, and 1,249 and 1,224 without. With the default mix they got 431 and 436, and 563 and 522. With 64 and 400
+  clients the difference was within the noise. That is too little evidence to change the rule, and it should be timed on a quiet machine.

@@ -11,7 +11,7 @@ thread, the segments that a load leaves, and hits that are ids in their exact or
 
 The figures here are tantivy's time over ours on a million documents and one core, from single runs on a
 machine whose load average was 50 to 126. They differ by a tenth from run to run.
-[Performance](../docs/explanation/performance.md) has the quiet ones.
+[The first release's table](figures-of-the-first-release.md) has the quiet ones.
 
 | terms | 2 | 5 | 12 | 2, stop words | 5, stop words | 12, stop words |
 |---|---|---|---|---|---|---|

@@ -5,7 +5,7 @@ searches are running, a bulk load keeps to a quarter of the cores. This entry fo
 loading time went, and the wrong guesses on the way.
 
 The targets: 4,000 documents a second per core and replica, with search p99 at most doubling meanwhile, and 1.2 KB of
-memory a document. [Performance](../docs/explanation/performance.md) has the final figures. Those here are single runs on a busy
+memory a document. [The first release's table](figures-of-the-first-release.md) has the final figures. Those here are single runs on a busy
 machine unless said otherwise.
 
 ## Term lists leave the heap

@@ -1,4 +1,4 @@
-"""Draws the plots of docs/explanation/performance.md, with each kind of processor side by side."""
+"""Draws the plots of the results of `run.py`, with each kind of processor side by side."""
 
 from statistics import median
 
