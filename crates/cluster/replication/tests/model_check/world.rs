@@ -163,9 +163,11 @@ impl World {
     /// Whether all failures and moves have happened, and all writes have been trimmed and their parts deleted.
     pub fn is_finished(&self, scenario: &Scenario) -> bool {
         let has_moved = self.shard().replicas.iter().any(|replica| replica.node == NEWCOMER);
+        let has_left = self.shard().holder(LEAVER).is_none();
         (self.committed.len(), self.failures, self.moves)
             == (scenario.writes.into(), scenario.failures, scenario.moves)
             && has_moved == (scenario.moves > 0)
+            && has_left == (scenario.moves > 0 && !scenario.adds_replica)
             && self.shard().pending.is_empty()
             && self.nodes.values().all(|node| node.parts.is_empty() && !node.has_failed)
     }
