@@ -114,3 +114,4 @@ Every bug that a test, the simulation or a model found, and how.
 - **A rerun accepted `timeout_ms: 0`, which a search and a report refuse** (reading). The three routes each had their own copy of the conversion, and now share one. No answer was affected.
 - **A program that was too old for its cluster would have waited for ever without saying why** (reading, before any release): see [rolling upgrades](rolling-upgrades.md#what-an-old-program-met).
 - **The simulation judged readiness by the real clock** (seeds that failed on a starved machine and passed when replayed): see [the simulation](simulation.md#the-harness-read-the-real-clock). No node was at fault.
+- **The audit log could lose the last second of a process** (the independent check, on separate machines). A timer synced the file, and nobody did if the process ended first, so a loss of power a minute later still dropped those lines. A node now also syncs the log when it stops and when it starts.

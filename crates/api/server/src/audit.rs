@@ -2,7 +2,8 @@
 //!
 //! Lines go to `audit-000001.jsonl`, `audit-000002.jsonl` and so on. Only the newest file is ever
 //! written, and none is deleted. A request continues only once its line is in the file, so the line
-//! survives a crash of the process. The file is synced to disk about a second later.
+//! survives a crash of the process. The file is synced to disk about a second later. In case the
+//! process ends within that second, it is also synced when a node stops and when it starts.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -74,11 +75,15 @@ fn unwritable(fault: &io::Error) -> Error {
 }
 
 /// A handle on the thread that writes the log. That thread writes all waiting lines at once.
-pub struct AuditLog(mpsc::Sender<(Vec<u8>, oneshot::Sender<Written>)>);
+pub struct AuditLog {
+    folder: PathBuf,
+    lines: mpsc::Sender<(Vec<u8>, oneshot::Sender<Written>)>,
+}
 
 impl AuditLog {
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
+        sync_last_files(folder);
         let (sender, mut waiting) = mpsc::channel::<(Vec<u8>, oneshot::Sender<Written>)>(WAITING_LINES);
         let mut files = AuditFiles::new(folder, FILE_BYTES);
         let runtime = tokio::runtime::Handle::current();
@@ -91,7 +96,13 @@ impl AuditLog {
                 senders.into_iter().for_each(|sender| _ = sender.send(written.clone()));
             }
         })?;
-        Ok(Self(sender))
+        Ok(Self { folder: folder.to_owned(), lines: sender })
+    }
+
+    /// Syncs the lines written so far. Call it before the process ends.
+    pub async fn sync(&self) {
+        let folder = self.folder.clone();
+        _ = tokio::task::spawn_blocking(move || sync_last_files(&folder)).await;
     }
 
     pub async fn append(&self, entry: &AuditEntry, stage: AuditStage) -> Written {
@@ -103,7 +114,7 @@ impl AuditLog {
         let mut line = serde_json::to_vec(&line).expect("plain data");
         line.push(b'\n');
         let (sender, written) = oneshot::channel();
-        self.0.send((line, sender)).await.ok();
+        self.lines.send((line, sender)).await.ok();
         written.await.unwrap_or_else(|_| Err(unwritable(&io::ErrorKind::BrokenPipe.into())))
     }
 }
@@ -142,15 +153,35 @@ impl AuditFiles {
     /// Opens an empty file to append to. The newest file is reused if it is empty, since otherwise
     /// a full disk would make every attempt create another file.
     fn empty_file(&self) -> io::Result<File> {
-        let number_of = |entry: fs::DirEntry| {
-            entry.file_name().to_str()?.strip_prefix("audit-")?.strip_suffix(".jsonl")?.parse::<u64>().ok()
-        };
-        let newest = fs::read_dir(&self.folder)?.flatten().filter_map(number_of).max().unwrap_or(1);
-        let path = |number: u64| self.folder.join(format!("audit-{number:06}.jsonl"));
+        let newest = newest_number(&self.folder)?;
+        let path = |number| file_path(&self.folder, number);
         let is_used = fs::metadata(path(newest)).is_ok_and(|file| file.len() > 0);
         let file = File::options().append(true).create(true).open(path(newest + u64::from(is_used)))?;
         File::open(&self.folder)?.sync_all()?;
         Ok(file)
+    }
+}
+
+fn file_path(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("audit-{number:06}.jsonl"))
+}
+
+fn newest_number(folder: &Path) -> io::Result<u64> {
+    let number_of = |entry: fs::DirEntry| {
+        entry.file_name().to_str()?.strip_prefix("audit-")?.strip_suffix(".jsonl")?.parse::<u64>().ok()
+    };
+    Ok(fs::read_dir(folder)?.flatten().filter_map(number_of).max().unwrap_or(1))
+}
+
+/// Syncs the two newest files, since the last second's lines may have filled one and begun the next.
+/// A failure is only logged, because a node must be able to start and stop on a failing disk.
+fn sync_last_files(folder: &Path) {
+    let synced = newest_number(folder).and_then(|newest| {
+        let paths = [newest, newest.saturating_sub(1)].map(|number| file_path(folder, number));
+        paths.iter().filter(|path| path.exists()).try_for_each(|path| File::open(path)?.sync_data())
+    });
+    if let Err(fault) = synced {
+        tracing::error!(%fault, "can't sync the audit log");
     }
 }
 

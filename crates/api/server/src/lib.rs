@@ -78,7 +78,7 @@ pub async fn serve(
     let stopping = CancellationToken::new();
     let env = node.env.clone();
     let scheduler = node.engine.scheduler().clone();
-    let app = App {
+    let app = Arc::new(App {
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         node,
@@ -91,9 +91,9 @@ pub async fn serve(
         other_bodies: BodyMemory::for_searches_and_settings(&env.memory, scheduler.clone()),
         responses: ResponseMemory::new(&env.memory, scheduler),
         writes: tasks.clone(),
-    };
+    });
     tokio::select! {
-        never = listener.serve(routes::router(Arc::new(app)), &tasks, &stopping, &env.failures) => never,
+        never = listener.serve(routes::router(app.clone()), &tasks, &stopping, &env.failures) => never,
         () = stop => drop(listener),
     }
     tracing::info!("stopping once the running requests have ended");
@@ -101,5 +101,8 @@ pub async fn serve(
     tasks.close();
     if tokio::time::timeout(DRAIN_WITHIN, tasks.wait()).await.is_err() {
         tracing::warn!("some requests did not end within {DRAIN_WITHIN:?}");
+    }
+    if let Some(audit) = &app.audit {
+        audit.sync().await;
     }
 }
