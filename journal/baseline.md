@@ -83,3 +83,28 @@ After that lock was removed.
 
 The medians are 47.9 and 350.4, a ratio of 7.3; the worst new run against the best old one is 6.8. The baseline too was a tenth faster than last time, so half of the rise from 288 may be this machine.
 All 40 answers that each run checked were right. The four steps that failed, at 1.08 to 1.16 times the highest rate, served 97 to 109% of it.
+
+## Three commits in turn, at `fbeee42`
+
+The same command on the same kind of machine, with each commit's own load generator and its own default settings. Those of `fbeee42` give
+each local node half as many threads as those of `005fbfd`, which [is worth 3% to the older code](cpu-of-the-default-mix.md#the-causes-of-the-fall).
+
+| run | commit | searches a second | per core | p50 ms | p99 ms | missed | CPU ms a search |
+|---|---|---|---|---|---|---|---|
+| 1 | `8c3319c` | 1,403 | 43.9 | 76 | 695 | 1 of 14,070 | 18.9 |
+| | `005fbfd` | 8,643 | 270.1 | 72 | 507 | 0 of 87,302 | 2.94 |
+| | `fbeee42` | 10,304 | 322.0 | 116 | 730 | 24 of 104,553 | 2.54 |
+| 2 | `8c3319c` | 1,471 | 46.0 | 106 | 904 | 41 of 14,837 | 19.4 |
+| | `005fbfd` | 10,975 | 343.0 | 173 | 900 | 443 of 111,648 | 2.48 |
+| | `fbeee42` | 12,192 | 381.0 | 213 | 916 | 522 of 124,204 | 2.15 |
+| 3 | `8c3319c` | 1,370 | 42.8 | 90 | 727 | 0 of 13,787 | 20.0 |
+| | `005fbfd` | 10,297 | 321.8 | 146 | 774 | 33 of 104,434 | 2.67 |
+| | `fbeee42` | 11,109 | 347.2 | 217 | 952 | 718 of 115,759 | 2.42 |
+
+The medians are 43.9, 321.8 and 347.2. That is 7.9 times the first commit and 1.08 times the second, where we wanted 1.3. The new code led in every round,
+but its range overlaps that of `005fbfd`, so **the gain is not proven**. During the first runs of the two old commits, the host kept the cores waiting for
+125 core-seconds. All 40 answers that each run checked were right.
+
+**Just past the highest rate, the new code does worse.** Its four failed steps, at 1.07, 1.24, 1.09 and 1.11 times that rate, served 88, 53, 97 and 61% of it in time.
+In three of them at most 1% were refused, so the misses were late answers. The six failed steps of `005fbfd` served 97 to 106%. This fits what
+[the new admission policy](admission.md#on-real-nodes) does when an overload begins, but we have no profile of these steps.

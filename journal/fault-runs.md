@@ -318,8 +318,8 @@ nor any promise about keys, holds or upgrades. No node ended by itself, and all 
 came in the last second before a loss of power, which the guide allowed. The other 200 came just before their node's process ended, by SIGKILL or by
 SIGTERM. The log is synced by a timer a second after a write, so those lines were never synced, and a loss of power up to 94 s later dropped them.
 Of the 263, 85 were changes, such as revocations and holds. Runs without a loss of power, with the same kills and full disks, lost no such line.
-This is not mended. Syncing the newest file when a node starts and when it stops would close most of the gap, and
-[the guide](../docs/guides/access.md#the-audit-log) now states it.
+A node now syncs the log when it stops and when it starts. What is left is a node that is killed and stays down until the power fails, and
+[the guide](../docs/guides/access.md#the-audit-log) states that.
 
 **An overload during faults.** The benchmark offered 5,000 searches a second for 15 s at a time, and 100 a second in between. Of the 5,000, the 36 nodes
 served 210 to 374 a second, and in the second round the nine that were being upgraded served 267 to 1,267. Of the 100, 24 to 86 were served. All four
@@ -521,5 +521,6 @@ timing, load or seeds were loosened.
 - **The model of replication** asks for a majority of a shard's replicas, where it asked for two. That is the same for three replicas, and stricter for four.
   One thing is a little weaker. To show that a move can end, the model now looks for the newcomer among the replicas, and no longer checks that the
   old replica has left. No safety property rests on that, and `a_move_needs_both_majorities_and_ends_when_the_new_one_has_the_past` asserts it.
+  The model has since been given that condition back.
 - **As strict as before:** the test of going back to an older program, which still requires that the cluster's version has not risen, and the
   runbook's rolling restart, whose load moved to a shared helper with the same assertions.

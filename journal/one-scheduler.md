@@ -162,5 +162,6 @@ preferred replica for sweeps, the chains along the ring and the budget are kept 
 We wanted 1.3 times the old rate and have 0.84. The two commits differ by much more than the scheduler, and we have no profile of this run, so the cause is not known.
 Unfiltered sums and fusions cost a third to a half of their old CPU when they run alone, which points at the fixed cost of short searches. Dropping pacing (`2ee89a2`) cost 16% of the
 peak when it was measured by itself, so we put it back on another, noisier machine: 325 and 335 with it, 298 and 360 without. Two runs each settle nothing, and it stays out.
+[A later profile](cpu-of-the-default-mix.md) found the causes.
 
 [A later profile](cpu-of-the-default-mix.md) found two causes: too many threads in a local cluster, and HTTP/2.
