@@ -2,7 +2,7 @@
 
 A coordinator limits how many searches run, and lets the rest wait until their queue has been late for long enough. From then on it is shedding:
 a search that can't run at once is refused, until two seconds have passed without a refusal. This passes all of version 0.1's tests of admission
-with a margin, but it is no shorter than [the policy before it](one-scheduler.md#admission), and it answers more searches late when an overload begins.
+with a margin, but it is no shorter than [the policy before it](one-scheduler.md#admission), and it answers more searches late when an overload begins or is slight.
 
 ## The problem
 
@@ -66,7 +66,19 @@ Over HTTPS, eight nodes shared four cores of a busy machine, at an R of 921, for
 | 2 | 1.25, 1.20 | 1.42, 1.15 | 286, 68 | **132**, **118** |
 | 5 | 1.17, 0.99 | 1.00, **0.83** | 48, 69 | **73**, **99** |
 
-We have no new figures for 56 nodes: on the six cores that were left, the old program held no rate that we tried. The large run had the first version of this policy on 400.
+Fifty-six nodes shared ten cores of a quiet machine, with 2,000 documents each, for 12 s. The old program failed a minute at 611 a second, and we took 520 for R without testing it.
+
+| times R | served in time, in R: old | new | ms for nine in ten refusals: old | new |
+|---|---|---|---|---|
+| 2 | 1.29, 1.38, 1.85 | 0.94, 1.24, 1.61 | 263, 378, 357 | 39, **53**, **313** |
+| 5 | 1.08, 1.26, 1.89 | 0.87, 1.04, 1.37 | 24, 18, 24 | 22, 27, 30 |
+
+The new program served less in all six pairs. The large run had the first version of this policy on 400 nodes, and at twice the rate 11% of its searches were late.
+
+**Just past the highest rate it is worse than version 0.1.** In `tideline bench`, the four steps that failed, at 1.07 to 1.24 times the highest rate, served 88, 53, 97 and 61% of that rate in time.
+Three of them missed almost wholly by being late. The six such steps of 005fbfd served 97 to 106%. We saw this too late to trace it. The likely cause is that running searches may take 0.7 of the goal
+on average before any waits, and that a queue is not shed until the whole backlog exceeds a goal, so a slight excess makes many answers late first. The model serves 90% there, so it misses something.
+Mend that first, and add the case to the model.
 
 **The slow refusals and the late answers come from the start of an overload.** In a run at twice R with pauses, nine in ten refusals took 1,176 ms in the third second, 512 in the fourth
 and 38 in the fifth. The policy must let a burst wait, and those who waited are then refused or late. These nodes are also bound by their async threads, not by the scheduler: of the slowest
@@ -78,19 +90,22 @@ searches, 20 to 90 ms were in its queue and over 1,000 in the read of the log an
 
 ## The greedy user
 
-Three nodes of one core with 22,000 documents each, and three cores for the load, on a busy machine whose other programs kept off those cores. R was 1,414. There were 500 users at 0.5 R
-beside one with 300 requests in flight, for 8 s. Old and new ran in turn, but only twice each. The targets were under 1% missed, a p99 under 300 ms, and a quarter for the one.
+Three nodes of two cores on a quiet machine, with 66,000 documents each and three cores for the load. R was 2,376, found on another machine of that kind. There were 500 users at 0.5 R
+beside one with 300 requests in flight, for 10 s, with old and new in turn. The targets were under 1% missed, a p99 under 300 ms, and a quarter for the one.
 
 | the one sends | others missed, %: old | new | their p99, ms: new | the one got, % of what it got alone: new |
 |---|---|---|---|---|
-| top-10,000 searches | 67, 83 | 0, 0 | **547**, **413** | 64, 57 |
-| wildcard counts | 55, 100 | 0.05, 0 | **558**, 219 | **14**, **20** |
-| one-document writes | 0, 0 | 0.14, 0 | 284, 258 | 44, 38 |
-| a bulk load | 29, 28 | 0, 0 | **521**, **434** | 44, 42 |
+| top-10,000 searches | 81, 81, 79 | 0.01, 0, 0 | **472**, **587**, **355** | 41, 55, 48 |
+| wildcard counts | 34, 92, 99 | 0, 0, 0 | 151, 133, 293 | 37, 47, 38 |
+| one-document writes | 77, 90, 83 | 0, 0, 0 | **679**, **368**, **396** | **14**, 29, **22** |
+| a bulk load | 16, 15, 0.8 | 0, 0, 0 | **449**, **417**, **384** | 47, 50, 50 |
+
+Two earlier pairs, on three nodes of one core on a busy machine, were alike. The others missed at most 0.14%, their p99 was 219 to 558 ms, and the sender of wildcards got only 14 and 20%.
 
 So almost nobody misses, but p99 is still often too long. The likely cause is work that no turn is charged for. In a run beside deep searches on a harder-pressed rig, the slowest tenth spent up to 750 ms reading
 the log, which takes only async threads. Those threads also decode and merge the flooding user's 10,000 hits, which come in bursts, because 64 such searches end with each shared scan. We have no profile that shows it.
-The cure would be to merge large answers in turns of the scheduler, and it was not built. A lower limit on writes was tried once on that rig, and was worse in the noise.
+The cure would be to merge large answers in turns of the scheduler, and it was not built. Beside the bulk load, the slowest tenth spent 60 to 110 ms in the scheduler's queue, 30 to 95 reading the log, and up to 96 waiting for a replica to apply writes.
+A lower limit on writes was tried once on that rig, and was worse in the noise.
 
 ## Writes during faults
 
