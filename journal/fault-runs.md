@@ -321,6 +321,10 @@ Of the 263, 85 were changes, such as revocations and holds. Runs without a loss 
 A node now syncs the log when it stops and when it starts. What is left is a node that is killed and stays down until the power fails, and
 [the guide](../docs/guides/access.md#the-audit-log) states that.
 
+A second checker repeated the check after that fix, on seven machines, with the dev profile. Of 100 lines written just before SIGTERM, or before SIGKILL and a restart,
+a later loss of power dropped none; without the fix it dropped all. In 150 s with 6 losses of power, 4 partitions, 3 pauses and 5 stops or kills, none of 8,917 answers
+and 4,295 writes broke a promise. That run had no faults of disks or clocks, and no upgrade.
+
 **An overload during faults.** The benchmark offered 5,000 searches a second for 15 s at a time, and 100 a second in between. Of the 5,000, the 36 nodes
 served 210 to 374 a second, and in the second round the nine that were being upgraded served 267 to 1,267. Of the 100, 24 to 86 were served. All four
 clusters shared the same 27 cores, so these are no measure of speed. All 913 sampled answers were right.

@@ -176,8 +176,12 @@ mod tests {
 
     #[test]
     fn shared_passes_give_what_a_history_gives() {
-        let corpus =
-            Corpus::new(Settings { documents: 5_000, dimensions: 20, words: 30, ..Settings::default() });
+        // The screen's quick bound sums 32 dimensions at a time, and the rest one by one.
+        [20, 100, 768].into_iter().for_each(compare_with_a_history);
+    }
+
+    fn compare_with_a_history(dimensions: u32) {
+        let corpus = Corpus::new(Settings { documents: 5_000, dimensions, words: 30, ..Settings::default() });
         let schema = corpus.schema();
         let mut history = History::default();
         history.apply(Snapshot(0), &schema.validate_write(corpus.write(0..5_000)).unwrap());
