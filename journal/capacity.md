@@ -71,7 +71,7 @@ documents and its [quota of hits](../docs/explanation/cutoffs.md). Rank fusion i
 - **Kept** is 0.7 for every ten times as many machines as were calibrated. It is the only fitted number, and a rough one.
 
 Memory, disk and network are counted from bytes a document, a frame and a hit. Memory includes the page cache for one copy of the exact
-vectors, [without which searches cost more](../docs/explanation/performance.md#a-full-shard).
+vectors, [without which searches cost more](figures-of-the-first-release.md#a-full-shard).
 
 It knows only documents like the benchmark's, with 768 dimensions and 200 words. It leaves out the voters, for which four cores
 each were enough at 400 machines, and any slack for a failure: plan to run at 70% of the highest rate.
