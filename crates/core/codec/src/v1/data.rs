@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::state::Link;
-use super::{Digest, Snapshot};
+use super::{Digest, Link, Snapshot};
 
 #[derive(Serialize, Deserialize)]
 pub struct Part {

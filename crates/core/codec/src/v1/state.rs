@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::data::Value;
-use super::{CollectionId, Digest, NodeId, ShardId, Snapshot};
+use super::{CollectionId, Digest, Link, NodeId, ShardId, Snapshot};
 
 type Incarnation = Snapshot;
 type PublicKey = [u8; 32];
@@ -134,12 +134,6 @@ pub struct Restore {
     after: Digest,
     head: Link,
     shard_heads: Vec<Link>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Link {
-    number: Snapshot,
-    chain: Digest,
 }
 
 #[derive(Serialize, Deserialize)]
