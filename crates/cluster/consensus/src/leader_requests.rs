@@ -31,11 +31,6 @@ const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const COMMIT_HEAD_START: Duration = Duration::from_millis(600);
 const READ_HEAD_START: Duration = Duration::from_millis(80);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// After a read that served at least this many callers, the next read waits a moment so as to serve more. A
-/// smaller batch may come from a few clients that each wait for their last answer, and a pause would only
-/// slow them down.
-const BUSY_BATCH: usize = 3;
-const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
 
 /// The channel on which a caller of [`Log::read_index`] waits for its result.
@@ -85,17 +80,12 @@ impl Log {
     pub(crate) async fn keep_reading(self: Arc<Self>, mut readers: mpsc::Receiver<ReadWaiter>) {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
-            let began = Instant::now();
             let cluster_state = tokio::select! {
                 biased;
                 read = self.run(LeaderRequest::Read) => read.map(|_| self.cluster_state()),
                 never = self.keep_challenging() => match never {},
             };
-            let was_busy = batch.len() >= BUSY_BATCH;
             batch.drain(..).for_each(|reader| _ = reader.send(cluster_state.clone()));
-            if was_busy {
-                crate::pause_until(Instant::now() + LONGEST_PAUSE.min(began.elapsed() / 2)).await;
-            }
         }
     }
 

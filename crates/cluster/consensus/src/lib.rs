@@ -44,7 +44,7 @@ use tideline_runtime::Env;
 use tideline_state::{ClusterState, Command};
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
 
@@ -271,13 +271,5 @@ impl Log {
         };
         tokio::spawn(voter.clone().keep_introducing());
         self.voter.get_or_init(|| voter).clone().run().await
-    }
-}
-
-/// Sleeps until `end`, unless that is less than a millisecond away. Timers count whole milliseconds, and
-/// would stretch such a pause to up to two.
-async fn pause_until(end: Instant) {
-    if end >= Instant::now() + Duration::from_millis(1) {
-        sleep_until(end).await;
     }
 }

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use openraft::raft::TransferLeaderRequest;
 use tideline_model::NodeId;
 use tideline_transport::NoReply;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Voter;
 use crate::liveness::Leader;
@@ -111,8 +111,9 @@ impl Voter {
     /// the election, the chosen successor's log would no longer be the best, and it would lose.
     pub(super) async fn wait_out_append_pause(&self, leader: Vote) {
         let append_pause = self.state.lock().append_pause;
-        if let Some(append_pause) = append_pause.filter(|it| it.leader == leader) {
-            crate::pause_until(append_pause.until).await;
+        if let Some(append_pause) = append_pause.filter(|it| it.leader == leader && Instant::now() < it.until)
+        {
+            sleep_until(append_pause.until).await;
         }
     }
 

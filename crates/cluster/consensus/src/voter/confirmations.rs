@@ -5,16 +5,8 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::Instant;
-
-/// While reads overlap, the next round first waits this many times as long as the last one took. Rounds
-/// without a pause would cost the leader of a large cluster as much as all its writes. Quick rounds are
-/// cheap, and so get short pauses.
-const REST_FACTOR: u32 = 2;
-const LONGEST_REST: Duration = Duration::from_millis(8);
 
 /// Runs one round at a time, and hands its result to all the reads that it can confirm.
 #[derive(Default)]
@@ -29,8 +21,6 @@ pub struct Confirmations {
 struct Round {
     number: u64,
     is_confirmed: bool,
-    was_shared: bool,
-    rest_until: Option<Instant>,
 }
 
 impl Confirmations {
@@ -38,20 +28,10 @@ impl Confirmations {
     /// commit. It runs `round` only if no other caller has run such a round.
     pub async fn share(&self, round: impl Future<Output = bool>) -> bool {
         let too_early = self.begun.load(SeqCst);
-        let is_alone = self.last.try_lock().is_ok();
         let mut last = self.last.lock().await;
-        if last.number > too_early {
-            last.was_shared = true;
-        } else {
-            if let Some(end) = last.rest_until.filter(|_| last.was_shared || !is_alone) {
-                crate::pause_until(end).await;
-            }
+        if last.number <= too_early {
             let number = self.begun.fetch_add(1, SeqCst) + 1;
-            let began = Instant::now();
-            let is_confirmed = round.await;
-            let rest = LONGEST_REST.min(began.elapsed() * REST_FACTOR);
-            *last =
-                Round { number, is_confirmed, was_shared: false, rest_until: Some(Instant::now() + rest) };
+            *last = Round { number, is_confirmed: round.await };
         }
         last.is_confirmed
     }
@@ -59,7 +39,9 @@ impl Confirmations {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
+    use std::time::Duration;
+
+    use tokio::time::{Instant, sleep};
 
     use super::*;
 
@@ -77,8 +59,8 @@ mod tests {
                 .await;
             start.elapsed().as_millis()
         };
-        assert_eq!(tokio::join!(read(0), read(1), read(9), read(19)), (10, 28, 28, 46));
-        assert_eq!((read(0).await, read(0).await), (56, 66), "a lone reader waits for nobody");
+        assert_eq!(tokio::join!(read(0), read(1), read(9), read(19)), (10, 20, 20, 30));
+        assert_eq!((read(0).await, read(0).await), (40, 50));
         assert!(confirmations.share(async { true }).await && !confirmations.share(async { false }).await);
     }
 }
