@@ -1,7 +1,8 @@
 //! Gets each shard of a round answered by one of its replicas, or says why that can't be done.
 //!
 //! It sends one request to each node, probes the nodes that stay quiet, and moves shards to other replicas
-//! when a node refuses, loses a frame or goes silent.
+//! when a node refuses, loses a frame or goes silent. It can also ask a second replica while the first is still
+//! at work, and then listens to whichever sends data first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -90,8 +91,11 @@ pub struct ShardTarget {
 struct Assignment {
     request: ShardRequest,
     replicas: Replicas,
-    /// The node and number of the shard's latest attempt. Replies from any other attempt are ignored.
+    /// The node and number of the shard's latest attempt. Replies from any other attempt are ignored, except
+    /// those of `backup`.
     asked: Option<(NodeId, u32)>,
+    /// An attempt on another replica that races `asked`. The first data from either ends the race.
+    backup: Option<(NodeId, u32)>,
 }
 
 /// An attempt that some shard has yet to answer.
@@ -100,6 +104,8 @@ struct Attempt {
     node: NodeId,
     /// The shards that have not answered yet.
     open: BTreeSet<ShardId>,
+    /// It began later than the others, so it is not late when they are.
+    is_backup: bool,
     age_ticks: u32,
     quiet_ticks: u32,
     /// How many quiet ticks pass before the first probe.
@@ -139,7 +145,10 @@ impl Dispatch {
     pub(crate) fn new(plan: RoundPlan, pruning: Pruning) -> Self {
         let RoundPlan { round, lineage, is_watched, collection, snapshot, scope, task, targets } = plan;
         let assign = |ShardTarget { request, replicas }| {
-            (request.shard, Assignment { request, replicas: Replicas::new(replicas), asked: None })
+            (
+                request.shard,
+                Assignment { request, replicas: Replicas::new(replicas), asked: None, backup: None },
+            )
         };
         let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
         Self {
@@ -213,10 +222,24 @@ impl Dispatch {
     /// Moves the shards that are still waiting for their first replica to their second. That can't change the
     /// answer. It happens to each shard only once, so it can't keep a round from ending either.
     pub fn hedge(&mut self, hedge: Hedge) {
-        let spared = self.shards.iter().filter(|(_, it)| it.replicas.has_untried_spare());
+        let spared = self.shards.iter().filter(|(_, it)| it.replicas.untried_spare().is_some());
         let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
         let unanswered = (hedge == Hedge::Unresponsive).then_some(PROBE_TICKS);
-        self.abandon(|it| it.open.is_subset(&spared) && it.probed_ticks() >= unanswered, &AttemptFault::Slow);
+        let is_late = |it: &Attempt| !it.is_backup && it.probed_ticks() >= unanswered;
+        self.abandon(|it| is_late(it) && it.open.is_subset(&spared), &AttemptFault::Slow);
+    }
+
+    /// Asks the second replica of each shard that is still waiting for its first, and goes on waiting for both.
+    /// These are the backup requests of Dean and Barroso, "The Tail at Scale" (2013).
+    pub fn send_backups(&mut self) {
+        let mut batches = BTreeMap::<NodeId, Vec<ShardId>>::new();
+        for &shard in self.attempts.values().filter(|it| !it.is_backup).flat_map(|it| &it.open) {
+            let assignment = &self.shards[&shard];
+            if let Some(spare) = assignment.replicas.untried_spare().filter(|_| assignment.backup.is_none()) {
+                batches.entry(spare).or_default().push(shard);
+            }
+        }
+        batches.into_iter().for_each(|(node, shards)| self.open(node, shards, 0, true));
     }
 
     /// Orders every node to stop.
@@ -253,6 +276,11 @@ impl Dispatch {
                 attempt.probe_ticks = SLOWEST_PROBE_TICKS.min(2 * attempt.probe_ticks);
             }
         }
+        if let Reply::Hits(shard, ..) | Reply::Ended(shard, ..) | Reply::Answer(shard, _) = reply {
+            self.end_race(shard, (from, id.number));
+        }
+        let is_backup =
+            |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.backup == Some((from, id.number)));
         let is_latest =
             |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.asked == Some((from, id.number)));
         match &reply {
@@ -261,7 +289,9 @@ impl Dispatch {
                 self.close(id.number, *shard);
                 return Some(reply);
             }
-            Reply::Refused(shard, error) if is_latest(shard) => self.refused(id.number, *shard, error),
+            Reply::Refused(shard, error) if is_latest(shard) || is_backup(shard) => {
+                self.refused(id.number, *shard, error)
+            }
             Reply::Running(running) => {
                 let open = &self.attempts.get(&id.number).filter(|attempt| attempt.node == from)?.open;
                 let lost: Vec<ShardId> = open.iter().filter(|it| !running.contains(it)).copied().collect();
@@ -292,7 +322,7 @@ impl Dispatch {
         if let Some(first) = exhausted_shards.first() {
             return Err(exhausted(self.shards[first].replicas.verdict(), exhausted_shards));
         }
-        batches.into_iter().for_each(|(node, (shards, turns))| self.open(node, shards, turns));
+        batches.into_iter().for_each(|(node, (shards, turns))| self.open(node, shards, turns, false));
         Ok(())
     }
 
@@ -312,27 +342,51 @@ impl Dispatch {
     /// advice is sent.
     pub(crate) fn repair(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
         self.ask.pruning = Pruning::Proven(proven);
-        shards.iter().for_each(|&shard| self.strike(shard, &AttemptFault::Lost));
+        shards.iter().for_each(|&shard| self.strike_latest(shard, &AttemptFault::Lost));
     }
 
     /// Starts an attempt on `node`. `turns` says how often the node has already failed these shards, and
     /// lengthens the timeout.
-    fn open(&mut self, node: NodeId, shards: Vec<ShardId>, turns: u32) {
+    fn open(&mut self, node: NodeId, shards: Vec<ShardId>, turns: u32, is_backup: bool) {
         let number = self.attempts_made;
         self.attempts_made += 1;
         let mut ask = self.ask.clone();
         for shard in &shards {
             let assignment = self.shards.get_mut(shard).expect("only targets are asked");
-            assignment.asked = Some((node, number));
+            let slot = if is_backup { &mut assignment.backup } else { &mut assignment.asked };
+            *slot = Some((node, number));
             ask.shard_requests.push(assignment.request.clone());
         }
         let open = shards.into_iter().collect();
         let timeout_ticks = SILENCE_TICKS << turns;
         self.attempts.insert(
             number,
-            Attempt { node, open, age_ticks: 0, quiet_ticks: 0, probe_ticks: PROBE_TICKS, timeout_ticks },
+            Attempt {
+                node,
+                open,
+                is_backup,
+                age_ticks: 0,
+                quiet_ticks: 0,
+                probe_ticks: PROBE_TICKS,
+                timeout_ticks,
+            },
         );
         self.orders.push((node, AttemptId { round: self.round, number }, Order::Ask(ask)));
+    }
+
+    /// If `sender` is one of two attempts that race for `shard`, it becomes the only one. So all of a shard's
+    /// data comes from a single attempt, as the proof requires.
+    fn end_race(&mut self, shard: ShardId, sender: (NodeId, u32)) {
+        let Some(assignment) = self.shards.get_mut(&shard) else { return };
+        let (node, number) = match assignment.asked.zip(assignment.backup) {
+            Some((winner, loser) | (loser, winner)) if winner == sender => loser,
+            _ => return,
+        };
+        assignment.asked = Some(sender);
+        assignment.backup = None;
+        if self.close(number, shard) && !self.attempts.contains_key(&number) {
+            self.orders.push((node, AttemptId { round: self.round, number }, Order::Cancel));
+        }
     }
 
     /// Marks a shard as answered, and returns whether the attempt was still waiting for it.
@@ -363,25 +417,36 @@ impl Dispatch {
                 self.orders.push((attempt.node, AttemptId { round: self.round, number }, Order::Cancel));
             }
             self.failovers += attempt.open.len() as u32;
-            attempt.open.into_iter().for_each(|shard| self.strike(shard, fault));
+            attempt.open.into_iter().for_each(|shard| self.strike(number, shard, fault));
         }
     }
 
     fn fail_over(&mut self, number: u32, shard: ShardId, fault: &AttemptFault) {
         if self.close(number, shard) {
             self.failovers += 1;
-            self.strike(shard, fault);
+            self.strike(number, shard, fault);
         }
     }
 
-    /// Holds the fault against the replica that was asked, and queues the shard for a new attempt.
-    fn strike(&mut self, shard: ShardId, fault: &AttemptFault) {
+    /// Holds the fault against the replica that attempt `number` asked. If the shard has no other attempt, it is
+    /// queued for a new one.
+    fn strike(&mut self, number: u32, shard: ShardId, fault: &AttemptFault) {
         let assignment = self.shards.get_mut(&shard).expect("only targets are asked");
-        if let Some((node, _)) = assignment.asked.take() {
+        if assignment.backup.is_some_and(|(_, backup)| backup == number) {
+            std::mem::swap(&mut assignment.asked, &mut assignment.backup);
+        }
+        self.strike_latest(shard, fault);
+    }
+
+    fn strike_latest(&mut self, shard: ShardId, fault: &AttemptFault) {
+        let assignment = self.shards.get_mut(&shard).expect("only targets are asked");
+        if let Some((node, _)) = std::mem::replace(&mut assignment.asked, assignment.backup.take()) {
             assignment.replicas.strike(node, fault);
             self.faults.push((node, fault.clone()));
         }
-        self.unasked.insert(shard);
+        if assignment.asked.is_none() {
+            self.unasked.insert(shard);
+        }
     }
 
     fn order_all(&mut self, order: &Order) {

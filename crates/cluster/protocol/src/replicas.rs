@@ -74,9 +74,10 @@ impl Replicas {
         turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
     }
 
-    /// Whether there is a second replica, and no replica has failed or been hedged yet.
-    pub fn has_untried_spare(&self) -> bool {
-        self.0.len() > 1 && self.0.iter().all(|replica| replica.strikes == 0)
+    /// The second replica, unless some replica has already failed or been hedged.
+    pub fn untried_spare(&self) -> Option<NodeId> {
+        let is_untried = self.0.iter().all(|replica| replica.strikes == 0);
+        self.0.get(1).filter(|_| is_untried).map(|replica| replica.node)
     }
 
     pub fn strike(&mut self, node: NodeId, fault: &AttemptFault) {

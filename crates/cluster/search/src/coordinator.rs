@@ -191,7 +191,7 @@ impl<'a> Coordinator<'a> {
         };
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let ranker = Ranker::new(self.plan(&task, targets), goal);
-        timed(Phase::Scan, self.searcher.rounds.run(self.trace, ranker)).await
+        timed(Phase::Scan, self.searcher.rounds.run(self.trace, ranker, strategy)).await
     }
 
     async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
@@ -236,7 +236,7 @@ impl<'a> Coordinator<'a> {
             Task::Fetch(_) => Phase::Fetch,
             _ => Phase::OtherRounds,
         };
-        let answers = timed(phase, self.searcher.rounds.run(self.trace, Gather::new(plan))).await?;
+        let answers = timed(phase, self.searcher.rounds.run(self.trace, Gather::new(plan), strategy)).await?;
         let garbled = |shard| {
             Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
                 .at([shard])

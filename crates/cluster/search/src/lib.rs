@@ -6,6 +6,7 @@
 //! cluster it also passes on the frames of others (`relay`, as `routes` chooses).
 
 mod accounting;
+mod backups;
 mod choice;
 mod coordinator;
 mod counters;
@@ -74,6 +75,10 @@ pub struct Settings {
     pub page_hits: usize,
     /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
     pub reporting_rows: u64,
+    /// So is a scan that seems to have less work left than this.
+    pub reporting_work: Duration,
+    /// A short round sends backup requests once no more than one in this many of its nodes have yet to answer.
+    pub nodes_per_backup: usize,
     /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
     pub loses_cutoffs: bool,
     /// How many values each shard first sends for a facet, and how many all shards send in a page.
@@ -92,6 +97,8 @@ impl Default for Settings {
             content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
+            reporting_work: Duration::from_millis(2),
+            nodes_per_backup: 10,
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
             report_bytes: 128 << 20,
@@ -114,6 +121,8 @@ impl Settings {
             content_bytes: 32 << 20,
             page_hits: 4,
             reporting_rows: 0,
+            reporting_work: Duration::ZERO,
+            nodes_per_backup: 2,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
             report_bytes: 2 << 10,
             ..Self::default()
@@ -169,7 +178,12 @@ impl Searcher {
             content_memory: fetch::ContentMemory::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
-            rounds: Arc::new(Rounds::new(env.random(), network.clone(), log.clone())),
+            rounds: Arc::new(Rounds::new(
+                env.random(),
+                network.clone(),
+                log.clone(),
+                settings.nodes_per_backup,
+            )),
             relay: Relay::new(network.clone()),
             worker: Worker::start(env.clone(), network.clone(), log.clone(), replication, engine, &settings),
             env,

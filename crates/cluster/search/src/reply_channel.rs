@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::{Advisor, RankKey, Score};
 use tideline_protocol::{AttemptId, Frame, NodeScan, Reply, ReplyBatch};
+use tideline_scheduler::{Phase, RequestContext};
 use tideline_transport::Network;
 
 use crate::relay::Origin;
@@ -23,6 +25,9 @@ pub(crate) struct ScanAdvisor {
     pub channel: Arc<ReplyChannel>,
     /// Whether the scan is long enough for a cutoff to repay the frames that it takes.
     pub reports: bool,
+    /// A report is dropped if the scan seems to have less work left than this. Its cutoff would come too late.
+    pub least_work_left: Duration,
+    pub context: Arc<RequestContext>,
 }
 
 impl ReplyChannel {
@@ -55,6 +60,14 @@ impl ReplyChannel {
     }
 }
 
+impl ScanAdvisor {
+    /// Takes the rest of the scan to be as slow as the share that is `done`.
+    fn has_enough_work_left(&self, done: f32) -> bool {
+        self.context.time_in(Phase::Work).as_secs_f32() * (1.0 - done)
+            >= self.least_work_left.as_secs_f32() * done
+    }
+}
+
 impl Advisor for ScanAdvisor {
     fn cutoff(&self) -> Option<RankKey> {
         self.channel.scan.lock().cutoff().cloned()
@@ -63,7 +76,9 @@ impl Advisor for ScanAdvisor {
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
         if self.reports {
             let report = self.channel.scan.lock().report(found, done);
-            report.into_iter().for_each(|reply| self.channel.send(reply));
+            if let Some(report) = report.filter(|_| self.has_enough_work_left(done)) {
+                self.channel.send(report);
+            }
         }
     }
 

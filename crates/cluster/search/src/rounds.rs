@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::accounting::{client_of, explain_round};
+use crate::backups::Backups;
 use crate::choice::{Holders, Strategy};
 use crate::health::Peers;
 use crate::outbox::Outbox;
@@ -58,6 +59,7 @@ pub(crate) struct Rounds {
     log: Arc<Log>,
     peers: Peers,
     budget: RetryBudget,
+    nodes_per_backup: usize,
     inboxes: Mutex<BTreeMap<RoundId, mpsc::Sender<Event>>>,
 }
 
@@ -73,6 +75,8 @@ struct Running<'a, R: Round> {
     began: Instant,
     /// The times of the attempt that ended last.
     last_spent: Spent,
+    /// `None` if this round sends no backup requests, or has already decided about them.
+    backups: Option<Backups>,
 }
 
 struct Path {
@@ -83,7 +87,7 @@ struct Path {
 
 impl Rounds {
     /// `boot_id` tells this start of the node from all others.
-    pub fn new(boot_id: u64, network: Arc<dyn Network>, log: Arc<Log>) -> Self {
+    pub fn new(boot_id: u64, network: Arc<dyn Network>, log: Arc<Log>, nodes_per_backup: usize) -> Self {
         Self {
             boot_id,
             begun: AtomicU64::new(0),
@@ -92,6 +96,7 @@ impl Rounds {
             log,
             peers: Peers::default(),
             budget: RetryBudget::default(),
+            nodes_per_backup,
             inboxes: Mutex::default(),
         }
     }
@@ -135,7 +140,7 @@ impl Rounds {
         // Asking a slow node again would tell nothing, and add to its queue.
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let began = Instant::now();
-        let answers = timeout(CHECK_LIMIT, self.run(&trace, Gather::new(plan))).await;
+        let answers = timeout(CHECK_LIMIT, self.run(&trace, Gather::new(plan), Strategy::FewNodes)).await;
         self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
     }
 
@@ -156,7 +161,7 @@ impl Rounds {
         self.outbox.send(probes);
     }
 
-    pub async fn run<R: Round>(&self, trace: &Trace, mut round: R) -> Result<R::Output> {
+    pub async fn run<R: Round>(&self, trace: &Trace, mut round: R, strategy: Strategy) -> Result<R::Output> {
         let (sender, mut inbox) = mpsc::channel(INBOX_EVENTS);
         self.inboxes.lock().insert(round.dispatch().round(), sender);
         self.budget.earn(round.dispatch().shard_count());
@@ -169,6 +174,7 @@ impl Rounds {
             context: RequestContext::current(),
             began: Instant::now(),
             last_spent: Spent::default(),
+            backups: Backups::for_round(strategy, trace.tolerates_slow_nodes),
         };
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -177,6 +183,7 @@ impl Rounds {
             if let Some(outcome) = running.round.advance() {
                 return outcome;
             }
+            running.consider_backups();
             running.flush();
             // Replies first, so that no node is called silent while its reply waits in the inbox.
             tokio::select! {
@@ -252,6 +259,7 @@ impl<R: Round> Running<'_, R> {
             Event::Reply { reply: Reply::Spent(spent), .. } => {
                 self.context.add(Phase::Cpu, Duration::from_micros(spent.cpu_us));
                 self.last_spent = spent;
+                self.backups.iter_mut().for_each(|backups| backups.note(spent));
             }
             Event::Reply { from, attempt, reply, bytes } => {
                 self.trace.profile().bytes_received += bytes as u64;
@@ -269,6 +277,14 @@ impl<R: Round> Running<'_, R> {
             self.stragglers.answered(from, attempt.number);
         }
         self.round.receive(from, attempt, reply);
+    }
+
+    fn consider_backups(&mut self) {
+        if self.stragglers.awaits_few(self.rounds.nodes_per_backup)
+            && self.backups.take().is_some_and(|backups| backups.would_pay(self.began.elapsed()))
+        {
+            self.round.dispatch().send_backups();
+        }
     }
 
     fn tick(&mut self) {

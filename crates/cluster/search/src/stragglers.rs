@@ -72,6 +72,11 @@ impl<'a> Stragglers<'a> {
         self.first > 1 && self.median.is_none()
     }
 
+    /// Whether only the last few nodes have yet to answer: at most one in `one_in`.
+    pub fn awaits_few(&self, one_in: usize) -> bool {
+        (1..=self.first / one_in).contains(&(self.first - self.ended))
+    }
+
     /// Which of the nodes that have yet to answer are late enough to be given up.
     pub fn hedge(&self) -> Option<Hedge> {
         let median = self.median?;

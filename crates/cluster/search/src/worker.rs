@@ -344,7 +344,12 @@ impl LeafTask {
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let reports =
             self.ask.is_watched || views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
-        let advisor = Arc::new(ScanAdvisor { channel: self.channel.clone(), reports });
+        let advisor = Arc::new(ScanAdvisor {
+            channel: self.channel.clone(),
+            reports,
+            least_work_left: if self.ask.is_watched { Duration::ZERO } else { settings.reporting_work },
+            context: RequestContext::current(),
+        });
         let results = engine.search_together(views, query.clone(), advisor).await?;
         self.report_times();
         let mut replies = Vec::with_capacity(members.len());

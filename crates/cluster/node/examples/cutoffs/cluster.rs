@@ -100,6 +100,7 @@ fn config(id: NodeId, engine: Engine) -> Config {
     settings.log.direct_nodes = usize::MAX;
     // Even these small shards get cutoffs, so that their cost is seen.
     settings.search.reporting_rows = 0;
+    settings.search.reporting_work = std::time::Duration::ZERO;
     Config {
         me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: [(NodeId(1), "n1".into())].into(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_model::{ErrorCode, NodeId};
+use tideline_model::{ErrorCode, NodeId, Ranking, Search, TextQuery};
 use tideline_protocol::Frame;
 use tideline_transport::{Handler, encode};
 use tokio::time::{Instant, sleep};
@@ -88,6 +88,23 @@ async fn a_slow_relay_delays_one_search() {
         hedged += u32::from(failovers > 0);
     }
     assert!(hedged <= 2, "each of the three nodes behind it is tried once at most");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_requests_hide_a_node_that_is_too_little_late_to_be_hedged() {
+    let cluster = Cluster::with_shards(NODES, NODES, 1, 3).await;
+    let search = Search::top(10, Ranking::Text(TextQuery::new("bid")));
+    let (hop, lateness) = (Duration::from_millis(1), Duration::from_millis(30));
+    for late in (1..=12).map(NodeId) {
+        cluster.tamper(move |packet| {
+            let delay = if packet.from == late { lateness } else { hop };
+            packet.after(delay)
+        });
+        let began = Instant::now();
+        assert_eq!(cluster.check(COORDINATOR, &search).await.profile.failovers, 0);
+        assert!(began.elapsed() < lateness, "on the paused clock, it waited for node {late}");
+        sleep(Duration::from_secs(10)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

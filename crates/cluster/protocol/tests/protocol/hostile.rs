@@ -22,6 +22,8 @@ struct FaultRates {
     forgery: f64,
     foreign: f64,
     restart: f64,
+    /// Not a fault, but it may happen at any moment too.
+    backups: Option<f64>,
 }
 
 /// Makes a random corpus. It often has few distinct scores, so that ties are common, and half of the time all
@@ -93,6 +95,9 @@ fn run(
                 if rng.random_bool(rates.restart) {
                     world.restart(node, rng.random());
                 }
+                if rates.backups.is_some_and(|rate| rng.random_bool(rate)) {
+                    world.send_backups();
+                }
                 if !rng.random_bool(rates.loss) {
                     delivered.push(packet.clone());
                     world.deliver(packet);
@@ -154,10 +159,19 @@ fn forged_cutoffs_are_repaired() {
     assert!(repairs > 0);
 }
 
+const EVERY_FAULT: FaultRates =
+    FaultRates { loss: 0.1, repeat: 0.2, forgery: 0.2, foreign: 0.2, restart: 0.01, backups: None };
+
 #[test]
 fn every_fault_at_once_gives_the_right_answer_or_a_named_error() {
-    let rates = FaultRates { loss: 0.1, repeat: 0.2, forgery: 0.2, foreign: 0.2, restart: 0.01 };
-    assert!(search_under(rates).0 > SEEDS * 9 / 10);
+    assert!(search_under(EVERY_FAULT).0 > SEEDS * 9 / 10);
+}
+
+#[test]
+fn backup_requests_change_nothing_with_or_without_faults() {
+    let backups = Some(0.2);
+    assert_eq!(search_under(FaultRates { backups, ..FaultRates::default() }).0, SEEDS);
+    assert!(search_under(FaultRates { backups, ..EVERY_FAULT }).0 > SEEDS * 9 / 10);
 }
 
 #[test]

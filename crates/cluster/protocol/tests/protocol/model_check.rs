@@ -31,6 +31,7 @@ enum Action {
     Scan(NodeId, usize),
     /// Time passes because nothing else can happen.
     Wait,
+    SendBackups,
     Fault(Fault),
 }
 
@@ -56,12 +57,14 @@ enum Fault {
 struct State {
     world: World,
     faults_left: u32,
+    may_send_backups: bool,
 }
 
 struct Protocol {
     corpus: Arc<Corpus>,
     faults: u32,
     without: Option<Rule>,
+    sends_backups: bool,
 }
 
 impl Protocol {
@@ -72,6 +75,7 @@ impl Protocol {
             corpus: Arc::new(Corpus { shards, nodes: 2, replicas: 2, k, page: 1, is_gathered: false }),
             faults,
             without,
+            sends_backups: false,
         }
     }
 
@@ -84,6 +88,12 @@ impl Protocol {
     fn with_a_third_shard(self) -> Self {
         let shards = [&self.corpus.shards[..], &[vec![key(2.5, "e")]]].concat();
         Self { corpus: Arc::new(Corpus { shards, ..(*self.corpus).clone() }), ..self }
+    }
+
+    /// One shard's two replicas race, from any moment on. Two such shards have too many orders of events.
+    fn with_backups(self) -> Self {
+        let shards = vec![self.corpus.shards.concat()[1..].to_vec()];
+        Self { corpus: Arc::new(Corpus { shards, ..(*self.corpus).clone() }), sends_backups: true, ..self }
     }
 
     fn deliver(&self, world: &mut World, (node, mut frame): Packet) {
@@ -155,8 +165,11 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let start =
-            |sums, faults_left| State { world: World::new(self.corpus.clone(), ROUND, sums), faults_left };
+        let start = |sums, faults_left| State {
+            world: World::new(self.corpus.clone(), ROUND, sums),
+            faults_left,
+            may_send_backups: self.sends_backups,
+        };
         let one_share_twice = Statistics { documents: 6, ..Statistics::default() };
         let mut states =
             vec![start(Some(self.corpus.sums()), self.faults), start(Some(one_share_twice), self.faults - 1)];
@@ -164,7 +177,7 @@ impl Model for Protocol {
         states
     }
 
-    fn actions(&self, State { world, faults_left }: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, State { world, faults_left, may_send_backups }: &State, actions: &mut Vec<Action>) {
         if world.outcome.is_some() {
             return;
         }
@@ -176,6 +189,7 @@ impl Model for Protocol {
         if actions.is_empty() {
             actions.push(Action::Wait);
         }
+        actions.extend(may_send_backups.then_some(Action::SendBackups));
         if *faults_left > 0 {
             use Fault::*;
             let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth), ShrinkQuota(nth)]);
@@ -187,7 +201,7 @@ impl Model for Protocol {
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let State { mut world, mut faults_left } = state.clone();
+        let State { mut world, mut faults_left, mut may_send_backups } = state.clone();
         match action {
             Action::Deliver(nth) => {
                 let packet = world.in_flight.remove(nth);
@@ -195,6 +209,10 @@ impl Model for Protocol {
             }
             Action::Scan(node, nth) => world.scan(node, nth, 1),
             Action::Wait => world.tick(),
+            Action::SendBackups => {
+                world.send_backups();
+                may_send_backups = false;
+            }
             Action::Fault(fault) => {
                 self.strike(&mut world, fault)?;
                 faults_left -= 1;
@@ -203,7 +221,7 @@ impl Model for Protocol {
         // The channel has no order, so states that differ only in it are one.
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         world.in_flight.sort_by_cached_key(|packet| hasher.hash_one(packet));
-        Some(State { world, faults_left })
+        Some(State { world, faults_left, may_send_backups })
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -252,6 +270,11 @@ fn no_fault_changes_an_answer_while_cutoffs_are_streamed() {
     std::mem::take(&mut world.in_flight).into_iter().for_each(|report| world.deliver(report));
     assert!(matches!(world.in_flight[..], [(_, Frame::Order(_, Order::Cutoff(_))), ..]));
     check(protocol);
+}
+
+#[test]
+fn no_fault_changes_an_answer_while_two_replicas_race() {
+    check(Protocol::new(2, 1, None).with_backups());
 }
 
 #[test]

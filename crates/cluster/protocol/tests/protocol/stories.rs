@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tideline_model::{Error, ErrorCode, NodeId, ShardId, Snapshot};
-use tideline_protocol::{AttemptId, Frame, Order, Pruning, Reply, ScoringBasis, TaskTable};
+use tideline_protocol::{
+    AttemptFault, AttemptId, Frame, Hedge, Order, Pruning, Reply, Round, ScoringBasis, TaskTable,
+};
 
 use crate::world::{COORDINATOR, Corpus, Packet, ROUND, Scan, World, key, one_shard_request};
 
@@ -58,6 +60,42 @@ fn error_when_all_refuse_with(codes: [ErrorCode; 2]) -> Error {
 #[test]
 fn a_node_is_asked_once_however_many_shards_it_holds() {
     assert_eq!(world(64, 3, 1, 10).in_flight.len(), 3);
+}
+
+#[test]
+fn a_backup_request_overtakes_a_silent_node_which_is_told_to_stop() {
+    let mut world = world(4, 4, 2, 3);
+    let mut is_cancelled = false;
+    world.send_backups();
+    let ticks = finish(&mut world, 64, |(node, frame)| {
+        is_cancelled |= node == NodeId(2) && matches!(frame, Frame::Order(_, Order::Cancel));
+        (node != NodeId(2)).then_some((node, frame))
+    });
+    assert_served(&world);
+    assert_eq!((ticks, world.profile().failovers, is_cancelled), (0, 0, true));
+}
+
+#[test]
+fn either_of_two_racing_attempts_may_fail_and_nobody_else_is_asked() {
+    for broken in [0, 1].map(NodeId) {
+        let mut world = world(1, 3, 3, 3);
+        world.send_backups();
+        world.send_backups();
+        world.restart(broken, true);
+        assert_eq!(Vec::from_iter(world.in_flight.iter().map(|(node, _)| node.0)), [0, 1]);
+        assert_eq!(finish(&mut world, 64, |packet| (packet.0 != broken).then_some(packet)), 0);
+        assert_served(&world);
+    }
+}
+
+#[test]
+fn a_hedge_gives_up_the_first_replica_but_not_its_backup() {
+    let mut world = world(1, 3, 3, 3);
+    world.send_backups();
+    world.ranker.dispatch().hedge(Hedge::All);
+    assert_eq!(world.ranker.dispatch().take_faults(), [(NodeId(0), AttemptFault::Slow)]);
+    assert_eq!(finish(&mut world, 64, |packet| (packet.0 == NodeId(1)).then_some(packet)), 0);
+    assert_served(&world);
 }
 
 #[test]

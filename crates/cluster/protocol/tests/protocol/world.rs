@@ -196,6 +196,13 @@ impl World {
         }
     }
 
+    pub fn send_backups(&mut self) {
+        if self.outcome.is_none() {
+            self.ranker.dispatch().send_backups();
+            self.advance();
+        }
+    }
+
     /// The node restarts, and forgets what it was doing.
     pub fn restart(&mut self, node: NodeId, is_noticed: bool) {
         self.task_tables.insert(node, TaskTable::new(64));
