@@ -38,8 +38,8 @@ The remaining cycles came from types that two modules passed back and forth, whi
 `testing/tidy` parses the sources with `syn` and finds the strongly connected components with `petgraph`. It builds none
 of the other crates. Its rule is about siblings: a parent and its children may use each other, because they are read
 together. It follows re-exports, since otherwise `use crate::Thing` would hide a cycle. It can't see a method call,
-which names no module, so an `impl` block in another module can still hide a dependency. The crates that still have
-cycles are listed in `testing/tidy/src/cycles.rs`.
+which names no module, so an `impl` block in another module can still hide a dependency. No crate under `crates/` or
+`testing/` is exempt. `codec` and `sim` were the last two with cycles.
 
 ## Metrics
 

@@ -9,7 +9,6 @@ use tideline_scan::Engine;
 
 use crate::machine::Machine;
 use crate::network::SimulatedNetwork;
-use crate::{Scenario, shortages};
 
 /// How far simulated time moves in one step. It is also the least time that a message takes.
 pub const STEP_MS: u64 = 5;
@@ -25,17 +24,12 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(mut rng: SeededRng, scenario: Scenario) -> Self {
+    pub fn new(mut rng: SeededRng, settings: Settings) -> Self {
         // Numbers of nodes and of voters, each with its weight.
         let shapes = [((1, 1), 1), ((3, 3), 6), ((4, 3), 6), ((5, 3), 2), ((5, 5), 4), ((6, 5), 3)];
         let (nodes, voters) = rng.weighted(&shapes);
         tracing::info!(nodes, voters, "cluster");
-        let mut network = SimulatedNetwork::new(SeededRng::new(&[rng.next_u64()]));
-        let mut settings = Settings::small();
-        if scenario == Scenario::Shortages {
-            network.max_log_reply_bytes = shortages::MAX_LOG_REPLY_BYTES;
-            settings = shortages::settings();
-        }
+        let network = SimulatedNetwork::new(SeededRng::new(&[rng.next_u64()]));
         Self::of(nodes, voters, network, settings, Engine::inline, rng)
     }
 

@@ -11,6 +11,7 @@ mod links;
 mod load;
 mod machine;
 mod network;
+mod port;
 mod replica_growth;
 mod retention;
 mod shortages;
@@ -19,6 +20,7 @@ use std::panic::catch_unwind;
 
 use tideline_corpus::SeededRng;
 use tideline_model::Digest;
+use tideline_node::Settings;
 
 use crate::clients::Clients;
 use crate::cluster::Cluster;
@@ -69,7 +71,11 @@ pub fn run(seed: u64, scenario: Scenario) -> Result<Summary, String> {
 }
 
 fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
-    let mut cluster = Cluster::new(SeededRng::new(&[seed, 0]), scenario);
+    let rng = SeededRng::new(&[seed, 0]);
+    let mut cluster = match scenario {
+        Scenario::Shortages => shortages::limited_cluster(rng),
+        Scenario::Ordinary | Scenario::MoreReplicas => Cluster::new(rng, Settings::small()),
+    };
     let mut shortages = (scenario == Scenario::Shortages).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
     let mut growth =
         (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));

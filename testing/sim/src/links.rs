@@ -1,9 +1,9 @@
 //! A run in which some links never work. Nothing is healed, and yet every node must become ready and serve.
 
 use tideline_corpus::SeededRng;
+use tideline_node::Settings;
 use tideline_runtime::MemoryDisk;
 
-use crate::Scenario;
 use crate::clients::Clients;
 use crate::cluster::Cluster;
 
@@ -14,7 +14,7 @@ const BUSY_MS: u64 = 3_000;
 /// Each node has at most one broken link, so every shard has a majority within its reach. The cluster
 /// is founded, takes requests, and then has one node at a time come back with an empty disk.
 pub fn run_with_broken_links(seed: u64) -> Result<(), String> {
-    let mut cluster = Cluster::new(SeededRng::new(&[seed, 0]), Scenario::Ordinary);
+    let mut cluster = Cluster::new(SeededRng::new(&[seed, 0]), Settings::small());
     let mut rng = SeededRng::new(&[seed, 1]);
     let mut ids = cluster.ids();
     ids.sort_by_cached_key(|_| rng.next_u64());

@@ -12,7 +12,7 @@ use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
 
-use crate::network::Port;
+use crate::port::Port;
 
 pub struct Machine {
     pub spec: NodeSpec,

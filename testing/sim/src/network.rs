@@ -1,19 +1,15 @@
 //! A network that loses, delays, repeats and reorders, forges cutoffs, and may be cut one way.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tideline_corpus::SeededRng;
 use tideline_model::{Digest, NodeId, RankKey, Score};
 use tideline_protocol::{Frame, Multicast, Order};
-use tideline_transport::{Handler, Network, NoReply, Service, decode, encode};
-use tokio::sync::mpsc;
+use tideline_transport::{Handler, NoReply, Service, decode, encode};
 
 use crate::machine::Machine;
+use crate::port::{Body, Outbox, Packet, Port};
 
 /// The longest delay of a straggling packet, which is long enough to outlast elections and restarts.
 const STRAGGLER_MS: u64 = 8_000;
@@ -26,24 +22,6 @@ pub struct NetworkConditions {
     pub straggling: u64,
     pub forged: u64,
     pub jitter_ms: u64,
-}
-
-type Caller = mpsc::UnboundedSender<Result<Bytes, NoReply>>;
-type Outbox = Arc<Mutex<Vec<Packet>>>;
-
-#[derive(Clone)]
-struct Packet {
-    from: NodeId,
-    to: NodeId,
-    body: Body,
-}
-
-#[derive(Clone)]
-enum Body {
-    Call(Service, Bytes, Caller),
-    Reply(Result<Bytes, NoReply>, Caller),
-    Frame(Bytes),
-    LinkLost,
 }
 
 pub struct SimulatedNetwork {
@@ -75,7 +53,7 @@ impl SimulatedNetwork {
     }
 
     pub fn port(&self, me: NodeId) -> Port {
-        Port { me, outbox: self.outbox.clone(), known: Mutex::new([me].into()) }
+        Port::new(me, self.outbox.clone())
     }
 
     pub fn step(&mut self, now_ms: u64, machines: &BTreeMap<NodeId, Machine>) {
@@ -164,54 +142,5 @@ impl SimulatedNetwork {
                 Body::LinkLost => node.link_lost(from),
             }
         });
-    }
-}
-
-/// One process's end of the network.
-pub struct Port {
-    me: NodeId,
-    outbox: Outbox,
-    known: Mutex<BTreeSet<NodeId>>,
-}
-
-impl Port {
-    pub fn disconnect(&self) {
-        self.known.lock().clear();
-    }
-
-    fn post(&self, to: NodeId, body: Body) -> Result<(), NoReply> {
-        if !self.known.lock().contains(&to) {
-            return Err(NoReply::NotSent);
-        }
-        self.outbox.lock().push(Packet { from: self.me, to, body });
-        Ok(())
-    }
-}
-
-#[async_trait]
-impl Network for Port {
-    fn me(&self) -> NodeId {
-        self.me
-    }
-
-    fn introduce(&self, node: NodeId, _: &str) {
-        self.known.lock().insert(node);
-    }
-
-    async fn call(
-        &self,
-        to: NodeId,
-        service: Service,
-        request: Bytes,
-        timeout: Duration,
-    ) -> Result<Bytes, NoReply> {
-        let (caller, mut replies) = mpsc::unbounded_channel();
-        // This keeps a sender of the channel alive, so that a lost request costs the whole timeout.
-        self.post(to, Body::Call(service, request, caller.clone()))?;
-        tokio::time::timeout(timeout, replies.recv()).await.ok().flatten().unwrap_or(Err(NoReply::Lost))
-    }
-
-    fn send(&self, to: NodeId, frame: Bytes) {
-        _ = self.post(to, Body::Frame(frame));
     }
 }

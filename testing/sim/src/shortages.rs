@@ -12,7 +12,7 @@ use tideline_runtime::DiskFault;
 use crate::cluster::Cluster;
 
 /// A whole cluster state is often larger than this, and so is a run of commands.
-pub const MAX_LOG_REPLY_BYTES: usize = 4 << 10;
+const MAX_LOG_REPLY_BYTES: usize = 4 << 10;
 /// About as much as a few writes take.
 const RESERVE_BYTES: u64 = 16 << 10;
 /// A majority that can't save fills a queue of this length within a few seconds.
@@ -36,13 +36,16 @@ const RESOURCES: [(Resource, u32); 5] = [
     (Resource::Threads, 1),
 ];
 
-pub fn settings() -> Settings {
+/// A cluster under the three limits that hold throughout.
+pub fn limited_cluster(rng: SeededRng) -> Cluster {
     let mut settings = Settings::small();
     settings.replication.reserve_bytes = RESERVE_BYTES;
     settings.replication.part_lifetime = 1 << 40;
     settings.replication.max_pending = Some(MAX_PENDING);
     settings.replication.keep_for_copies.writes = MAX_PENDING as u64 * 3 / 4;
-    settings
+    let mut cluster = Cluster::new(rng, settings);
+    cluster.network.max_log_reply_bytes = MAX_LOG_REPLY_BYTES;
+    cluster
 }
 
 pub struct Shortages {

@@ -17,9 +17,6 @@ use syn::{ItemMod, ItemUse, UseTree};
 use crate::crates_in;
 use crate::layers::LAYERS;
 
-/// The crates that still have cycles. This list should only ever shrink.
-const EXEMPT: &[&str] = &["codec", "sim"];
-
 /// The segments of a path such as `segment::rows`. The crate's root has none.
 type ModulePath = Vec<String>;
 
@@ -146,7 +143,7 @@ fn no_sibling_modules_depend_on_each_other() {
         let mut modules = Crate::default();
         modules.load(Vec::new(), &|path| read_module(&folder, path));
         let cycles = modules.cycles();
-        if !cycles.is_empty() && !EXEMPT.iter().any(|name| folder.ends_with(name)) {
+        if !cycles.is_empty() {
             found.insert(folder, cycles);
         }
     }
