@@ -90,15 +90,28 @@ impl Client {
     /// A client of the node at `url`, such as `http://127.0.0.1:7700`. It connects when it first
     /// needs to.
     pub fn new(url: &str) -> Result<Self> {
-        let node = Url::parse(url).ok().filter(Url::has_host);
-        let node =
-            node.ok_or_else(|| Failure::NotSent(format!("{url} is not a URL like http://host:port")))?;
+        let node = parse_node(url)?;
         Ok(Self {
             connections: Connections::new(&node, Protocol::default(), None)?,
             node,
             key: None,
             user: None,
             timeout: DEFAULT_TIMEOUT,
+        })
+    }
+
+    /// A client of another node of the same cluster, with this one's key, user, authorities and
+    /// settings. The URL may come from the cluster and not from the user, so a key that has
+    /// travelled only over HTTPS is not sent without it.
+    pub fn for_node(&self, url: &str) -> Result<Self> {
+        let node = parse_node(url)?;
+        let Connections { protocol, authorities, .. } = &*self.connections;
+        let loses_tls = self.node.scheme() == "https" && node.scheme() != "https";
+        Ok(Self {
+            connections: Connections::new(&node, *protocol, authorities.clone())?,
+            key: self.key.clone().filter(|_| !loses_tls),
+            node,
+            ..self.clone()
         })
     }
 
@@ -288,6 +301,11 @@ impl Client {
     }
 }
 
+fn parse_node(url: &str) -> Result<Url> {
+    let node = Url::parse(url).ok().filter(Url::has_host);
+    node.ok_or_else(|| Failure::NotSent(format!("{url} is not a URL like http://host:port")))
+}
+
 async fn send(request: RequestBuilder) -> Result<reqwest::Response> {
     let response = request.send().await?;
     match response.status() {
@@ -302,4 +320,20 @@ async fn read<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
 
 async fn perform(request: RequestBuilder) -> Result<()> {
     read::<Done>(request).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_of_another_node_has_the_key_unless_it_would_lose_tls() {
+        let has_key = |first: &str, other: &str| {
+            let first = Client::new(first).unwrap().with_key(Secret::generate());
+            first.for_node(other).unwrap().key.is_some()
+        };
+        assert!(has_key("https://a:7700", "https://b:7700"));
+        assert!(has_key("http://a:7700", "http://b:7700"));
+        assert!(!has_key("https://a:7700", "http://b:7700"));
+    }
 }

@@ -31,7 +31,8 @@ impl Target {
         let mut target = Self { collection: collection.to_owned(), entry_nodes, nodes: Vec::new() };
         let cluster = target.fail_over(0, |node| node.cluster()).await.context("can't reach the cluster")?;
         for node in cluster.nodes {
-            target.nodes.push((Client::new(&node.url)?.with_timeout(SCRAPE_TIMEOUT), node.machine));
+            let client = target.entry_nodes[0].for_node(&node.url)?;
+            target.nodes.push((client.with_timeout(SCRAPE_TIMEOUT), node.machine));
         }
         Ok(target)
     }

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use tideline_launcher::LocalCluster;
+use tideline_launcher::{LocalCluster, Security};
 use tokio::process::Command;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tideline");
@@ -39,6 +39,23 @@ async fn clients_in_a_closed_loop_report_a_rate_and_its_cpu() {
     let corpus = "--documents 500 --dimensions 16 --words 20";
     let (succeeded, printed) = run(&format!("bench --nodes 1 {corpus} --clients 2 --seconds 1")).await;
     assert!(succeeded && printed.contains(" ms of CPU each"), "{printed}");
+}
+
+#[tokio::test]
+async fn the_cores_and_the_cpu_of_a_secured_cluster_are_read_with_the_given_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start_with(Path::new(PROGRAM), folder.path(), 3, Security::KeysAndTls, &[]);
+    let cluster = cluster.await.unwrap();
+    let key = std::fs::read_to_string(folder.path().join("root.key")).unwrap();
+    let authority = folder.path().join("authority.pem");
+    let login = format!("--url {} --key {} --ca {}", cluster.nodes()[0].url, key.trim(), authority.display());
+    let bench = format!("bench {login} --documents 500 --dimensions 16 --words 20 --seconds 1");
+
+    let (_, printed) = run(&format!("{bench} --clients 2")).await;
+    let cpu_ms = printed.split(" ms of CPU each").next().and_then(|before| before.rsplit(' ').next());
+    assert!(cpu_ms.is_some_and(|cpu_ms| cpu_ms.parse::<f64>().is_ok()), "{printed}");
+    let (_, printed) = run(&format!("{bench} --skip-load --rate 20 --class-ms 0")).await;
+    assert!(printed.contains("answers checked against the reference"), "{printed}");
 }
 
 #[tokio::test]
