@@ -95,7 +95,6 @@ fn shown(value: &Attribute) -> String {
     }
 }
 
-/// One line of the hit's text, which begins at a word shortly before the first highlight.
 /// One line of a hit's text, from around its first match. If no word matched, as in a search by
 /// meaning, it shows the subject, which says more than the headers that a mail begins with.
 fn excerpt(hit: &HitBody) -> String {
