@@ -4,6 +4,7 @@ use tideline_api::{Receipt, ReportRequest, RerunResponse};
 use tideline_model::Report;
 
 use super::expected::ExpectedCollection;
+use super::reads::judge_snapshot;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
@@ -33,14 +34,7 @@ fn compare(
     let answer: RerunResponse = exchange.reply.success().ok_or_else(|| wrong("no answer's shape".into()))?;
     let receipt = answer.receipt();
     let snapshot = receipt.snapshot;
-    let floor = collection.acknowledged.highest_before(exchange.sent_us);
-    match report.snapshot {
-        Some(asked) if asked != snapshot => return Err(wrong(format!("asked for {asked}, got {snapshot}"))),
-        None if snapshot < floor => {
-            return Err((Breach::StaleRead, format!("read {snapshot} after {floor} was acknowledged")));
-        }
-        _ => {}
-    }
+    judge_snapshot(exchange, report.snapshot, snapshot, collection)?;
     let report = Report { snapshot: Some(snapshot), ..report };
     let names_it = receipt.report().is_ok_and(|(_, named)| named == report);
     let report =

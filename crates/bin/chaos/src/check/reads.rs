@@ -9,6 +9,24 @@ use super::expected::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
+/// A read must be at the snapshot that it asked for. If it asked for none, it must see every write
+/// that was acknowledged before it was sent.
+pub fn judge_snapshot(
+    exchange: &Exchange,
+    asked: Option<Snapshot>,
+    read: Snapshot,
+    collection: &ExpectedCollection,
+) -> Verdict {
+    let floor = collection.acknowledged.highest_before(exchange.sent_us);
+    match asked {
+        Some(asked) if asked != read => Err((Breach::WrongAnswer, format!("asked for {asked}, got {read}"))),
+        None if read < floor => {
+            Err((Breach::StaleRead, format!("read {read} after {floor} was acknowledged")))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Compares the answer to a search with the one that the reference computes.
 pub fn judge_search(
     exchange: &Exchange,
@@ -21,14 +39,7 @@ pub fn judge_search(
     let search = search.map_err(|error| wrong(format!("a bad search was answered: {error}")))?;
     let answer: SearchResponse = exchange.reply.success().ok_or_else(|| wrong("no answer's shape".into()))?;
     let snapshot = answer.snapshot;
-    let floor = collection.acknowledged.highest_before(exchange.sent_us);
-    match search.snapshot {
-        Some(asked) if asked != snapshot => return Err(wrong(format!("asked for {asked}, got {snapshot}"))),
-        None if snapshot < floor => {
-            return Err((Breach::StaleRead, format!("read {snapshot} after {floor} was acknowledged")));
-        }
-        _ => {}
-    }
+    judge_snapshot(exchange, search.snapshot, snapshot, collection)?;
     compare(&search, answer, collection).map_err(|(breach, evidence)| {
         let request = serde_json::to_string(request).unwrap_or_default();
         (breach, format!("at snapshot {snapshot}, {evidence}; the search was {request}"))
