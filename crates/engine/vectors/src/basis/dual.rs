@@ -108,3 +108,78 @@ fn in_panels(width: usize, rows: &[f32], target: impl Fn(usize, usize) -> (usize
     }
     entries
 }
+
+/// The bounds have so much to spare that they hold for our vectors with a distortion that is too small. So these
+/// tests check each part of it against the argument at the top of this file.
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WIDTH: usize = 64;
+    /// They are fewer than the columns, and more than a whole number of [`CACHED_ROWS`].
+    const ROWS: usize = 36;
+
+    fn matrix(entry: impl Fn(usize, usize) -> f32) -> Vec<f32> {
+        (0..ROWS * WIDTH).map(|place| entry(place / WIDTH, place % WIDTH)).collect()
+    }
+
+    fn diagonal(entry: f32) -> Vec<f32> {
+        matrix(|row, column| entry * f32::from(row == column))
+    }
+
+    /// It is not symmetric, and no two of its rows are orthogonal.
+    fn nearly_orthogonal() -> Vec<f32> {
+        matrix(|row, column| f32::from(column == row + 3) + (1 + (row + 2 * column) % 5) as f32 / 2048.0)
+    }
+
+    fn is_close(found: f64, wanted: f64) -> bool {
+        (found - wanted).abs() <= wanted * 1e-9
+    }
+
+    #[test]
+    fn the_skew_is_the_distance_of_the_product_from_the_identity() {
+        assert!(is_close(skew(WIDTH, &diagonal(0.5), &diagonal(3.0)), 0.5 * 6.0));
+        let shifted = matrix(|row, column| f32::from(column == row + 1));
+        assert!(is_close(skew(WIDTH, &diagonal(1.0), &shifted), ((2 * ROWS - 1) as f64).sqrt()));
+    }
+
+    #[test]
+    fn a_matrix_has_its_growth_and_its_error() {
+        // The Frobenius norms are 6 × 0.5 for the matrix, and 6 × 0.75 for `AAᵀ − I`.
+        let Measures { growth, error } = Measures::new(WIDTH, &diagonal(0.5));
+        assert!(is_close(growth, 5.5f64.sqrt()));
+        assert!(is_close(error, (65.0 + 4.0) * 2f64.powi(-24) * (3.0 + 1.0)));
+    }
+
+    #[test]
+    fn each_sides_error_meets_the_other_sides_growth() {
+        let rows = diagonal(1.25);
+        let dual = invert(WIDTH, &rows);
+        let [m, c] = [&rows, &dual].map(|rows| Measures::new(WIDTH, rows));
+        let errors = m.error * c.growth + c.error * m.growth + m.error * c.error;
+        assert!(is_close(Dual::new(WIDTH, &rows).distortion, skew(WIDTH, &rows, &dual) + errors));
+    }
+
+    #[test]
+    fn the_dual_undoes_a_nearly_orthogonal_matrix() {
+        let rows = nearly_orthogonal();
+        assert!(skew(WIDTH, &rows, &rows) > 0.1);
+        let mut dual = vec![0.0; rows.len()];
+        Dual::new(WIDTH, &rows).matrix().add_products(Isa::best(), &diagonal(1.0), &mut dual);
+        assert!(skew(WIDTH, &rows, &dual) < 1e-4);
+    }
+
+    /// The rounds go on while some entry of the residual is large, and here every entry is.
+    #[test]
+    fn a_square_matrix_is_inverted_too() {
+        let entry = |place| f32::from(place / WIDTH == place % WIDTH) + 1.0 / 1024.0;
+        let rows: Vec<f32> = (0..WIDTH * WIDTH).map(entry).collect();
+        assert!(skew(WIDTH, &rows, &invert(WIDTH, &rows)) < 1e-4);
+    }
+
+    #[test]
+    fn a_matrix_whose_rounds_diverge_stands_in_for_its_dual() {
+        let distortion = Dual::new(WIDTH, &diagonal(2.0)).distortion;
+        assert!((18.0..18.01).contains(&distortion), "{distortion}");
+    }
+}
