@@ -5,6 +5,7 @@ mod calls;
 mod cluster;
 mod draining;
 mod failover;
+mod limits;
 mod overload;
 mod patches;
 mod relays;

@@ -1,0 +1,176 @@
+//! The exact limits of a patch by filter, of `related` and of a facet. They are constants, so these tests need
+//! collections of their real size.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::{
+    AttributeKind, Change, Digest, DocId, Document, Edit, ErrorCode, Facet, Filter, Operation, PatchByFilter,
+    Ranking, Result, Schema, Search, Snapshot, Value, Write,
+};
+use tideline_node::{Node, WriteTarget};
+use tideline_protocol::{Frame, Order, Task};
+use tideline_search::Options;
+use tideline_state::CollectionSpec;
+use tideline_transport::decode;
+use tokio::sync::Notify;
+
+use crate::cluster::Cluster;
+
+const MAIL: &str = "mail";
+const MIB: usize = 1 << 20;
+
+/// A cluster with an empty collection. It has one replica, which is the cheapest.
+async fn cluster_with_mail() -> (Cluster, Arc<Node>) {
+    let cluster = Cluster::start(1, 3).await;
+    let node = cluster.nodes[0].clone();
+    let kinds = [("note".to_owned(), AttributeKind::Keyword), ("tags".to_owned(), AttributeKind::Keywords)];
+    let schema = Schema { attributes: kinds.into(), ..Schema::default() };
+    let spec = CollectionSpec { name: MAIL.into(), schema, shards: Some(3), replicas: Some(1) };
+    node.create_collection(spec).await.unwrap();
+    (cluster, node)
+}
+
+async fn add(node: &Node, documents: impl IntoIterator<Item = Document>) -> Snapshot {
+    let mut changes = documents.into_iter().map(Change::Upsert).peekable();
+    while changes.peek().is_some() {
+        let write = Write { changes: changes.by_ref().take(10_000).collect() };
+        node.replication.write(MAIL, write, None).await.unwrap();
+    }
+    node.collection(MAIL).await.unwrap().last_write
+}
+
+fn empty(id: &str) -> Document {
+    Document { id: id.into(), ..Document::default() }
+}
+
+/// Documents whose ids have 32 bytes.
+fn numbered(count: u32) -> impl Iterator<Item = Document> {
+    (0..count).map(|number| empty(&format!("{number:032}")))
+}
+
+/// A document whose note, as a key of a tally, begins with the id and has `key_bytes`.
+fn with_note(id: &str, key_bytes: usize) -> Document {
+    let padding = key_bytes - Value::Keyword(id.to_owned()).key().len();
+    let note = Value::Keyword(id.to_owned() + &"x".repeat(padding));
+    Document { attributes: [("note".to_owned(), note)].into(), ..empty(id) }
+}
+
+/// Gives every document `tags` tags, and returns how many documents there were.
+async fn tag_all(node: &Node, tags: usize, snapshot: Option<Snapshot>) -> Result<u64> {
+    let operation = Operation::Set(Value::Keywords(vec![String::new(); tags]));
+    let patch = PatchByFilter {
+        listing: Search { snapshot, ..Search::top(1, Ranking::Listing) },
+        edit: Edit::new([("tags".to_owned(), operation)].into()).into(),
+        request: Digest::default(),
+    };
+    let target = WriteTarget { collection: MAIL, idempotency_key: None, access_filter: None };
+    Ok(node.patch_by_filter(target, patch).await?.1)
+}
+
+/// The memory is checked after the number of values, so a node without any shows which patches pass that check.
+#[tokio::test(start_paused = true)]
+async fn a_patch_by_filter_may_set_exactly_the_most_values() {
+    let (_cluster, node) = cluster_with_mail().await;
+    let most = add(&node, numbered(512)).await;
+    add(&node, [empty("one more")]).await;
+    node.env.memory.set_limit(1);
+    let refusal = async |snapshot| tag_all(&node, Value::MAX_KEYWORDS, snapshot).await.unwrap_err().code;
+    assert_eq!(refusal(Some(most)).await, ErrorCode::MemoryFull);
+    assert_eq!(refusal(None).await, ErrorCode::TooLarge);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ids_of_a_patch_by_filter_may_take_exactly_128_mib_in_json() {
+    let (_cluster, node) = cluster_with_mail().await;
+    // A control character takes six bytes in JSON, and a quotation mark two.
+    let controls = |number: usize| {
+        let digits = format!("{number:0width$}", width = DocId::MAX_BYTES);
+        empty(&digits.bytes().map(|digit| char::from(digit - b'0' + 1)).collect::<String>())
+    };
+    let count = 128 * MIB / (6 * DocId::MAX_BYTES);
+    let rest = "\"".repeat(128 * MIB % (6 * DocId::MAX_BYTES) / 2);
+    add(&node, (0..count).map(controls).chain([empty(&rest)])).await;
+    assert_eq!(tag_all(&node, 1, None).await, Ok(count as u64 + 1));
+
+    add(&node, [empty("a")]).await;
+    let error = tag_all(&node, 1, None).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::TooLarge);
+    assert!(error.message.contains("over 128 MiB"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_by_filter_reserves_memory_for_a_page_and_goes_on_to_the_next() {
+    let (_cluster, node) = cluster_with_mail().await;
+    add(&node, numbered(Search::MAX_K + 1)).await;
+    assert_eq!(tag_all(&node, 1, None).await, Ok(u64::from(Search::MAX_K) + 1));
+
+    // The first page has 100,000 patches, each with 384 bytes and three copies of its id.
+    node.env.memory.set_limit(1);
+    let error = tag_all(&node, 1, None).await.unwrap_err();
+    assert!(error.message.starts_with("46 MiB of memory are needed"), "{error}");
+}
+
+/// The client asked for the newest snapshot, so the error must invite it to try again.
+#[tokio::test(start_paused = true)]
+async fn a_purge_between_the_pages_of_a_patch_by_filter_is_retryable() {
+    let (cluster, node) = cluster_with_mail().await;
+    add(&node, numbered(Search::MAX_K).chain([empty("last")])).await;
+    let second_page = Arc::new(Notify::new());
+    let notify = second_page.clone();
+    cluster.tamper(move |packet| {
+        if let Frame::Order(_, Order::Ask(ask)) = packet.content()
+            && let Some(Task::Scan(query) | Task::ScanWhole(query)) = decode(&ask.task)
+            && query.after.is_some()
+        {
+            notify.notify_one();
+            return packet.after(Duration::from_millis(20));
+        }
+        packet.pass()
+    });
+    let purge = async {
+        tokio::time::timeout(Duration::from_secs(60), second_page.notified()).await.unwrap();
+        node.purge(MAIL, ["last".into()].into()).await.unwrap();
+    };
+    let (outcome, ()) = tokio::join!(tag_all(&node, 1, None), purge);
+    let error = outcome.unwrap_err();
+    assert_eq!(error.code, ErrorCode::ShardUnavailable);
+    assert!(error.message.contains("purged"), "{error}");
+    assert_eq!(tag_all(&node, 1, None).await, Ok(Search::MAX_K.into()));
+}
+
+/// A node with the small settings has 64 MiB for all answers. It holds each value twice, with 16 bytes beside it.
+#[tokio::test(start_paused = true)]
+async fn the_values_of_related_count_against_the_memory_for_answers() {
+    let (_cluster, node) = cluster_with_mail().await;
+    for id in ["a", "b", "c", "d"] {
+        add(&node, [with_note(id, 8 * MIB - 16)]).await;
+    }
+    let count = async || {
+        let filter = Some(Filter::related("note", Filter::Exists("note".to_owned())));
+        let search = Search { filter, ..Search::top(10, Ranking::Listing) };
+        let answer = node.searcher.search(MAIL, search, Options::default()).await;
+        answer.map(|answer| answer.hits.len()).map_err(|error| error.code)
+    };
+    assert_eq!(count().await, Ok(4));
+    add(&node, [with_note("d", 8 * MIB - 15)]).await;
+    assert_eq!(count().await, Err(ErrorCode::Overloaded));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_values_of_a_facet_may_take_exactly_the_most_bytes() {
+    let (_cluster, node) = cluster_with_mail().await;
+    let each = Value::MAX_RETURNED_BYTES / 16;
+    for number in 0..16 {
+        add(&node, [with_note(&number.to_string(), each)]).await;
+    }
+    let count = async || {
+        let facets = [("note".to_owned(), Facet::Top(20))].into();
+        let search = Search { facets, ..Search::top(1, Ranking::Listing) };
+        let answer = node.searcher.search(MAIL, search, Options::default()).await;
+        answer.map(|answer| answer.details.facets["note"].len()).map_err(|error| error.code)
+    };
+    assert_eq!(count().await, Ok(16));
+    add(&node, [with_note("0", each + 1)]).await;
+    assert_eq!(count().await, Err(ErrorCode::TooLarge));
+}
