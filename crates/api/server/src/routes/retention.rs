@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse};
 use tideline_model::Snapshot;
+use tideline_scheduler::Demand;
 use tideline_search::Lifetimes;
 
 use super::Shared;
@@ -26,7 +27,8 @@ pub async fn purge(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (request, _share) = app.write_bodies.read(body, parse::<PurgeRequest>).await?;
+    let read = |body| app.write_bodies.read(body, parse::<PurgeRequest>);
+    let ((request, _share), _permit) = app.admit_write(body, read).await?;
     caller.confirm(&app).await?;
     let snapshot = app.node.purge(&name, request.ids.into_iter().collect()).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
@@ -39,6 +41,7 @@ pub async fn purge(
     request_body = PurgeRequest, responses((status = 200, body = PurgePreview)))]
 pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: Body) -> HandlerResult {
     let (PurgeRequest { mut ids }, _share) = app.write_bodies.read(body, parse).await?;
+    let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
     ids.sort_unstable();
     ids.dedup();
     let Lifetimes { snapshot, documents, stretches } = app.node.searcher.lifetimes(&name, &ids).await?;
