@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tideline_index::{PreparedWrite, memory_to_prepare, prepare};
 use tideline_model::{Change, Result, Schema};
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
+use tideline_scheduler::{RequestContext, charged};
 use tideline_state::ChainLink;
 
 use crate::Replication;
@@ -40,6 +41,9 @@ pub(crate) struct DecodedPart {
 pub(crate) struct ReadyPart {
     pub shares: ReadyChanges,
     pub memory: Charge,
+    /// The request that is charged for applying it. The log doesn't say who wrote a part, so one that is
+    /// replayed from the disk or from a peer is charged to no user.
+    pub request: Arc<RequestContext>,
 }
 
 pub(crate) enum ReadyChanges {
@@ -90,8 +94,8 @@ impl Replication {
             return self.index(decoded).await;
         }
         let DecodedPart { schema, shares, memory, .. } = decoded;
-        shares.iter().try_for_each(|share| schema.check_changes(&share.changes))?;
-        Ok(ReadyPart { shares: ReadyChanges::Small(shares), memory })
+        charged(|| shares.iter().try_for_each(|share| schema.check_changes(&share.changes)))?;
+        Ok(ReadyPart { shares: ReadyChanges::Small(shares), memory, request: RequestContext::current() })
     }
 
     async fn index(&self, decoded: DecodedPart) -> Result<ReadyPart> {
@@ -101,10 +105,11 @@ impl Replication {
             schema.check_changes(&share.changes)?;
             Ok((share.restores, prepare(&schema, &share.changes)))
         };
+        let request = RequestContext::current();
         let index = move || {
             let shares = shares.into_iter().map(index_share).collect::<Result<Vec<_>>>()?;
             memory.resize(shares.iter().map(|(_, prepared)| prepared.heap_bytes()).sum());
-            Ok(ReadyPart { shares: ReadyChanges::Indexed(shares), memory })
+            Ok(ReadyPart { shares: ReadyChanges::Indexed(shares), memory, request })
         };
         self.env.compute(if is_bulk { BULK_BYTES } else { part_bytes }, index).await
     }

@@ -42,7 +42,7 @@ pub(crate) struct Store {
     pub parts: Vec<Part>,
     /// Whether the whole write is small. Its parts are then indexed only after the commit, together with other writes.
     pub is_small: bool,
-    /// Whose share of the CPU is charged for indexing a large write.
+    /// Whose share of the CPU is charged for the write. Older programs send none with a small write.
     pub account: Option<Account>,
 }
 

@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tideline_model::NodeId;
 use tideline_runtime::BULK_BYTES;
+use tideline_scheduler::charged;
 use tideline_transport::{Service, decode, encode};
 use tokio::time::timeout;
 
@@ -81,7 +82,7 @@ impl Replication {
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if bytes < LARGE_BYTES { work() } else { self.env.blocking_on(bytes, work).await }
+        if bytes < LARGE_BYTES { charged(work) } else { self.env.blocking_on(bytes, work).await }
     }
 }
 

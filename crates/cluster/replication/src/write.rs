@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Snapshot, Write};
 use tideline_runtime::BULK_BYTES;
-use tideline_scheduler::RequestContext;
+use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{
     ClusterState, Command, Commit, IdempotencyHash, Incarnation, Outcome, PartCopies, Refusal,
 };
@@ -96,7 +96,7 @@ impl Replication {
         let salt = self.salt();
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.validate_write(write)?, salt));
-        let split = if is_small { split() } else { self.env.compute(bytes, split).await }?;
+        let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
         let split = Split { fingerprint: key.and_then(|key| key.fingerprint), ..split };
         let _permit = self.coordinating.try_acquire(split.bytes())?;
         let Some(key) = key.map(|key| IdempotencyHash::chosen(id, key.name)) else {
@@ -215,7 +215,7 @@ impl Replication {
         let expires = cluster_state.expiry_after(self.settings.part_lifetime);
         let mut quorum = QuorumTracker::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
         let is_small = split.bytes() < self.settings.small_write_bytes;
-        let account = (!is_small).then(|| RequestContext::current().account);
+        let account = Some(RequestContext::current().account);
         let mut replies = FuturesUnordered::new();
         let mut calls = Vec::new();
         for (&node, shards) in quorum.shares() {

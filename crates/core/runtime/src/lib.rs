@@ -20,7 +20,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_scheduler::{Lane, Scheduler};
+use tideline_scheduler::{Lane, RequestContext, Scheduler};
 use tokio::sync::watch;
 
 pub use account::{ByteAccount, Charge};
@@ -112,6 +112,16 @@ impl Env {
         let Some(scheduler) = &self.scheduler else { return self.blocking(work).await };
         self.simulate_thread_delay().await;
         scheduler.run(lane, work).await
+    }
+
+    /// Like [`Self::blocking`], but charges these requests for the work. See [`Scheduler::run_for`].
+    pub async fn blocking_for<T: Send + 'static>(
+        &self,
+        requests: Vec<Arc<RequestContext>>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let Some(scheduler) = self.scheduler.clone() else { return self.blocking(work).await };
+        self.blocking(move || scheduler.run_for(&requests, work)).await
     }
 
     /// Runs disk IO, or maintenance that no request pays for, off the async threads. Once this future has

@@ -139,6 +139,24 @@ impl Scheduler {
         result
     }
 
+    /// Runs `work` at once on the caller's thread, and then charges these requests for it in equal parts.
+    ///
+    /// This is for work that other users may be waiting for, such as applying committed writes. If it queued
+    /// as the turn of a user who is over their share, it would hold everyone up.
+    pub fn run_for<T>(&self, requests: &[Arc<RequestContext>], work: impl FnOnce() -> T) -> T {
+        let Some(first) = requests.first().cloned() else { return work() };
+        let pool = self.pool(Lane::Short);
+        let mut turn = match pool.simulated_cost {
+            None => Turn::real(first),
+            Some(cost) => Turn::simulated(first, cost),
+        };
+        let result = work();
+        turn.share_among(requests.iter().map(|request| &**request));
+        let mut state = pool.state.lock();
+        requests.iter().for_each(|request| state.charge(request));
+        result
+    }
+
     /// How many turns could begin at once. It may be out of date by the time that it returns.
     pub fn idle_threads(&self, lane: Lane) -> usize {
         let pool = self.pool(lane);

@@ -6,9 +6,12 @@
 //!
 //! The writes are safe in the meantime, because their parts are on disk and the cluster state names them.
 
+use std::sync::Arc;
+
 use tideline_index::{CommittedWrite, ShardStore as Index};
 use tideline_model::{Result, Schema};
 use tideline_runtime::Charge;
+use tideline_scheduler::RequestContext;
 use tideline_state::{Backlog, ChainLink, PendingWrite};
 use tokio::time::sleep;
 
@@ -74,6 +77,10 @@ impl ApplyBatch {
 
     pub fn writes(&self) -> Vec<PendingWrite> {
         self.parts.iter().map(|(write, _)| *write).collect()
+    }
+
+    pub fn requests(&self) -> Vec<Arc<RequestContext>> {
+        self.parts.iter().map(|(_, part)| part.request.clone()).collect()
     }
 
     /// Applies the writes in order. It returns the memory that was reserved for them, which the caller holds

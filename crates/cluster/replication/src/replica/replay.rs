@@ -106,8 +106,10 @@ impl ReplicaDriver {
         }
         let index = index.clone();
         let schema = goal.schema.clone();
+        let permit = node.work_limits.applying.acquire().await.expect("the semaphore is never closed");
         let reserved =
-            node.run_limited(&node.work_limits.applying, 0, move || batch.apply_to(&index, &schema)).await?;
+            node.env.blocking_for(batch.requests(), move || batch.apply_to(&index, &schema)).await?;
+        drop(permit);
         self.replica.update_memory();
         drop(reserved);
         for write in writes {

@@ -14,6 +14,7 @@ use tideline_index::View;
 use tideline_model::{Change, Document, NodeId, Result, ShardId, Snapshot, Write};
 use tideline_replication::{ReplicaPhase, Replication, Settings};
 use tideline_runtime::{Env, MemoryDisk};
+use tideline_scheduler::Scheduler;
 use tideline_state::{Collection, CollectionSpec, Command, NodeSpec, ShardRef};
 use tideline_transport::{Network, NoReply, Service};
 use tokio::sync::watch;
@@ -95,6 +96,8 @@ pub struct Cluster {
     starts: AtomicU64,
     /// For the nodes that start from now on.
     pub memory_limit_bytes: u64,
+    /// Likewise. Without one, no work is charged.
+    pub scheduler: Option<Scheduler>,
     /// Every acknowledged write.
     pub history: BTreeMap<Snapshot, Write>,
 }
@@ -111,6 +114,7 @@ impl Cluster {
             settings,
             starts: 0.into(),
             memory_limit_bytes: u64::MAX,
+            scheduler: None,
             history: BTreeMap::new(),
         };
         (1..=VOTER).for_each(|node| cluster.start(node, MemoryDisk::default()));
@@ -124,6 +128,7 @@ impl Cluster {
 
     pub fn start(&self, node: u32, disk: MemoryDisk) {
         let env = Env::simulated(Arc::new(disk.clone()), self.starts.fetch_add(1, Relaxed));
+        let env = self.scheduler.clone().into_iter().fold(env, Env::with_scheduler);
         env.memory.set_limit(self.memory_limit_bytes);
         let is_dead = Arc::<AtomicBool>::default();
         let network = Arc::new(TestNetwork {

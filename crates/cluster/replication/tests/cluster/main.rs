@@ -1,5 +1,6 @@
 //! Real replicas under one staged fault at a time.
 
+mod charging;
 mod exhaustion;
 mod groups;
 mod harness;
