@@ -20,6 +20,9 @@ use crate::plan::ScanPosition;
 
 /// More searches gain nothing from sharing a sweep, since their queries no longer fit the cache.
 const MAX_QUERIES_PER_SWEEP: usize = 64;
+/// No user may have more searches in a sweep than its leader's user has, plus this many. The leader waits for
+/// the whole sweep, so a user with hundreds in flight would otherwise make everyone's scans as slow as their own.
+const MAX_EXTRA_QUERIES_PER_USER: usize = 4;
 /// Fetching rows costs about as much as scoring them for this many searches.
 const FETCH_COST_IN_SEARCHES: f64 = 16.0;
 /// The share of the threads' time that may go to fetching rows before searches are held.
@@ -34,6 +37,9 @@ pub struct MemberId(u64);
 
 /// A job, and the place in its plan of the slice to sweep.
 pub type JobSlice = (Arc<Job>, usize);
+
+/// A key, and one of its users.
+type User = (u64, u64);
 
 pub enum Joined {
     Leads,
@@ -113,8 +119,12 @@ impl SharedScans {
     pub fn next_sweep(&mut self, leader: MemberId) -> Option<(Vec<JobSlice>, usize)> {
         let position = self.next_position(leader)?;
         let mut chosen = self.waiting.remove(&position).expect("a member waits at each slice that it lacks");
+        let mut left_waiting = take_excess(&mut chosen, self.user_of(leader), |&(id, _)| self.user_of(id));
         if chosen.len() > MAX_QUERIES_PER_SWEEP {
-            let left_waiting = self.choose_participants(leader, &mut chosen);
+            left_waiting.extend(self.choose_participants(leader, &mut chosen));
+        }
+        if !left_waiting.is_empty() {
+            left_waiting.sort_unstable();
             self.waiting.insert(position, left_waiting);
         }
         let participants = chosen.into_iter().map(|(id, place)| self.take_slice(id, place)).collect();
@@ -169,13 +179,15 @@ impl SharedScans {
     ) -> Vec<(MemberId, usize)> {
         let mut users = BTreeSet::new();
         chosen.sort_by_cached_key(|&(id, _)| {
-            let account = self.members[&id].job.context.account;
-            let is_first_of_user = users.insert((account.key, account.user));
+            let is_first_of_user = users.insert(self.user_of(id));
             (id != leader, !is_first_of_user)
         });
-        let mut left_waiting = chosen.split_off(MAX_QUERIES_PER_SWEEP);
-        left_waiting.sort_unstable();
-        left_waiting
+        chosen.split_off(MAX_QUERIES_PER_SWEEP)
+    }
+
+    fn user_of(&self, id: MemberId) -> User {
+        let account = self.members[&id].job.context.account;
+        (account.key, account.user)
     }
 
     fn take_slice(&mut self, id: MemberId, place: usize) -> JobSlice {
@@ -187,5 +199,34 @@ impl SharedScans {
             self.members.remove(&id);
         }
         (job, place)
+    }
+}
+
+/// Removes and returns the last searches of each user who has too many more of them than `leading` has.
+fn take_excess<T>(searches: &mut Vec<T>, leading: User, user_of: impl Fn(&T) -> User) -> Vec<T> {
+    let allowed = searches.iter().filter(|it| user_of(it) == leading).count() + MAX_EXTRA_QUERIES_PER_USER;
+    if searches.len() <= allowed {
+        return Vec::new();
+    }
+    let mut counts = BTreeMap::new();
+    let is_excess = |it: &mut T| *counts.entry(user_of(it)).and_modify(|n| *n += 1).or_insert(1) > allowed;
+    searches.extract_if(.., is_excess).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sweep_takes_few_more_of_any_user_than_of_its_leaders() {
+        let sweep = |searches: &str, leading: char| {
+            let user_of = |user: &char| (0, u64::from(*user));
+            let mut searches = Vec::from_iter(searches.chars());
+            let excess = take_excess(&mut searches, user_of(&leading), user_of);
+            [searches, excess].map(String::from_iter)
+        };
+        assert_eq!(sweep("gggggggabgc", 'a'), ["gggggabc", "ggg"]);
+        assert_eq!(sweep("gggggggabgc", 'g'), ["gggggggabgc", ""]);
+        assert_eq!(sweep("ghghghghghghghgh", 'h'), ["ghghghghghghghgh", ""]);
     }
 }

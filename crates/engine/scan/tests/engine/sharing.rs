@@ -8,6 +8,7 @@ use tideline_model::{
     Advisor, Change, Document, ErrorCode, Filter, Metric, NoAdvice, Ranking, Schema, Search, Snapshot, Write,
 };
 use tideline_scan::{Engine, Settings};
+use tideline_scheduler::{Account, RequestContext};
 
 use crate::against_reference::check;
 use crate::running::{progress, watcher};
@@ -37,7 +38,12 @@ pub async fn run_together(engine: &Engine, cases: &[Case], seed: u64) {
         }
         check(engine, case, adversary, &label).await;
     };
-    join_all((0..).zip(cases).map(run)).await;
+    // In every other run one user sends most of the searches, so that the others' sweeps leave some of them out.
+    let run_as_user = |(number, case): (u64, _)| {
+        let user = if seed % 2 == 1 && number.is_multiple_of(4) { number } else { 0 };
+        RequestContext::new(Account { user, ..Account::default() }).scope(run((number, case)))
+    };
+    join_all((0..).zip(cases).map(run_as_user)).await;
 }
 
 #[tokio::test]
