@@ -33,6 +33,7 @@ pub use memory_disk::{DiskFault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
 pub use recent_searches::{RecentSearches, SearchSummary};
+pub use tideline_scheduler::give_way;
 
 /// Work on more bytes than this may outlast a short turn of the scheduler, so it goes in the long lane.
 const SHORT_TURN_BYTES: u64 = 256 << 10;

@@ -10,6 +10,7 @@ mod context;
 mod fair_queue;
 mod lane;
 mod phase;
+mod priority;
 mod scheduler;
 mod turn;
 
@@ -17,5 +18,6 @@ pub use admission::{Admission, Demand, Permit};
 pub use context::{Account, RequestContext, charged, inherit, timed};
 pub use lane::Lane;
 pub use phase::Phase;
-pub use scheduler::{Scheduler, call_on_idle_threads, lower_thread_priority};
+pub use priority::{give_way, lower_thread_priority};
+pub use scheduler::{Scheduler, call_on_idle_threads};
 pub use turn::Turn;

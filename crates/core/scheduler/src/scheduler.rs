@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
 use crate::lane::{BATCH_DELAY, Lane};
+use crate::priority::{ARE_TURNS_WAITING, lower_thread_priority};
 use crate::turn::{EndedTurn, Turn, Work};
 use crate::{Phase, RequestContext, charged};
 
@@ -212,7 +213,10 @@ impl State {
 impl Task {
     /// Releases the lock while the turn runs.
     fn run(self, state: &mut MutexGuard<'_, State>) {
-        let Self { context, work, .. } = self;
+        let Self { context, lane, work, .. } = self;
+        if lane != Lane::Long {
+            ARE_TURNS_WAITING.store(state.queue.len() > 0, Relaxed);
+        }
         let ended = MutexGuard::unlocked(state, || {
             let mut turn = Turn::real(context);
             // The program ends at a panic. Where one unwinds instead, it must not cost a thread.
@@ -326,11 +330,4 @@ impl Pool {
 /// to the system only when the thread that allocated it next looks.
 pub fn call_on_idle_threads(hook: fn()) {
     _ = IDLE_HOOK.set(hook);
-}
-
-/// Leaves this thread a tenth of an ordinary thread's share of a busy core. That is little enough for
-/// searches not to notice, and enough that they can't starve it. Only Linux has a priority for each thread.
-pub fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(10);
 }

@@ -19,23 +19,24 @@ pub const DROPPED: u32 = u32::MAX;
 
 /// Merges indexes. Each input comes with the new ordinal of each of its documents, and together
 /// those must be `0..n` in any order. The result is, byte for byte, what [`build`](crate::build)
-/// gives for the same texts.
-pub fn merge(inputs: &[(&Postings, &[u32])]) -> Result<Vec<u8>> {
+/// gives for the same texts. `pause` is called before each term, so that the caller can let other
+/// work go first.
+pub fn merge(inputs: &[(&Postings, &[u32])], pause: fn()) -> Result<Vec<u8>> {
     let lengths = merged_lengths(inputs);
     let documents = lengths.len();
-    let mut index = merge_terms(inputs, lengths)?;
+    let mut index = merge_terms(inputs, lengths, pause)?;
     let attributes = inputs.iter().flat_map(|(input, _)| &input.attributes);
     for name in BTreeSet::from_iter(attributes.map(|(name, _)| name)) {
         let having = inputs.iter().filter_map(|&(input, new)| Some((input.attribute(name)?, new)));
         let having: Vec<(&Postings, &[u32])> = having.collect();
         let mut lengths = vec![0; documents];
         kept_lengths(&having).for_each(|(new, length)| lengths[new] = length);
-        append_attribute(&mut index, name, &merge_terms(&having, lengths)?);
+        append_attribute(&mut index, name, &merge_terms(&having, lengths, pause)?);
     }
     Ok(index)
 }
 
-fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>) -> Result<Vec<u8>> {
+fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -> Result<Vec<u8>> {
     let mut sorter = Sorter::new(lengths.len());
     let mut writer = Writer::new(lengths);
     let mut inputs: Vec<Input> =
@@ -43,6 +44,7 @@ fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>) -> Result<Vec<
     let mut gathered = UnpackedPostings::default();
     let mut sorted = UnpackedPostings::default();
     while let Some(key) = inputs.iter().filter_map(|input| Some(input.head.as_ref()?.key)).min() {
+        pause();
         gathered.clear();
         let term = inputs.iter_mut().filter_map(|input| input.take_if(key, &mut gathered)).last();
         let is_ready = gathered.ordinals.is_sorted() && gathered.ordinals.last() != Some(&DROPPED);

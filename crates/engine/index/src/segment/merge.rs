@@ -15,6 +15,7 @@ use bytes::Bytes;
 use tideline_kernels::Isa;
 use tideline_model::{Digest, Error, ErrorCode, Result, Schema, Snapshot};
 use tideline_postings::DROPPED;
+use tideline_runtime::give_way;
 use tideline_vectors::{Basis, Builder};
 
 use super::column::Column;
@@ -184,6 +185,7 @@ impl<'a> Merge<'a> {
         let sections = self.sections(section);
         let mut blobs = Blobs::default();
         for &Source { input, ordinal } in self.upserts() {
+            give_way();
             check_open(self.closed)?;
             let segment = &self.inputs[input];
             let bytes =
@@ -198,7 +200,7 @@ impl<'a> Merge<'a> {
         let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
         let new_ordinals = self.new_ordinals();
         let inputs = readers.iter().zip(&new_ordinals).map(|(readers, new)| (&readers.postings, &new[..]));
-        tideline_postings::merge(&inputs.collect::<Vec<_>>())
+        tideline_postings::merge(&inputs.collect::<Vec<_>>(), give_way)
     }
 
     /// Writes the compressed vectors. A vector's codes are reused if its basis stays the same, and
@@ -211,6 +213,7 @@ impl<'a> Merge<'a> {
         let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
         let mut builder = Builder::new(Isa::best(), dimensions, self.basis.clone(), &mut codes);
         for &Source { input, ordinal } in self.upserts() {
+            give_way();
             check_open(self.closed)?;
             let segment = &self.inputs[input];
             let read = segment.rows.vectors.read_floats(&sections[input], ordinal, &mut vector);

@@ -49,7 +49,7 @@ let set = random_set(rng, corpus.all());
         (0..).zip(&kept).for_each(|(new, &(input, old))| fates[input][old] = new);
         let plan: Vec<_> = inputs.iter().zip(&fates).map(|(corpus, fate)| (&corpus.postings, &fate[..])).collect();
         let afresh = build(kept.iter().map(|&(input, old)| inputs[input].texts[old].as_str()));
-        assert!(merge(&plan).unwrap() == afresh);
+        assert!(merge(&plan, || ()).unwrap() == afresh);
     }
 
     #[test]
@@ -71,7 +71,7 @@ let mut fates = inputs.each_ref().map(|input| vec![DROPPED; input.len()]);
             }
         }
         let opened = inputs.each_ref().map(|input| Postings::open(with_attributes(input).into()).unwrap());
-        assert!(merge(&[(&opened[0], &fates[0]), (&opened[1], &fates[1])]).unwrap() == with_attributes(&kept));
+        assert!(merge(&[(&opened[0], &fates[0]), (&opened[1], &fates[1])], || ()).unwrap() == with_attributes(&kept));
     }
 }
 
@@ -160,7 +160,7 @@ fn later_damage_is_named_and_never_changes_an_answer() {
             refusals += usize::from(answer.is_err());
             assert!(answer.map_or_else(|error| error.code == ErrorCode::CorruptData, |set| set == *sound));
         }
-        let merged = merge(&[(&postings, &same_order)]);
+        let merged = merge(&[(&postings, &same_order)], || ());
         assert!(merged.map_or_else(|error| error.code == ErrorCode::CorruptData, |merged| merged == bytes));
         file.write_all_at(&bytes[at..=at], at as u64).unwrap();
     }
