@@ -98,7 +98,7 @@ impl Default for Settings {
             page_hits: 1024,
             reporting_rows: 1 << 18,
             reporting_work: Duration::from_millis(2),
-            nodes_per_backup: 10,
+            nodes_per_backup: 20,
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
             report_bytes: 128 << 20,
