@@ -56,6 +56,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The first rolling upgrade](rolling-upgrades.md): more replicas as the new feature, and two real programs in one cluster.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
 - [Relays without timers](relays-without-timers.md): pacing, hubs and direct links against the grid, on one machine and on forty.
+- [Waiting for the slowest node](the-slowest-node.md): reads of the log without pauses, backup requests, and why priorities and direct links lost.
 - [Links](links.md): writes join the grid, cold links are acquitted of the stalls, voters idle more cheaply, and queues share a bound.
 - [A thousand nodes](a-thousand-nodes.md): a load that was lowered and is back, and a curve that nobody chose.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.

@@ -128,4 +128,5 @@ One async thread in place of two, on 36 small nodes of the busy machine, took 19
   was spent in the queue. We did not show that the hold is the cause.
   A later trial points that way. It let a search that reads under half of the rows start without a hold, in a throwaway switch, on four busy cores, for two runs of a second each.
   Eight clients inside one matter got 916 and 1,078 searches a second with the hold, and 1,249 and 1,224 without. With the default mix they got 431 and 436, and 563 and 522. With 64 and 400
-  clients the difference was within the noise. That is too little evidence to change the rule, and it should be timed on a quiet machine.
+  clients the difference was within the noise. On four cores of their own, in three runs of 4 s each, that gain did not hold up. Eight clients inside one matter got 3,750 to 4,150 a second with the hold, and 4,320 to 4,370
+  without. The default mix got 1,300 to 1,470, and 1,290 to 1,400. With 256 clients, or at a fixed 1,500 a second, nothing changed. So the rule stays.

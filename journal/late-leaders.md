@@ -70,7 +70,7 @@ With four nodes on a shared machine, 2,000 texts and 24 clients in closed loops,
 14.6 to 14.8 ms before and 7.6 to 8.1 after (bb2e28c), and the rate went from about 1,530 a second to between 2,717 and 2,912. One client took 2.1
 to 2.5 ms before and 2.2 to 3.0 after. On a very busy machine, though, it took 7 to 9 ms in place of 2 to 6, as it waited out the
 leader's pause after its own read. So the leader now pauses only while reads overlap. That was measured only on the
-quieter machine, where it changed nothing: 2.2 to 3.3 ms for one client, and 8.1 to 8.9 for 24.
+quieter machine, where it changed nothing: 2.2 to 3.3 ms for one client, and 8.1 to 8.9 for 24. Both pauses have [since been removed](the-slowest-node.md).
 
 ## Links that stay broken
 

@@ -77,5 +77,5 @@ A fault run on nine relaying processes without timers, with 29 faults in 45 s, f
 
 ## Not done
 
-- Nothing was run on 400 machines, so the 120 ms is still arithmetic.
-- A busy node still pauses between two reads of the log, and the tree of followers is still paced. Those timers spare the leader, and no relay has one.
+- The two designs were not compared on 400 machines, so the 120 ms is still arithmetic.
+- The tree of followers is still paced, which spares the leader. The pauses between reads of the log [went later](the-slowest-node.md).

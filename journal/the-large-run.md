@@ -18,6 +18,10 @@ Later commits changed admission and the scans, and have not run at this size.
 | Every cutoff lost | the same answers | right; 1% more CPU | met |
 | Answers checked | 200, from every phase | 1,138, all right; 210 to 232 from each phase | met |
 
+## The first run
+
+Before the second run we predict, with the model as it stands, a highest rate of 2,210 searches a second and 213 ms of CPU for each.
+
 ## How large a corpus
 
 We wanted the largest corpus that holds 2,150 searches a second, so that 1,500 is 70% of the highest rate. Every search asks every
