@@ -63,9 +63,14 @@ impl<T> FairQueue<T> {
     pub fn push(&mut self, account: Account, length: Length, since: Instant, item: T) -> Place {
         let place = Place { since, number: self.pushed, is_long: length == Length::Long };
         self.pushed += 1;
+        self.insert(account, place, item);
+        place
+    }
+
+    /// Takes over an item from another queue, at the place that it had there.
+    pub fn insert(&mut self, account: Account, place: Place, item: T) {
         self.len += 1;
         self.update(account, place.is_long, Cost::default(), |items| items.insert(place, (account, item)));
-        place
     }
 
     /// The item whose turn it is.

@@ -25,6 +25,15 @@ const SEARCHES_TO_TRUST_BASE: f64 = 4.0;
 /// wait, so that it counts only where many searches end.
 const LATEST_WAIT_MEMORY: f64 = 0.3;
 const LATEST_PRIOR_SEARCHES: f64 = 4.0;
+/// A slow search waits this many semideviations longer than the mean. Only waits above the mean count towards
+/// a semideviation, so a queue that grows raises it and one that drains does not.
+const SLOW_SEMIDEVIATIONS: f64 = 2.5;
+/// The semideviation includes this many imagined searches at the mean, since a few waits say little about it.
+const SEMIDEVIATION_PRIOR_SEARCHES: f64 = 20.0;
+/// The bounds of [`Load::tail_factor`]. Beyond the upper one, the slow searches are waiting for something else,
+/// such as a paused node, and a lower limit would not help them.
+pub(super) const LEAST_TAIL_FACTOR: f64 = 1.5;
+const MOST_TAIL_FACTOR: f64 = 3.0;
 /// For how many latency goals refusals are remembered. All else is remembered for one.
 const REFUSAL_MEMORY_GOALS: f64 = 1.5;
 
@@ -34,6 +43,8 @@ pub(super) struct Load {
     refused: FadingSum,
     wait_seconds: FadingMean,
     latest_wait_seconds: FadingMean,
+    /// The squares of the seconds by which waits were above the mean.
+    semivariance: FadingMean,
     waits_measured: f64,
     /// What searches wait even when few are running, as on a slow network. No limit can shorten it.
     base_wait: Duration,
@@ -47,6 +58,7 @@ impl Load {
             refused: FadingSum::new(goal.mul_f64(REFUSAL_MEMORY_GOALS), now),
             wait_seconds: FadingMean::new(goal, now),
             latest_wait_seconds: FadingMean::new(goal.mul_f64(LATEST_WAIT_MEMORY), now),
+            semivariance: FadingMean::new(goal, now),
             waits_measured: 0.0,
             base_wait: goal.mul_f64(LONGEST_BASE_WAIT),
         }
@@ -73,6 +85,7 @@ impl Load {
         let seconds = wait.min(self.goal).as_secs_f64();
         self.wait_seconds.add(seconds, now);
         self.latest_wait_seconds.add(seconds, now);
+        self.semivariance.add((seconds - self.mean_wait(now).as_secs_f64()).max(0.0).powi(2), now);
     }
 
     /// How many searches are served within one goal. A stall or an idle time says nothing about what the
@@ -92,6 +105,15 @@ impl Load {
         Duration::from_secs_f64(self.wait_seconds.value(PRIOR_SEARCHES, now).max(latest))
     }
 
+    /// How many times longer a slow search queues than the mean one. It depends on the mix of searches, since
+    /// cheap ones pass the queues in which shared scans wait.
+    pub fn tail_factor(&self, now: Instant) -> f64 {
+        let queueing = self.mean_wait(now).saturating_sub(self.base_wait).as_secs_f64();
+        let semideviation = self.semivariance.value(SEMIDEVIATION_PRIOR_SEARCHES, now).sqrt();
+        let factor = 1.0 + SLOW_SEMIDEVIATIONS * semideviation / queueing.max(f64::EPSILON);
+        factor.clamp(LEAST_TAIL_FACTOR, MOST_TAIL_FACTOR)
+    }
+
     /// How many times longer the queues behind `wait` could be before they take `target_share` of the time
     /// that the base wait leaves of the goal. It is infinite if there are no queues.
     pub fn headroom(&self, wait: Duration, target_share: f64) -> f64 {
@@ -103,11 +125,16 @@ impl Load {
     /// How many searches should be running, for the same wait and target.
     ///
     /// By Little's law, searches end within a time if no more are running than end in that time. The rate
-    /// of a cluster that is not full understates what it can do, which the headroom makes up for.
+    /// of a cluster that is not full understates what it can do, which the headroom makes up for. It never lowers
+    /// the result: the waits that were measured are of searches that began earlier, and following them
+    /// would leave the cluster half empty after each burst.
     pub fn concurrency_for(&self, wait: Duration, target_share: f64, now: Instant) -> f64 {
-        let ending_in_time =
-            self.served_per_goal(now) * self.target_wait(target_share).div_duration_f64(self.goal);
-        ending_in_time.max(1.0) * self.headroom(wait, target_share)
+        self.ending_within(target_share, now).max(1.0) * self.headroom(wait, target_share).max(1.0)
+    }
+
+    /// How many searches end within [`Self::target_wait`].
+    pub fn ending_within(&self, share: f64, now: Instant) -> f64 {
+        self.served_per_goal(now) * self.target_wait(share).div_duration_f64(self.goal)
     }
 
     /// The wait at which queues take `share` of the time that the base wait leaves of the goal.

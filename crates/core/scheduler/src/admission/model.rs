@@ -47,6 +47,8 @@ struct Run {
     seconds: f64,
     /// After the lead-in, this share of the searches waits for a shard that is down, and fails.
     stuck: f64,
+    /// This share of the searches needs no cores, as keyword searches pass the queue of shared scans.
+    cheap: f64,
 }
 
 /// Its times are in microseconds, and its cost in millionths of a mean search.
@@ -156,10 +158,13 @@ impl World {
     }
 
     fn begin(&mut self, search: Search, second: f64) {
-        if second >= LEAD_IN && ((search.cost % 100) as f64) < 100.0 * self.run.stuck {
+        let search = Search { began: micros(second), ..search };
+        let is_among = |share: f64| ((search.cost % 100) as f64) < 100.0 * share;
+        if second >= LEAD_IN && is_among(self.run.stuck) {
             self.stuck.push_back((second + STUCK_FOR, search));
+        } else if is_among(self.run.cheap) {
+            self.ending.push_back((second + self.run.delay, search));
         } else {
-            let search = Search { began: micros(second), ..search };
             self.scanning.push(Reverse((self.given as u64 + search.cost, search)));
         }
     }
@@ -250,7 +255,7 @@ fn play(run: Run) -> World {
     world
 }
 
-fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
+fn at_highest_rate((spread, delay): (f64, f64), cheap: f64) -> Run {
     let run = Run {
         coordinators: 1,
         spread,
@@ -263,6 +268,7 @@ fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
         slowdown: 0.0,
         seconds: 15.0,
         stuck: 0.0,
+        cheap,
         delay,
         is_delay_work: false,
     };
@@ -270,16 +276,28 @@ fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
         let world = play(Run { highest: rate.into(), ..run });
         world.in_time * 100 >= world.counted * 99
     };
-    let rates = Vec::from_iter((500..2000).step_by(10));
+    let rates = Vec::from_iter((500..(2000.0 / (1.0 - cheap)) as u32).step_by(10));
     Run { highest: rates[rates.partition_point(holds) - 1].into(), may_refuse: true, ..run }
 }
 
 /// The most that any run refuses, in percent, and the least that any serves in time, in percent of
 /// the highest rate.
 fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
-    static AT_HIGHEST_RATE: LazyLock<[Run; 4]> = LazyLock::new(|| CLUSTERS.map(at_highest_rate));
+    static AT_HIGHEST_RATE: LazyLock<[Run; 4]> =
+        LazyLock::new(|| CLUSTERS.map(|cluster| at_highest_rate(cluster, 0.0)));
+    worst_of(AT_HIGHEST_RATE.map(change))
+}
+
+/// The same for a load of which half is cheap. The other half then waits twice as long as the mean search.
+fn worst_when_mixed(change: impl Fn(Run) -> Run) -> (f64, f64) {
+    static AT_HIGHEST_RATE: LazyLock<[Run; 4]> =
+        LazyLock::new(|| CLUSTERS.map(|cluster| at_highest_rate(cluster, 0.5)));
+    worst_of(AT_HIGHEST_RATE.map(change))
+}
+
+fn worst_of(runs: [Run; 4]) -> (f64, f64) {
     let mut worst = (0.0, f64::MAX);
-    for run in AT_HIGHEST_RATE.map(change) {
+    for run in runs {
         for coordinators in COORDINATORS {
             let World { refused, refused_late, counted, in_time, .. } = play(Run { coordinators, ..run });
             let refused = 100.0 * refused as f64 / counted as f64;
@@ -306,6 +324,13 @@ fn twice_the_highest_rate_leaves_nine_tenths_of_it_served() {
 fn a_little_too_much_is_no_collapse() {
     for load in [1.1, 1.2, 1.4] {
         assert!(worst(|run| Run { load, ..run }).1 >= 80.0);
+    }
+}
+
+#[test]
+fn a_mix_of_cheap_and_costly_searches_is_served_just_past_the_highest_rate_and_far_past_it() {
+    for load in [1.05, 1.1, 1.2, 1.3, 2.0, 5.0] {
+        assert!(worst_when_mixed(|run| Run { load, ..run }).1 >= 95.0, "at {load} times the rate");
     }
 }
 

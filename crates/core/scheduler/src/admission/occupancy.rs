@@ -4,6 +4,10 @@ use std::collections::BTreeMap;
 
 use crate::Account;
 
+/// A user may have this share of a limit more than another, by chance. If that were taken for greed, a crowd of
+/// ordinary users would each be let past the others, and run far more than the limit.
+const CHANCE_SHARE: f64 = 1.0 / 64.0;
+
 #[derive(Default)]
 pub(super) struct Occupancy {
     total: u32,
@@ -46,14 +50,15 @@ impl Occupancy {
     /// Whether fewer than `limit` of the requests would be served before one more of this account's.
     ///
     /// Under fair shares, a user's n-th request waits for at most n of each other user's. So someone
-    /// who has hundreds in flight counts for one in the way of someone who has none.
+    /// who has hundreds in flight counts for few in the way of someone who has none.
     pub fn has_room(&self, account: Account, limit: f64) -> bool {
-        f64::from(self.total) < limit || self.ahead_of(account) < limit
+        f64::from(self.total) < limit || self.ahead_of(account, (limit * CHANCE_SHARE) as u32) < limit
     }
 
-    fn ahead_of(&self, account: Account) -> f64 {
+    /// Each other user of the same key counts with up to `allowance` more requests than fair shares would put first.
+    fn ahead_of(&self, account: Account, allowance: u32) -> f64 {
         let in_own_key = self.keys.get(&account.key).map_or(0, |key| {
-            let position = key.users.get(&account.user).map_or(0, |&count| count) + 1;
+            let position = key.users.get(&account.user).map_or(0, |&count| count) + 1 + allowance;
             key.users.values().map(|&count| count.min(position)).sum()
         });
         let position_by_weight = f64::from(in_own_key + 1) / f64::from(account.weight.max(1));
@@ -74,12 +79,30 @@ mod tests {
         occupancy.add(account(1, 1, 1), 300);
         occupancy.add(account(1, 2, 1), 4);
         (0..100).for_each(|user| occupancy.add(account(2, user, 2), 1));
-        assert_eq!(occupancy.ahead_of(account(1, 1, 1)), 404.0);
-        assert_eq!(occupancy.ahead_of(account(1, 2, 1)), 4.0 + 5.0 + 20.0);
-        assert_eq!(occupancy.ahead_of(account(1, 3, 1)), 2.0 + 6.0);
-        assert_eq!(occupancy.ahead_of(account(3, 0, 1)), 1.0 + 2.0);
+        assert_eq!(occupancy.ahead_of(account(1, 1, 1), 0), 404.0);
+        assert_eq!(occupancy.ahead_of(account(1, 2, 1), 0), 4.0 + 5.0 + 20.0);
+        assert_eq!(occupancy.ahead_of(account(1, 3, 1), 0), 2.0 + 6.0);
+        assert_eq!(occupancy.ahead_of(account(3, 0, 1), 0), 1.0 + 2.0);
 
         (0..100).for_each(|user| occupancy.remove(account(2, user, 2), 1));
         assert_eq!((occupancy.total(), occupancy.keys.len()), (304, 1));
+    }
+
+    #[test]
+    fn a_crowd_of_equals_stays_near_the_limit_and_a_greedy_user_keeps_nobody_out() {
+        let account = |user| Account { key: 1, user, weight: 1 };
+        let mut crowd = Occupancy::default();
+        let mut rng = tideline_corpus::SeededRng::new(&[1]);
+        for _ in 0..10_000 {
+            let user = account(rng.below(500));
+            if crowd.has_room(user, 600.0) {
+                crowd.add(user, 1);
+            }
+        }
+        assert_eq!(crowd.total(), 600);
+
+        let mut one = Occupancy::default();
+        one.add(account(0), 600);
+        assert!(!one.has_room(account(0), 600.0) && one.has_room(account(1), 600.0));
     }
 }

@@ -1,28 +1,29 @@
 //! Decides whether a request runs, waits or is refused. No IO: the caller brings the time.
 //!
-//! There are two rules for searches. A *concurrency limit* keeps those that run from making each other
-//! late, and the rest wait. As in CoDel (Nichols and Jacobson, 2012), a queue that soon drains is a burst,
-//! and is served in full. One that stays is an overload, and starts *shedding*, in which a search that
-//! can't run at once is refused.
+//! There are three rules for searches. A *concurrency limit* keeps those that run from making each other
+//! late, and the rest wait. One that has waited too long to be in time is *overdue*, and lets the others go
+//! first. As in CoDel (Nichols and Jacobson, 2012), a queue that soon drains is a burst, and is served in
+//! full. One that stays is an overload, and starts *shedding*, in which a search that can't run at once is
+//! refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::load::Load;
+use super::load::{LEAST_TAIL_FACTOR, Load};
 use super::occupancy::Occupancy;
 use super::usage::Usage;
 use crate::Account;
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD, Place};
 
-/// How much of the latency goal running searches may spend in queues. Shedding leaves more slack, since a
-/// lasting overload must also survive a node that fails.
-const QUEUEING_TARGET: f64 = 0.7;
-const QUEUEING_TARGET_WHILE_SHEDDING: f64 = 0.4;
+/// How much of the latency goal the slow ones among the running searches may spend in queues. Shedding leaves
+/// more slack, since a lasting overload must also survive a node that fails.
+const QUEUEING_TARGET: f64 = 0.9;
+const QUEUEING_TARGET_WHILE_SHEDDING: f64 = 0.7;
 /// So many searches may always run in the whole cluster, however slow they are.
 const LEAST_SEARCHES: usize = 16;
-/// No more than so many run in the whole cluster, unless more than that end within a goal. Otherwise
+/// No more than so many run in the whole cluster, unless more than that end within the target. Otherwise
 /// hundreds of coordinators would each take in a flood before any of them had measured a wait.
 const UNPROVEN_SEARCHES: f64 = 1600.0;
 /// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
@@ -32,6 +33,8 @@ const LEASE_GOALS: u32 = 2;
 /// A queue is an overload once the backlog's lateness, times how long the queue has lasted, passes this. Both
 /// count in goals. So a large excess is shed at once, and a small one only if it stays.
 const LATENESS_TOLERANCE: f64 = 0.5;
+/// The cluster is full once the mean search queues for this share of the goal, or as long as the limit allows.
+const FULL_QUEUEING: f64 = 0.4;
 /// A few waiting searches may only be behind one that is costly. So a queue is not judged until its searches
 /// but the first, times the goals that it has lasted, come to this.
 const LEAST_EVIDENCE: f64 = 1.5;
@@ -40,13 +43,14 @@ const LEAST_EVIDENCE: f64 = 1.5;
 const STALL_GRACE_GOALS: u32 = 4;
 /// Shedding ends after this many goals without a refusal.
 const SHEDDING_HOLD_GOALS: u32 = 2;
-/// For how many goals a search may wait. Once shedding has begun, one that waited longer would only be late.
+/// A search is overdue once it has waited this many goals. It is then refused if shedding has begun, and
+/// otherwise only at the timeout.
+const OVERDUE_GOALS: f64 = 0.25;
 const QUEUE_TIMEOUT_GOALS: f64 = 5.0;
-const QUEUE_TIMEOUT_GOALS_WHILE_SHEDDING: f64 = 0.25;
 
 /// So many small writes may run on a coordinator, times the searches' headroom, within the two bounds. The
 /// upper bound keeps a flood of large writes waiting in their senders' memory, and not in ours.
-const WRITES_AT_THE_TARGET: f64 = 3.0;
+const WRITES_AT_THE_TARGET: f64 = 2.3;
 const LEAST_WRITES: f64 = 16.0;
 const MOST_WRITES: f64 = 2048.0;
 /// A write counts as one more small write for each of these.
@@ -109,6 +113,8 @@ struct Queue<W> {
     running: Occupancy,
     waiting: Occupancy,
     waiters: FairQueue<(Request, W)>,
+    /// These get only the room that no other waiter wants. Served in order, they would make all behind them late too.
+    overdue: FairQueue<(Request, W)>,
     /// Since when the queue has not been empty.
     backlogged_since: Option<Instant>,
 }
@@ -125,12 +131,30 @@ impl Request {
     }
 }
 
+impl<W> Queue<W> {
+    /// The waiters whose turn it is.
+    fn foremost(&mut self) -> &mut FairQueue<(Request, W)> {
+        if self.waiters.len() > 0 { &mut self.waiters } else { &mut self.overdue }
+    }
+
+    /// Makes the next waiters overdue, for as long as they have waited more than `longest_wait`.
+    fn set_overdue_aside(&mut self, longest_wait: Duration, now: Instant) {
+        while let Some((account, place)) = self.waiters.peek()
+            && now > place.since + longest_wait
+            && let Some(waiter) = self.waiters.remove(account, place)
+        {
+            self.overdue.insert(account, place, waiter);
+        }
+    }
+}
+
 impl<W> Policy<W> {
     pub fn new(goal: Duration, now: Instant) -> Self {
         let queue = || Queue {
             running: Occupancy::default(),
             waiting: Occupancy::default(),
             waiters: FairQueue::default(),
+            overdue: FairQueue::default(),
             backlogged_since: None,
         };
         Self {
@@ -163,7 +187,7 @@ impl<W> Policy<W> {
             Demand::Read => self.search_limit(account, now),
             // Much of a write's cost is outside any scheduler, so writes give way sooner than searches.
             Demand::Write { .. } => {
-                let headroom = self.load.headroom(self.load.mean_wait(now), self.queueing_target(now));
+                let headroom = self.load.headroom(self.load.mean_wait(now), QUEUEING_TARGET);
                 (WRITES_AT_THE_TARGET * headroom).clamp(LEAST_WRITES, MOST_WRITES)
             }
         };
@@ -172,18 +196,16 @@ impl<W> Policy<W> {
 
     /// How many searches may be running ahead of this account's next one.
     fn search_limit(&self, account: Account, now: Instant) -> f64 {
-        let concurrency =
-            self.load.concurrency_for(self.wait_of(account, now), self.queueing_target(now), now);
-        let most = self.load.served_per_goal(now).max(UNPROVEN_SEARCHES / self.coordinators as f64);
+        let target = if self.is_shedding(now) { QUEUEING_TARGET_WHILE_SHEDDING } else { QUEUEING_TARGET };
+        let mean_target = target / self.load.tail_factor(now);
+        let concurrency = self.load.concurrency_for(self.wait_of(account, now), mean_target, now);
+        let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
+        let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
         (concurrency * self.usage.limit_factor(account, now)).min(most).max(self.least_searches() as f64)
     }
 
     fn least_searches(&self) -> usize {
         (LEAST_SEARCHES / self.coordinators).max(1)
-    }
-
-    fn queueing_target(&self, now: Instant) -> f64 {
-        if self.is_shedding(now) { QUEUEING_TARGET_WHILE_SHEDDING } else { QUEUEING_TARGET }
     }
 
     fn may_wait(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
@@ -205,7 +227,8 @@ impl<W> Policy<W> {
             return false;
         }
         // Until the cluster is full, the rate says little about how soon it could serve the backlog.
-        let is_full = self.wait_of(account, now) > self.load.target_wait(QUEUEING_TARGET_WHILE_SHEDDING);
+        let mean_target = (QUEUEING_TARGET / self.load.tail_factor(now)).min(FULL_QUEUEING);
+        let is_full = self.wait_of(account, now) > self.load.target_wait(mean_target);
         let backlog = f64::from(self.reads.running.total() + self.reads.waiting.total());
         let is_left_by_stall = self.last_stall.is_some_and(|stall| {
             now < stall.seen_at + self.goal * STALL_GRACE_GOALS
@@ -232,7 +255,7 @@ impl<W> Policy<W> {
     /// After this long, a request that still waits is refused.
     pub fn queue_timeout(&self, demand: Demand, now: Instant) -> Duration {
         match demand {
-            Demand::Read if self.is_shedding(now) => self.goal.mul_f64(QUEUE_TIMEOUT_GOALS_WHILE_SHEDDING),
+            Demand::Read if self.is_shedding(now) => self.goal.mul_f64(OVERDUE_GOALS),
             Demand::Read => self.goal.mul_f64(QUEUE_TIMEOUT_GOALS),
             Demand::Write { .. } => WRITE_QUEUE_TIMEOUT,
         }
@@ -275,10 +298,11 @@ impl<W> Policy<W> {
 
     /// `None` if it has been let in meanwhile.
     pub fn dequeue(&mut self, request: Request, place: Place) -> Option<(Request, W)> {
+        let account = request.account;
         let queue = self.queue_mut(request.demand);
-        let waiter = queue.waiters.remove(request.account, place)?;
-        queue.waiting.remove(request.account, 1);
-        queue.backlogged_since.take_if(|_| queue.waiters.len() == 0);
+        let waiter = queue.waiters.remove(account, place).or_else(|| queue.overdue.remove(account, place))?;
+        queue.waiting.remove(account, 1);
+        queue.backlogged_since.take_if(|_| queue.waiting.total() == 0);
         Some(waiter)
     }
 
@@ -288,17 +312,17 @@ impl<W> Policy<W> {
         while let Some((_, number)) = self.leases.pop_front_if(|(end, _)| *end <= now) {
             self.end(number);
         }
+        self.reads.set_overdue_aside(self.goal.mul_f64(OVERDUE_GOALS), now);
         let (next, place) = [Demand::Read, Demand::Write { bytes: 0 }].into_iter().find_map(|demand| {
-            let (account, place) = self.queue(demand).waiters.peek()?;
+            let (account, place) = self.queue_mut(demand).foremost().peek()?;
             let next = Request { account, demand, number: 0 };
             self.may_run(next, now).then_some((next, place))
         })?;
+        let was_overdue = self.queue(next.demand).waiters.len() == 0;
         let (request, waker) = self.dequeue(next, place)?;
-        self.queue_mut(request.demand).waiters.charge(
-            request.account,
-            Length::Short,
-            MAX_LEAD * request.size(),
-        );
+        let Queue { waiters, overdue, .. } = self.queue_mut(request.demand);
+        let came_from = if was_overdue { overdue } else { waiters };
+        came_from.charge(request.account, Length::Short, MAX_LEAD * request.size());
         self.begin(request, now);
         Some(waker)
     }

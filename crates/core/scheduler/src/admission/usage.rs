@@ -54,13 +54,13 @@ impl Usage {
         Duration::from_secs_f64(self.user(account).map_or(0.0, |user| user.wait_seconds.value(1.0, now)))
     }
 
-    /// The factor for this user's concurrency limit. It is 1 for a typical user, and ranges from 0.5 for
-    /// the heaviest to 1.5 for one who has used nothing.
+    /// The factor for this user's concurrency limit. It is 1 up to a typical user's CPU time, and falls to
+    /// 0.5 for the heaviest. A factor above 1 for light users would raise the limit for nearly everybody.
     pub fn limit_factor(&self, account: Account, now: Instant) -> f64 {
         let typical = self.typical_cpu_seconds.value(0.0, now);
         let own = self.user(account).map_or(0.0, |user| user.cpu_seconds.value(now));
         let factor = 0.5 + typical / (typical + own);
-        if factor.is_nan() { 1.0 } else { factor }
+        if factor.is_nan() { 1.0 } else { factor.min(1.0) }
     }
 
     fn user(&self, account: Account) -> Option<&User> {
