@@ -194,13 +194,6 @@ impl Dispatch {
         self.has_long_timeouts = has_long_timeouts;
     }
 
-    /// Forgives the nodes their silence so far, so that they are neither probed nor given up for it. It has no
-    /// effect on an attempt that is old enough to need its lease renewed, so it can't keep a round from ending.
-    pub fn excuse_silence(&mut self) {
-        let young = self.attempts.values_mut().filter(|attempt| attempt.age_ticks < RENEWAL_TICKS);
-        young.for_each(|attempt| attempt.quiet_ticks = 0);
-    }
-
     /// Returns the orders that should be sent now.
     pub fn take_orders(&mut self) -> Vec<(NodeId, AttemptId, Order)> {
         std::mem::take(&mut self.orders)

@@ -293,11 +293,6 @@ impl<R: Round> Running<'_, R> {
         self.round.dispatch().set_long_timeouts(
             budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
         );
-        // In an overload every node is slow to answer. Probing them all would add frames to the very queues
-        // that delay them, and those whose answer to the probe came late would lose their shards for nothing.
-        if self.trace.tolerates_slow_nodes && self.stragglers.awaits_most() {
-            self.round.dispatch().excuse_silence();
-        }
         self.round.tick();
         // Work moves off a slow node only if there is capacity to spare, but off an unresponsive node in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
