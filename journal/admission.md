@@ -90,22 +90,7 @@ searches, 20 to 90 ms were in its queue and over 1,000 in the read of the log an
 
 ## The greedy user
 
-Three nodes of two cores on a quiet machine, with 66,000 documents each and three cores for the load. R was 2,376, found on another machine of that kind. There were 500 users at 0.5 R
-beside one with 300 requests in flight, for 10 s, with old and new in turn. The targets were under 1% missed, a p99 under 300 ms, and a quarter for the one.
-
-| the one sends | others missed, %: old | new | their p99, ms: new | the one got, % of what it got alone: new |
-|---|---|---|---|---|
-| top-10,000 searches | 81, 81, 79 | 0.01, 0, 0 | **472**, **587**, **355** | 41, 55, 48 |
-| wildcard counts | 34, 92, 99 | 0, 0, 0 | 151, 133, 293 | 37, 47, 38 |
-| one-document writes | 77, 90, 83 | 0, 0, 0 | **679**, **368**, **396** | **14**, 29, **22** |
-| a bulk load | 16, 15, 0.8 | 0, 0, 0 | **449**, **417**, **384** | 47, 50, 50 |
-
-Two earlier pairs, on three nodes of one core on a busy machine, were alike. The others missed at most 0.14%, their p99 was 219 to 558 ms, and the sender of wildcards got only 14 and 20%.
-
-So almost nobody misses, but p99 is still often too long. The likely cause is work that no turn is charged for. In a run beside deep searches on a harder-pressed rig, the slowest tenth spent up to 750 ms reading
-the log, which takes only async threads. Those threads also decode and merge the flooding user's 10,000 hits, which come in bursts, because 64 such searches end with each shared scan. We have no profile that shows it.
-The cure would be to merge large answers in turns of the scheduler, and it was not built. Beside the bulk load, the slowest tenth spent 60 to 110 ms in the scheduler's queue, 30 to 95 reading the log, and up to 96 waiting for a replica to apply writes.
-A lower limit on writes was tried once on that rig, and was worse in the noise.
+This now has [an entry of its own](greedy-user.md).
 
 ## Writes during faults
 
