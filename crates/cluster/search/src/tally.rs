@@ -214,5 +214,7 @@ mod tests {
         assert_eq!(after(RelatedBudget { values: 3, bytes: 5 }), Some((1, 0)));
         assert_eq!(after(RelatedBudget { values: 1, bytes: 5 }), None);
         assert_eq!(after(RelatedBudget { values: 3, bytes: 4 }), None);
+        let error = RelatedBudget { values: 0, bytes: 0 }.after(&values).err().unwrap();
+        assert!(error.message.contains("4000000 distinct values, or 256 MiB"), "{error}");
     }
 }

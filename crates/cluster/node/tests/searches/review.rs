@@ -1,12 +1,18 @@
 //! Sorts, facets and `related` equal the reference's, or are refused, whatever happens to their frames.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Counts, ErrorCode, Filter, RankKey, Ranking, Score, Search, Tally, TextQuery};
-use tideline_protocol::{Frame, Order, Reply};
+use parking_lot::Mutex;
+use tideline_model::{
+    Counts, ErrorCode, Facet, Filter, RankKey, Ranking, Score, Search, Tally, TallySelection, TextQuery,
+};
+use tideline_protocol::{Frame, Order, Reply, Task};
+use tideline_search::{Options, Salvage};
 use tideline_transport::{decode, encode};
 
-use crate::cluster::{Cluster, Packet};
+use crate::cluster::{CASES, Cluster, Packet};
 
 /// Checks two pages of each search, and returns the repairs that they took.
 async fn check_review_searches(cluster: &mut Cluster, searches: usize) -> u32 {
@@ -70,4 +76,63 @@ async fn related_is_not_served_with_a_value_missing_or_added() {
             assert_eq!(outcome.unwrap_err().code, ErrorCode::Incomplete);
         }
     }
+}
+
+fn listing_of_related() -> Search {
+    let filter = Some(Filter::related("matter", Filter::Exists("family".to_owned())));
+    Search { filter, ..Search::top(10, Ranking::Listing) }
+}
+
+/// A page that withholds values and names none would be asked for again for ever.
+#[tokio::test(start_paused = true)]
+async fn an_answer_without_its_tally_or_without_progress_is_refused() {
+    for forged in [vec![], vec![Tally { counts: Counts::default(), withheld: 1 }]] {
+        let cluster = Cluster::start(1, 3).await;
+        cluster.tamper(move |packet: Packet| match &packet.frame {
+            &Frame::Reply(attempt, Reply::Answer(shard, ref answer))
+                if decode::<Vec<Tally>>(answer).is_some() =>
+            {
+                instead(Frame::Reply(attempt, Reply::Answer(shard, encode(&forged))))
+            }
+            _ => packet.pass(),
+        });
+        let error = cluster.search(0, &listing_of_related()).await.unwrap_err();
+        assert!(error.message.contains("unreadable tally"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_shards_divide_a_page_of_values_among_them() {
+    let cluster = Cluster::with_shards(2, 3, 1, 3).await;
+    let limits = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = limits.clone();
+    cluster.tamper(move |packet| {
+        if let Frame::Order(_, Order::Ask(ask)) = packet.content()
+            && let Some(Task::Tally(query)) = decode(&ask.task)
+            && let TallySelection::After { limit, .. } = query.columns[0].selection
+        {
+            seen.lock().insert(limit);
+        }
+        packet.pass()
+    });
+    cluster.check(0, &listing_of_related()).await;
+    assert_eq!(*limits.lock(), [tideline_search::Settings::small().tally_sizes.page / 2].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn facets_are_salvaged_after_the_purge_of_a_document_that_they_did_not_count() {
+    let cluster = Cluster::start(1, 3).await;
+    let has_family = Filter::Exists("family".to_owned());
+    let listing = |filter| Search { filter: Some(filter), ..Search::top(10, Ranking::Listing) };
+    let other = cluster.check(0, &listing(Filter::Not(has_family.clone().into()))).await.hits.remove(0);
+    let facets = [("matter".to_owned(), Facet::Top(3))].into();
+    let search = Search { facets, snapshot: cluster.snapshots.last().copied(), ..listing(has_family) };
+    let before = cluster.check(0, &search).await;
+
+    let node = &cluster.nodes[0];
+    node.purge(CASES, [other.key.id].into()).await.unwrap();
+    assert_eq!(cluster.search(0, &search).await.unwrap_err().code, ErrorCode::SnapshotPurged);
+    let salvaged =
+        node.searcher.salvage(CASES, search, Options::default(), &Salvage { statistics: None }).await;
+    assert_eq!(salvaged.unwrap().details, before.details);
 }
