@@ -64,6 +64,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Separate machines](separate-machines.md): why they served a third of what one machine did, by phase and by thread.
 - [One scheduler](one-scheduler.md): fair shares of CPU time, admission by one measured wait, and what they replaced.
 - [Admission with two states](admission.md): when a queue counts as an overload, and which rules of version 0.1 came back.
+- [The slow searches set the limit](slow-searches-set-the-limit.md): why answers were late just past the highest rate, and where an overload's failovers come from.
 - [Beside a greedy user](greedy-user.md): what made the others slow, and how small writes are charged.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [HTTP/2 on the public port](http2.md): one connection for all requests, and what it took to bound its streams.

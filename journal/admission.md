@@ -4,6 +4,8 @@ A coordinator limits how many searches run, and lets the rest wait until their q
 a search that can't run at once is refused, until two seconds have passed without a refusal. This passes all of version 0.1's tests of admission
 with a margin, but it is no shorter than [the policy before it](one-scheduler.md#admission), and it answers more searches late when an overload begins or is slight.
 
+[A later entry](slow-searches-set-the-limit.md) changes the limit and the order of the queue, and has the newer figures for overloads.
+
 ## The problem
 
 The policy before blended its target and its queue timeout by the share of searches that were being refused. So one refusal in a burst shortened the
@@ -76,9 +78,8 @@ Fifty-six nodes shared ten cores of a quiet machine, with 2,000 documents each, 
 The new program served less in all six pairs. The large run had the first version of this policy on 400 nodes, and at twice the rate 11% of its searches were late.
 
 **Just past the highest rate it is worse than version 0.1.** In `tideline bench`, the four steps that failed, at 1.07 to 1.24 times the highest rate, served 88, 53, 97 and 61% of that rate in time.
-Three of them missed almost wholly by being late. The six such steps of 005fbfd served 97 to 106%. We saw this too late to trace it. The likely cause is that running searches may take 0.7 of the goal
-on average before any waits, and that a queue is not shed until the whole backlog exceeds a goal, so a slight excess makes many answers late first. The model serves 90% there, so it misses something.
-Mend that first, and add the case to the model.
+Three of them missed almost wholly by being late. The six such steps of 005fbfd served 97 to 106%.
+We [traced it later](slow-searches-set-the-limit.md#the-problem): the limit aimed at the mean wait, and the model had no mix of cheap and costly searches.
 
 **The slow refusals and the late answers come from the start of an overload.** In a run at twice R with pauses, nine in ten refusals took 1,176 ms in the third second, 512 in the fourth
 and 38 in the fifth. The policy must let a burst wait, and those who waited are then refused or late. These nodes are also bound by their async threads, not by the scheduler: of the slowest
@@ -125,3 +126,4 @@ Lines without tests, and named constants, counted as [before](one-scheduler.md#w
 | all | 2,622, 56 | 2,951, 65 |
 
 We wanted fewer of both, and have more. Some of the lines are longer comments, and most of the constants came back with the old rules.
+Admission and shedding have [since](slow-searches-set-the-limit.md) grown to 926 lines and 35 constants.
