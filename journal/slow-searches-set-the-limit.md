@@ -109,6 +109,9 @@ of machines, which had about 7 failovers for each search where these had 0.02.
 
 - **An overdue search can wait for seconds** if the load stays just above the capacity, since shedding begins only when the backlog is over a goal's work. In two of the nine runs above R, 420 and 499 searches failed
   without a refusal, presumably at their deadline of 3 s. The policy before had none of those.
+- **A fixed pool of clients can starve its own overdue searches,** since each answer brings a newer search that passes them. On a paused clock, with a cluster that serves 1,000 a second, pools of 800 to 980 had
+  60 to 210 searches wait for the whole 5 s, and their refusals began a shedding that did not end. The policy before served those pools in order, and refused none. As many answers were in time either way, and
+  twice as many as before if half the searches were cheap. Setting a search aside only once the slow ones' wait would make it late cured the pool of 800, and no larger one, so we left the rule alone.
 - **At exactly the highest rate** the model's mixed load has up to 0.26% refused, in one of its four clusters and with 100 or more coordinators. The policy before refused 0.02%. No test asks for none there.
 - **The highest rate did not visibly rise.** Overdue searches are still late, and so are the first of a burst.
 - **Version 0.1 refuses sooner when an overload begins,** and remembers for six goals that there was one. That is the likely reason for its fewer late answers, and the next thing to try. A count that is pooled
