@@ -1,8 +1,8 @@
 # Beside a greedy user
 
-A sweep now takes at most four more searches of any user than of the user who leads it, so one user's flood no longer makes everyone's vector searches long.
-Checkpoints and merges pause while searches wait for their turns, because a low priority alone left them most of a core. Replicas charge small writes to
-their users after applying them, and purges pass through admission.
+A sweep now takes at most four more searches of any user than of the user who leads it, and checkpoints and merges pause while searches wait for their turns.
+Replicas charge small writes to their users after applying them, and purges pass through admission. The targets are now met except for p99 beside a bulk load,
+but [a last comparison](#how-much-of-that-is-these-changes) could not show that the first two changes are the reason.
 
 ## The problem
 
@@ -65,6 +65,40 @@ The limit on a sweep is relative to the leader's user, so that two busy users st
 
 A checkpoint's pause ends at the latest when it has had a tenth of a core, which is what its niceness was meant to leave it. That is why we took this and not `SCHED_IDLE`, which can starve it.
 It holds no lock meanwhile that a search or a write needs. The second thread of a checkpoint, which rotates the vectors of large shards, does not pause.
+
+## Results
+
+The rig of the profile, with `benchmarks/load.py --seconds 10 --check`, and old and new in turn. R was 4,400, which 005fbfd held there for a minute. New is b4beec4, so it has every other change of that day.
+The machine's other cores were busy. All 1,333 sampled answers equalled the reference.
+
+| the one sends | others missed, %: 005fbfd | new | their p99, ms: new | the one got, % of what it got alone: new |
+|---|---|---|---|---|
+| top-10,000 searches | 55, 76, 70 | 0, 0, 0 | 135, 192, 136 | 36, 32, 32 |
+| wildcard counts | 18, 25, 24 | 0, 0, 0 | 87, 84, 90 | 33, 30, 27 |
+| one-document writes | 82, 80, 81 | 0, 0, 0 | 161, 169, 166 | 45, 41, 41 |
+| a bulk load | 0, 3.9, 0.4 | 0, 0, 0 | 279, **350**, **396** | 52, 52, 46 |
+
+**Beside a bulk load p99 is still too long.** The slow searches are those of the bursts. A node's searches then use 145 to 170% of a core, of 200, and would take more. The load keeps 30 to 55%: some 20 for parsing and
+indexing, 15 for applying, which merges segments in memory at an ordinary priority, and up to 20 for checkpoints and copies. Admission learns of a burst only as its searches end, and always lets one write run on each coordinator.
+Each run also keeps the replaced documents of those before it, which may be why the later ones are worse.
+
+### How much of that is these changes
+
+We then ran the commits just before and after them, 58f48bd and 39da8cf, in turn. The machine was busier still, with a load average of 45 to 65 on 32 cores.
+
+| | before | after |
+|---|---|---|
+| CPU of a search of the default mix at 0.7 R, ms | 1.79, 1.57, 1.83, 1.77, 1.77, 1.83 | 1.78, 1.69, 1.91, 1.84, 1.77, 1.75 |
+| p99 beside deep searches, ms | 128, 131, 138, 362, 121, 152 | 121, 168, 107, 136, 198, 252 |
+| the one's share of them, % | 38, 34, 34, 19, 25, 26 | 37, 37, 28, 27, 25, 25 |
+| p99 beside small writes, ms | 143, 203, 240 | 166, 283, 248 |
+| p99 beside a bulk load, ms | 369, 461, 594, 313, 404, 501 | 347, 620, 450, 486, 325, 563 |
+| bulk writes a second alone, just afterwards | 21, 23, 20, 25, 25, 25 | 21, 19, 21, 22, 21, 21 |
+
+**This shows no gain from either change,** and no clear cost to the default mix. The load alone was about a tenth slower, perhaps because paused merges were still to be done.
+The gains of the two kept rows above were measured on an older base, whose reads of the log still paused between each other (until 262156a), and in only two or three runs.
+So that commit may be what mended the deep searches and the small writes, and the earlier misses were also on a slower machine. We had no quiet machine on which to settle it.
+Repeat this table on one, and remove 48f17f7 and 39da8cf if it again shows nothing.
 
 ## Charging small writes
 
