@@ -108,3 +108,46 @@ but its range overlaps that of `005fbfd`, so **the gain is not proven**. During 
 **Just past the highest rate, the new code does worse.** Its four failed steps, at 1.07, 1.24, 1.09 and 1.11 times that rate, served 88, 53, 97 and 61% of it in time.
 In three of them at most 1% were refused, so the misses were late answers. The six failed steps of `005fbfd` served 97 to 106%. This fits what
 [the new admission policy](admission.md#on-real-nodes) does when an overload begins, but we have no profile of these steps.
+
+## Three commits in turn, at `3b5b829`
+
+The same again, after [the slow searches began to set the limit](slow-searches-set-the-limit.md).
+
+| run | commit | searches a second | per core | p50 ms | p99 ms | missed | CPU ms a search |
+|---|---|---|---|---|---|---|---|
+| 1 | `8c3319c` | 1,407 | 44.0 | 36 | 448 | 0 of 14,092 | 17.4 |
+| | `005fbfd` | 10,520 | 328.8 | 235 | 899 | 408 of 108,123 | 2.61 |
+| | `3b5b829` | 11,912 | 372.2 | 163 | 806 | 32 of 123,126 | 2.23 |
+| 2 | `8c3319c` | 1,608 | 50.2 | 64 | 812 | 36 of 16,148 | 16.8 |
+| | `005fbfd` | 11,346 | 354.6 | 241 | 938 | 683 of 117,365 | 2.42 |
+| | `3b5b829` | 12,388 | 387.1 | 88 | 642 | 0 of 126,099 | 2.08 |
+| 3 | `8c3319c` | 1,368 | 42.8 | 30 | 474 | 0 of 13,752 | 18.4 |
+| | `005fbfd` | 11,383 | 355.7 | 136 | 740 | 20 of 115,452 | 2.36 |
+| | `3b5b829` | 12,517 | 391.1 | 101 | 823 | 226 of 127,516 | 2.09 |
+
+The medians are 44.0, 354.6 and 387.1. That is 8.8 times the first commit and 1.09 times the second, so **the target of 1.3 is missed**. This time the ranges
+don't overlap: the worst new run is 1.05 times the best of `005fbfd`. But `005fbfd` too was a tenth faster than last time, so the rise from 347 is no evidence of a gain
+since `fbeee42`. During the first runs of the two old commits, the host kept the cores waiting for 46 core-seconds. All 40 answers that each run checked were right.
+
+These are all the steps that failed. "Served" is the rate of answers in time that the benchmark prints, and both ratios are to the highest rate of the same run.
+
+| commit | run | offered a second | times the highest rate | served | missed | of those, refused |
+|---|---|---|---|---|---|---|
+| `8c3319c` | 1 | 1,508 | 1.07 | 101% | 666 of 15,092 | 0 |
+| | 2 | 1,728 | 1.07 | 103% | 429 of 17,359 | 0 |
+| | 3 | 1,470 | 1.07 | 105% | 296 of 14,648 | 0 |
+| `005fbfd` | 1 | 11,541 | 1.10 | 106% | 1,196 of 115,214 | 0 |
+| | 1 | 12,323 | 1.17 | 103% | 12,509 of 123,536 | 7,466 |
+| | 2 | 12,523 | 1.10 | 91% | 19,013 of 125,044 | 9,510 |
+| | 3 | 12,273 | 1.08 | 101% | 1,514 of 122,567 | 0 |
+| `3b5b829` | 1 | 13,135 | 1.10 | 93% | 14,966 of 131,266 | 0 |
+| | 1 | 14,976 | 1.26 | **52%** | 77,342 of 149,882 | 0 |
+| | 2 | 13,436 | 1.08 | 103% | 3,804 of 134,214 | 0 |
+| | 2 | 15,319 | 1.24 | **42%** | 91,620 of 152,920 | 0 |
+| | 3 | 13,648 | 1.09 | 101% | 4,859 of 136,453 | 0 |
+| | 3 | 15,561 | 1.24 | **45%** | 89,776 of 155,442 | 0 |
+
+**A tenth past the highest rate it now holds, but a quarter past it still falls by half.** In those three steps the median search took 1.0 to 1.3 s and none was refused.
+In two of them about 300 had no answer within 3 s. `005fbfd` was never offered more than 1.17 times its rate here, so these runs don't say how it would do.
+We have no profile of these steps. That nothing was refused suggests a queue that admission doesn't see, perhaps in the load generator, which shares the cores.
+[On nine cores](slow-searches-set-the-limit.md#just-past-the-highest-rate), `b4beec4` did not fall like this.

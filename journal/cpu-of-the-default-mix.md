@@ -31,7 +31,7 @@ CPU of all nodes in milliseconds, on the quiet machine, with 1,000 clients for 2
 | searches a second of the mix | 10,270 to 10,480 | 10,900, 10,710 | 9,410, 9,180 | 10,210, 9,640 | 10,230, 10,250 |
 
 So in a closed loop we went from 0.90 of the old rate to about 0.96, and to 0.99 with build settings that we did not keep. No answer was checked in these runs.
-The benchmark itself, in its open loop, [then gave 1.08](baseline.md#three-commits-in-turn-at-fbeee42).
+The benchmark itself, in its open loop, [then gave 1.08](baseline.md#three-commits-in-turn-at-fbeee42), and [1.09 at `3b5b829`](baseline.md#three-commits-in-turn-at-3b5b829).
 
 A profile of the mix on the busy machine, with AVX-512 hidden from the program. That also hid the fast checksum, so exact vectors weigh too much:
 
