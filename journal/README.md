@@ -106,7 +106,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Simulating the cluster](simulation.md): real nodes on one thread, replayed from a seed.
 - [Fault runs](fault-runs.md): real processes and machines, failing under load.
 - [Planted pruning bugs](planted-pruning-bugs.md): other engines' bugs, put into ours to try the tests.
-- [Mutation testing](mutation-testing.md): over a thousand small breakages, a majority that was only ever of three, and a flood that was none.
+- [Mutation testing](mutation-testing.md): over a thousand small breakages, a majority that was only ever of three, a flood that was none, and constructors that the tool skipped.
 - [Fuzzing](fuzzing.md): forged segments, hostile peers and nested `W/n`.
 - [Reading the whole tree](reading-the-tree.md): small requests that took a whole node, and what to redesign.
 - [Two programs, and a test of the structure](structure.md): the lab leaves the server, and import cycles stay out.

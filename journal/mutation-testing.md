@@ -170,7 +170,7 @@ move the limit on uncommitted entries, **which no test reaches**. Seven drop one
 A first run over these rules was stopped early, because it showed that most of them were tested only through a whole node. Even the test of `Counts::finder`
 passed when `last_key` returned nothing, since it then asked for no key. So we first wrote tests in the crates that hold the rules, and then ran each file against those.
 
-**Of 972 mutants, 114 survived. 37 now have a test, 68 have a reason, and 9 have neither. None showed a bug in the code.**
+**Of 972 mutants, 114 survived. 37 got a test, and 68 a reason. The other 9 got a test [later](#limits-tallies-and-constructors). None showed a bug in the code.**
 
 | code | mutants | caught | timed out | unviable | survived | now with a test | with a reason |
 |---|---|---|---|---|---|---|---|
@@ -184,27 +184,71 @@ passed when `last_key` returned nothing, since it then asked for no key. So we f
 | `replication`: group commit, applying in batches | 57 | 32 | 3 | 8 | 14 | 0 | 14 |
 | `node`: preconditions, patches by filter | 61 | 33 | 0 | 8 | 20 | 3 | 8 |
 
-The survivors that got a test were run again and caught, except the three of `node`. These would have mattered:
+The survivors that got a test were run again and caught, the three of `node` only in the next section's run. These would have mattered:
 
 - **The prefix bound's margins for rounding could shrink or change their sign.** They have so much to spare that no vector in the tests needs them. Each is
   now checked against the argument at the top of its file.
 - **A sorted scan could keep every candidate,** and give the right answer from memory without bound.
 - **The log of patches could count as no memory at all.**
 
-The last two rows are not on the script's list. The 14 of `replication` change only when a group or a batch begins, or how large it is, and one of them lets
-a group exceed its 256 writes. Eight of `node` choose another thread, a needless look-up or another size of page. **Its other nine are real gaps.** Seven
+The row of `replication` is not on the script's list. The 14 of `replication` change only when a group or a batch begins, or how large it is, and one of them lets
+a group exceed its 256 writes. Eight of `node` choose another thread, a needless look-up or another size of page. **Its other nine were real gaps.** Seven
 move the exact limits of a patch by filter or the memory that it reserves, and two change the error when a purge lands between two pages of its listing.
 Most need over 100,000 documents to show.
 
 Many excused mutants had been named by their line, and those lines had moved. They are now named by function and column. The older files of the list were not run again,
-though some of the scan and `Removals::holding` have been rewritten since. The measurement of a basis's distortion has not been mutated.
-A run over the coordinator's rounds for tallies was stopped after 27 of its 49 mutants, and is not in the table. Five survived, and have no test:
+though some of the scan and `Removals::holding` have been rewritten since.
+A run over the coordinator's rounds for tallies was stopped after 27 of its 49 mutants, and is not in the table. Five survived:
 three change the memory that `related` reserves, and two the limit on the bytes of a facet's values.
+
+## Limits, tallies and constructors
+
+That left 14 survivors with neither a test nor a reason. **All 14 now fail a test, and none showed a bug in the code.** We
+could have moved each limit into a small function and tested that, or made it a setting. Instead
+[the tests](../crates/cluster/node/tests/searches/limits.rs) use real nodes and collections of the real size, which also
+shows that the limit is applied. One has 100,001 documents and lands a purge between two pages of a patch's listing.
+Together they take about five seconds.
+
+The three files that were left are now on the script's list, and so are the preconditions. All ran whole at 3b5b829:
+
+| code | mutants | caught | timed out | unviable | excused | survived at first, now with a test |
+|---|---|---|---|---|---|---|
+| `vectors`: a basis's distortion | 58 | 55 | 0 | 3 | 0 | 3 |
+| `search`: the rounds for tallies | 49 | 38 | 0 | 10 | 1 | 10 |
+| `node`: preconditions, patches by filter | 69 | 51 | 1 | 9 | 8 | 9 |
+
+The nine excused change only speed. The one that times out lists the documents one to a page. The half of the tallies that
+had never run showed three more gaps:
+
+- **A rerun after a purge could forget to salvage its facets,** and would then have been refused.
+- **The check of a shard's answer could let one through that lacks its tally, or that makes no progress.**
+- **The shards could each send a whole page of values,** and not their share of one.
+
+### cargo-mutants skips `new`
+
+The distortion had only 31 mutants, and none in its formula. cargo-mutants passes over every function that is named `new`,
+without a word, and that is where we work out the distortion and a query's margins. **So no earlier run on this page touched
+a constructor.** The script now mutates a copy of the tree in which they are spelled `r#new`. That adds 106 mutants to the
+list, of which 13 are in a function that was already out of scope.
+
+Of the other 93, 7 survived. Five change only speed. Two divide a rounding error by a matrix's growth and don't multiply it,
+which makes a bound too tight. Another 14 mutants of the distortion, such as one that subtracts an error, failed only the test
+that the format is frozen, and **no test that a bound holds**. The distortion now has tests of its own, which catch all 55 that
+compile. The four that timed out in the scan had already failed a test.
+
+### What went wrong
+
+- The disk filled up during two runs. A mutant that can't be built for want of room is reported as unviable, which looks
+  harmless. We ran both again, and the script now fails if a log speaks of a full disk.
+- With `--test-package`, cargo-mutants still runs its baseline on the mutated crate, where the node's tests don't exist. The
+  script names the second package to Cargo instead.
+- The bounds' tests took 36 s at optimisation level 1, and take 15 to 20 s at level 2.
 
 ## What was not run
 
-- Only a crate's own tests ran, and of those not the replication model check, the scan's three largest corpora, or
-  any of the model's and the postings' that are about something else. So "missed" doesn't mean that the simulation
+- The whole list, now about 2,400 mutants, has not run from end to end since it had 902.
+- Only a crate's own tests ran, or for `search` the node's. Of those we left out the replication model check, the scan's three largest corpora, and
+  those of the model's and the postings' that are about something else. So "missed" doesn't mean that the simulation
   or the cluster tests would have missed it too.
 - The vectors' `split` and sweep, the kernels, the scan's jobs, plans and threads, the ledger's placement and
   repair rules, most of the index, the log's followers, parcels and challenges, and the searches' admission were not mutated.
