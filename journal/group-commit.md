@@ -53,6 +53,21 @@ A test holds the first two claims with the limit set to an hour.
 
 The cost is 4 ms on the median at 1,000 a second. The 99th percentile fell from 43-56 ms to 30-32.
 
+## Again, at `3b5b829`
+
+The same script and settings on a quiet Zen 3, with the two commits in turn. Every write got a number of its own, and no request failed.
+
+| | commit | ms of CPU a write | writes: median, ms | p99 | searches: median, ms | p99 |
+|---|---|---|---|---|---|---|
+| 1,000 writes a second | `005fbfd` | 4.49, 4.86, 4.78 | 8, 12, 11 | 27, 44, 34 | | |
+| | `3b5b829` | 1.85, 1.75, 1.93 | 16, 16, 17 | 29, 29, 33 | | |
+| beside 500 searches a second | `005fbfd` | 4.89, 4.88, 4.72 | 14, 14, 12 | 54, 56, 41 | 8.2, 8.0, 6.9 | 36, 37, 32 |
+| | `3b5b829` | 3.50, 3.57, 3.54 | 17, 17, 17 | 47, 58, 61 | 4.2, 4.3, 4.2 | 26, 36, 37 |
+
+By the medians a write costs 0.39 of what it did at `005fbfd`, so **the target of a third is missed**. Its median latency is under 20 ms, as required.
+Some of the gain has gone since the table above, which gives 0.36. Beside searches, 0.61 has become 0.73. Reads of the log have lost their pauses meanwhile, and small writes are
+[charged to their user](greedy-user.md#charging-small-writes), but we did not measure what each of these costs. The case of 200 writes a second was not repeated.
+
 ## Wrong guesses, and what is left
 
 - We expected gathering to give most of the gain, since merges led the first profile. It gave a sixth. The profile was of saturated nodes, whose calls batch by themselves and so look cheap.

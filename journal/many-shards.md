@@ -2,7 +2,7 @@
 
 A node now takes the views of replicas that have caught up without a future for each, looks terms up across shards in one
 pipeline, and finds a matter in a small table. From eight shards on it sends their endings in one frame, which the coordinator unpacks
-into the same replies, so the proof is unchanged. That took about a third off a search of 400 shards, but it still costs 8 to 12 times a search of one, where the aim was 6.
+into the same replies, so the proof is unchanged. That took about a third off a search of 400 shards, but at `3b5b829` it still costs 7 to 8 times a search of one, where the aim was 6.
 
 ## The problem
 
@@ -43,6 +43,18 @@ such sets overlap and the proof would have to partition them. A batch is only a 
 The first row would give 5 to 8 times, but for a bad reason. **One shard has become slower**, by 5 to 70% in these pairs of runs. In the first row the node had just started, and
 a profile of such a start shows a tenth of its time going to fitting a basis for its vectors. The script now waits for that, as it did for the second row. We did not find the cause of the rest: no
 function stands out in the profile, and these releases differ in much else that each request passes through, such as HTTP/2, tagged frames and the scheduler.
+
+## Again, at `3b5b829`
+
+The same script on two cores of an idle Zen 3, with the two commits in turn. Each run started a fresh node and sent it the same sequence of searches for 5 s. No answer was checked.
+
+| commit | 1 shard | 400 shards | 400 shards, in times one |
+|---|---|---|---|
+| `005fbfd` | 0.54, 0.62, 0.64 | 8.21, 5.69, 7.46 | 15.2, 9.2, 11.7 |
+| `3b5b829` | 0.61, 0.69, 0.66 | 4.14, 4.89, 5.54 | 6.8, 7.1, 8.4 |
+
+By the medians 400 shards cost 7.4 times one, so **the target of 6 is missed**. They cost two thirds of what they did at `005fbfd`, though runs of one commit differ by a third or more.
+One shard was to get no slower, and that is missed too: it took 3 to 13% more in each pair, though the ranges overlap. [Most of that is HTTP/2](cpu-of-the-default-mix.md#the-causes-of-the-fall), by an earlier measurement.
 
 ## Why it is still short
 
