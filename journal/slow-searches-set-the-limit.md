@@ -98,7 +98,7 @@ On the three nodes, beside a user with 300 deep searches or wildcard counts in f
 
 ## Failovers in an overload
 
-[The large run](the-large-run.md) counted 630,000 failovers in 30 s of overload. On 56 nodes we logged the cause of each, and 98% or more were hedges. An overloaded round hedges only a node that leaves a probe
+[The first large run](the-large-run.md) counted 630,000 failovers in 30 s of overload. On 56 nodes we logged the cause of each, and 98% or more were hedges. An overloaded round hedges only a node that leaves a probe
 unanswered for 100 ms, on the theory that a busy node answers probes at once. That holds when the queue is in the scheduler. When it is on the async threads of the node or its relay, the probe waits in the same queue.
 
 Our guess was that these hedges, and the probes themselves, feed the overload. We could not show that. With no probes until most nodes had answered, 56 nodes had 181 and 98 failovers in place of 323 and 271,

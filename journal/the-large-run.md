@@ -1,26 +1,43 @@
 # Sixty million documents on 400 nodes
 
 The large run loaded 60 million documents, since forty machines showed that more would not leave room above 1,500 searches a
-second. It met every target but the median of keyword searches, which was 116 ms against 60. The capacity model is now one
-power law, and its prediction of the highest rate was 4% low.
+second. We made it twice, and both runs met every target but the median of keyword searches, which was 116 and then 135 ms against 60. The capacity model is now one
+power law, and its prediction of the first run's highest rate was 4% low.
 
-[Scale](../docs/explanation/scale.md) has the results. The nodes and the load generator were those of eb5cdf7, and the run was made once.
-Later commits changed admission and the scans, and have not run at this size.
+[Scale](../docs/explanation/scale.md) has the second run's results, and `benchmarks/results/large-run` the tables of both.
 
-| | target | measured | |
-|---|---|---|---|
-| The corpus | up to 200 million; under 100 only after two attempts | 60 million | **short** |
-| 1,500 a second for 5 minutes | p99 under 1 s, under 0.1% missed | 399 ms; 0.0007% | met |
-| A keyword search in that run | median under 60 ms | 116 ms | **missed** |
-| Nine faults | under 0.1% missed; p99 of every 10 s under 1 s | at most 0.01% in any fault; 637 ms | met |
-| One user's flood | under 1% of the others' missed | none | met |
-| Twice the rate | 1,500 a second in time | 2,214, but 11% were late and 2 searches timed out | met |
-| Every cutoff lost | the same answers | right; 1% more CPU | met |
-| Answers checked | 200, from every phase | 1,138, all right; 210 to 232 from each phase | met |
+| | target | first run, eb5cdf7 | second run, 3b5b829 | |
+|---|---|---|---|---|
+| Machines | about 800 cores | 200 of four, five voters | 100 of eight, three voters | |
+| The corpus | up to 200 million; under 100 only after two attempts | 60 million | 60 million | **short** |
+| 1,500 a second for 5 minutes | p99 under 1 s, under 0.1% missed | 399 ms; 3 of 449,746 | 377 ms; none of 449,905 | met |
+| A keyword search in that run | median under 60 ms | 116 ms | 135 ms | **missed** |
+| Nine faults | under 0.1% missed; p99 of every 10 s under 1 s | 5 of 344,000; 637 ms | 2 of 338,027; 621 ms | met |
+| One user's flood | under 1% of the others' missed | none | 1 of 30,191 | met |
+| Twice the rate | 1,500 a second in time | 2,214, and 11% were late | 2,689, and 4.6% were late | met |
+| Every cutoff lost | the same answers | right; 1% more CPU | right; no more CPU | met |
+| Answers checked | 200, from every phase | 1,138, all right | 1,153, all right | met |
+
+## The second run
+
+Between the runs we [removed the pauses between reads of the log, and added backup requests](the-slowest-node.md), and [changed admission](slow-searches-set-the-limit.md).
+
+**The two runs can't be compared cleanly.** The 207 machines of the first could not be had again, so the second had half as many of twice the size, each with four nodes behind one tunnel. Their hosts were busier too:
+they took 7% of the cores' time where they had taken 3%, and over 16% of a tenth of the machines. The failed start had also used up much of our machine time. So the flood, the overload and the lost cutoffs lasted 20 s
+and not 30, and we did not search for the highest rate.
+
+- **Keyword searches got slower, and the cures did not show.** The snapshot still took 23 ms, where it had fallen to between 6 and 12 on 36 and 120 nodes. The rounds took 53 and 50 ms, with 92 of those in the network, and the quickest
+  hundredth of the searches took 89 ms. The leader lost 0.8 of its four cores to its host, and one of the two other voters 0.55. We suspect the hosts and the shared tunnels, but had no machine time to run the old program on the same machines.
+  **So it is not shown that backup requests help at this size, nor that they do no harm.**
+- **An overload is served better.** It had 116,000 failovers in 20 s, where the first run had 630,000 in 30 s.
+- **Useless cutoffs are gone:** 4 for each search, in place of 190. A node sent 14,000 TCP segments a second in place of 18,000, but a search took 260 ms of CPU in place of 245.
+- **The emptied machine took about 85 s for its 9 GB,** where the first run's took 23 s for 4.5. It received about 180 MB a second until the last copies, which were far slower, and we don't know why. It was still copying when the flood began.
+- **Three searches were late** outside the overload, and waited 1.0 to 1.9 s in the `network` phase. One began 42 ms before a machine was paused, one 15 ms before the leader was cut off, and one during the flood. No machine's sampler stalled.
+- **The model** predicted 213 ms of CPU for a search at the highest rate, and the overload took 196, so it was 8% high. Its highest rate of 2,210 is not tested by an overload's 2,689, since that allows some searches to miss.
 
 ## The first run
 
-Before the second run we predict, with the model as it stands, a highest rate of 2,210 searches a second and 213 ms of CPU for each.
+The rest of this entry is about the first run and its rehearsals, unless it says otherwise.
 
 ## How large a corpus
 
@@ -74,7 +91,7 @@ It is three waits in a row, and almost no work: 23 ms for the snapshot, 42 for t
 still took 76 ms. On forty machines the median was 105 ms, so the size of the cluster adds little.
 
 A round trip between idle machines was 2 ms. But a round takes four hops, each of which needs the tunnel's process and an async thread to get a core on
-two machines, and it ends with the slowest of about 134 nodes. We infer that from the phases; we did not trace single frames. None of these cures has been tried:
+two machines, and it ends with the slowest of about 134 nodes. We infer that from the phases; we did not trace single frames. [Some cures were tried later](the-slowest-node.md), but none of these:
 
 - **Drop the round of statistics.** Shards could score with statistics that the coordinator remembers, and return their own with the hits. That needs a
   bound on how far scores move, and a change to the proof. It would save 42 ms.
@@ -154,3 +171,5 @@ both. So those failures were starvation and no regression. Whether so many elect
 ## What it took
 
 The rehearsals took 144 core-hours of virtual machines. The large run took 348, of which 110 went by while the machines started.
+
+The second run took 255, its failed start 108, and the trials before it 52. Of those, 20 were lost because the 120 machines stood idle for nine minutes before we gave them back.

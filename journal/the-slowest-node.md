@@ -72,13 +72,18 @@ We kept the twentieth, which costs 2% more packets. A round sends none if it ask
 
 **Direct links won on 36 nodes and lost on 120.** Their first run, in which 7,000 connections were opened, also refused 45 searches. So relays stay.
 
+## On 400 nodes it did not show
+
+In [the second large run](the-large-run.md#the-second-run) the median keyword search took 135 ms, which is worse than the 116 that we began with. That run had other machines on busier hosts, and no run of the old program beside it.
+So the only fair comparisons are the smaller ones above, and backup requests should be switched off and on in the next large run.
+
 ## Wrong guesses
 
 - We expected priorities to cure it, since a frame seemed to wait behind a sweep. With sweeps in the idle class the async threads waited a third less for their cores, but the rounds were no shorter.
 - From the table of attempts we estimated that backups would take a third off a round. That treated attempts as independent and free. They share a coordinator, its relays and its tunnel.
 
-## What would meet the target
+## What would come nearer the target
 
 One round in place of two. Each shard would score with its own statistics, and return them with its best hits' term counts and lengths. The coordinator would sum the statistics, score those hits exactly, and
-widen each floor by a bound on how far a score can move. If the proof then failed, today's second round would follow. By the figures of the large run that saves about 40 ms.
-It puts a new argument about rounding inside the proof, and needs a new cluster version. We judged that too much to risk for 40 ms in a search whose limit is a second.
+widen each floor by a bound on how far a score can move. If the proof then failed, today's second round would follow. By the figures of the large runs that saves 40 to 50 ms, which on those machines would still not be enough by itself.
+It puts a new argument about rounding inside the proof, and needs a new cluster version. We judged that too much to risk for a search whose limit is a second.
