@@ -126,4 +126,4 @@ Lines without tests, and named constants, counted as [before](one-scheduler.md#w
 | all | 2,622, 56 | 2,951, 65 |
 
 We wanted fewer of both, and have more. Some of the lines are longer comments, and most of the constants came back with the old rules.
-Admission and shedding have [since](slow-searches-set-the-limit.md) grown to 926 lines and 35 constants.
+Admission and shedding have [since](slow-searches-set-the-limit.md) grown to 926 lines and 35 constants. With backup requests and the changes [beside a greedy user](greedy-user.md), the whole is now about 3,140 lines and 74 constants.

@@ -149,5 +149,5 @@ These are all the steps that failed. "Served" is the rate of answers in time tha
 
 **A tenth past the highest rate it now holds, but a quarter past it still falls by half.** In those three steps the median search took 1.0 to 1.3 s and none was refused.
 In two of them about 300 had no answer within 3 s. `005fbfd` was never offered more than 1.17 times its rate here, so these runs don't say how it would do.
-We have no profile of these steps. That nothing was refused suggests a queue that admission doesn't see, perhaps in the load generator, which shares the cores.
+The cause is [a queue in the load generator's HTTP/2 connections](http2.md#one-connection-can-hide-a-queue), which admission doesn't see.
 [On nine cores](slow-searches-set-the-limit.md#just-past-the-highest-rate), `b4beec4` did not fall like this.

@@ -45,3 +45,20 @@ So it costs nothing in steady use. It was built for bursts.
 httpx's synchronous client broke its HTTP/2 connection in the first test with sixteen threads. The same test passes with its asynchronous client, so
 requests now run on one event loop in a background thread. That takes 3.1 to 3.2 ms of the client's CPU for a small search, against 2.5 to 2.6 with HTTP/1.1, which
 therefore stays the default there.
+
+## One connection can hide a queue
+
+A quarter past its highest rate, [the default benchmark](baseline.md) served only half of that rate in time. We offered its three nodes a fixed 15,500 searches a second for 10 s, on a quiet machine of
+32 cores, and subtracted each answer's phases from its latency. The first two rows ran in turn, and so did the last two. No answers were checked.
+
+| | served in time, a second | mean ms outside all of the node's phases |
+|---|---|---|
+| 005fbfd, which has only HTTP/1.1 | 10,547, 9,763, 9,370 | |
+| 3b5b829, HTTP/2 | 8,377, 4,057, 8,046 | 50 to 1,040, by the second |
+| 3b5b829, HTTP/2 again | 4,517, 5,445, 6,179 | 701, 564, 610 |
+| 3b5b829, with `--http1` | 10,589, 10,163, 9,262 | 22, 16, 13 |
+
+**So the protocol is the cause, and not admission,** which we had suspected. Over HTTP/1.1 the new program serves what the old one does, though 1,200 to 2,800 of its searches got no answer within 3 s, and none of the old one's.
+
+The generator has one HTTP/2 connection to each node, with 5,000 requests a second on it. One task at each end moves all of a connection's frames, and on a busy machine it competes with thousands of other tasks. So requests
+or answers wait in the connection, where no clock of the node runs. We did not find out at which end, and no thread was full. This is not mended. The cures to try are several connections for a busy client, and a thread of their own for the connections' tasks.
