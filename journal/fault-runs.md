@@ -337,6 +337,62 @@ runs of the checker and three of the script for keys.
 and the console. Requests came from many users, but nothing judged their shares. Memory ran out only in the cluster with keys, and descriptors and maps never did.
 No shard had more than about 75,000 documents.
 
+## After backup requests
+
+This check was of the release build of `3b5b829`, by someone who had written none of it. Four or five clusters at a time shared nine machines of four cores,
+with the clients on two more. There were three rounds, each on new clusters, with 200, 200 and 170 s of overlapping faults.
+
+| cluster | seeds | writes | searches checked | searches `overloaded` |
+|---|---|---|---|---|
+| 3 nodes, with the usual thresholds and then the small ones | 210100, 210200 | 6,277; 6,400 | 7,411; 8,219 | 641; 2,629 |
+| 9 nodes: small, usual, small | 210101, 210201, 210300 | 5,935; 6,440; 4,794 | 9,255; 10,057; 7,388 | 1,810; 260; 2,075 |
+| 36 nodes: usual, small, usual | 210102, 210202, 210301 | 7,404; 5,451; 6,460 | 11,054; 10,651; 9,773 | 1,060; 318; 805 |
+| 9 nodes, upgraded from the program of `8dcfddd` | 210103 | 6,640 | 10,588 | 45 |
+| 9 nodes, upgraded from that of `4c5b4c7`: small, usual | 210203, 210302 | 5,404; 6,193 | 9,361; 9,821 | 1,297; 209 |
+
+Each round also had five nodes with API keys and HTTPS, which were upgraded in the first two. A script recorded their 74,003 requests, among them 814 purges of
+live documents, and a second pass judged them. That pass caught all nine lies that we planted in an earlier record. In every upgrade, one node went back for a while.
+During the one from `8dcfddd`, a fourth replica was refused by name 89 times and never granted early, and every shard had four 31 s after the last node's turn.
+
+| faults that struck, in all clusters | 1,931 |
+|---|---|
+| kills (of the leader); SIGTERMs (likewise) | 735 (101); 147 (31) |
+| pauses of a node (of the leader); of a machine | 665 (103); 3 |
+| old disks (staged as a stale voter); empty disks (with no `marks`); flipped bits | 78 (4); 51 (28); 46. Another 51 were skipped, mostly since an earlier one's node was not ready yet |
+| power loss of one machine, of all nine | 11, 6 |
+| partitions (one-way); spells of a bad network, of a slow disk | 15 (5); 6, 2 |
+| full disks; clock jumps; drains | 75; 19; 72 |
+
+They overlapped with 143 rejoins of a shard that was moving, 153 leaders lost during a bulk load, 86 top-10,000 searches during a partition, 495 purges during a rerun
+and 359 backups during a merge. The nodes relayed at least 86,000 calls.
+
+**None of the five promises was broken,** nor any about keys, holds, purges or upgrades. [The list of promises](../docs/reference/promises.md#the-last-check-from-outside)
+has the counts. No node ended by itself, and all were ready when each audit began, about 6 s after the last fault.
+
+**Backup requests did race.** No metric counts them, so we added two lines of logging to a build and ran some of these clusters on one machine, for 40 s each. With the
+small thresholds, nine nodes decided 18,892 races, and the backup won 39%. With the usual ones, 36 nodes decided 8,313, and it won 39% again. That takes a round of 20 nodes,
+so the benchmark's collection had 144 shards. Three nodes sent none.
+
+**The audit log.** Of 22,962 requests that were answered with 200, 212 had no line for their end.
+
+- 101 came within 1.5 s of a loss of power, and 37 were the root key's on a full disk. [The guide](../docs/guides/access.md#the-audit-log) allows both.
+- 73 were answered by the program of `8dcfddd` just before it was stopped or killed. That is the fault which the check before found. The programs that have the fix answered
+  18,791 requests, and lost no line in that way.
+- One write had only its line `begun`, because the disk was full by the time that it ended. The code means to answer such a change, since it can't be undone.
+  The guide said that the request is refused, and now states the exception.
+
+**Reading the changes found one fault,** which no promise covers: [a fixed pool of clients can starve its own overdue searches](slow-searches-set-the-limit.md#what-it-costs-and-what-is-left) in admission.
+
+**An overload during faults.** Seven of the clusters also got the benchmark's load: 60 searches a second, then the same beside one user's flood, then 2,000 to 5,000 a second
+for 8 s. Of those peaks, the 36 nodes served 104 to 743 a second and the smaller clusters 99 to 3,083. Of the 60, they served from 8 to all. The clusters shared their cores and
+were never free of faults for long, so these are no measure of speed. All 7,070 sampled answers were right.
+
+**On one machine,** the same build passed 15 runs of the checker with 3 to 34 nodes and 100 s each (seeds 230001 to 230005, 230008, 230009 and 230011 to 230018). They had 994 faults, 48,901 writes
+and 75,468 answered searches. Seed 230007 stopped without a verdict through our own mistake: `--upgrade-from` was given `4c5b4c7`, which rightly grants the fourth replica that the tool expects to be refused.
+
+**Not tried on separate machines:** added machines, a staged lone replica, forged cutoffs, a forced recovery, full memory, imports and the console. Nothing judged users' shares, or how long a merge
+pauses. The largest collection had about 40,000 documents, so no scan with the usual thresholds was long enough to report its progress unasked.
+
 ## Does the checker catch a broken system?
 
 Planted records show that it reads a lie. To see that the load and the faults also bring one out, we broke a copy of the program, one rule at a
@@ -528,3 +584,14 @@ timing, load or seeds were loosened.
   The model has since been given that condition back.
 - **As strict as before:** the test of going back to an older program, which still requires that the cluster's version has not risen, and the
   runbook's rolling restart, whose load moved to a shared helper with the same assertions.
+
+### From `4c5b4c7` to `3b5b829`
+
+Read by someone who had changed none of them. No fault test's limits, timing or seeds were loosened, and no assertion was removed.
+
+- **The test of shared confirmations** expects other times, since rounds no longer rest. They are still exact, and still show that no read uses a round that began before it.
+- **The tests of shared scans** now give a quarter of the searches to other users in every other run. Their assertions are the same, and the other runs have one user as before.
+- **The test of who is ahead in admission** keeps its numbers by passing an allowance of 0, which the program uses only under a limit of 64. A new test covers the allowance.
+- **The protocol's hostile runs and its model** keep their old cases, random draws and limits, and add cases with backup requests. The model races the replicas of only one shard.
+- **The small thresholds now send backup requests,** so the simulation's seeds and the tests of whole nodes are other runs than before. None of their assertions changed.
+- **Moved, and otherwise the same:** the simulation's ports and settings, and the checker's rule for a read's snapshot. The check for import cycles now exempts no crate.
