@@ -78,7 +78,7 @@ The machine's other cores were busy. All 1,333 sampled answers equalled the refe
 | one-document writes | 82, 80, 81 | 0, 0, 0 | 161, 169, 166 | 45, 41, 41 |
 | a bulk load | 0, 3.9, 0.4 | 0, 0, 0 | 279, **350**, **396** | 52, 52, 46 |
 
-**Beside a bulk load p99 is still too long.** The slow searches are those of the bursts. A node's searches then use 145 to 170% of a core, of 200, and would take more. The load keeps 30 to 55%: some 20 for parsing and
+**Beside a bulk load p99 is still too long on this busy machine,** though not on the quiet one below. The slow searches are those of the bursts. A node's searches then use 145 to 170% of a core, of 200, and would take more. The load keeps 30 to 55%: some 20 for parsing and
 indexing, 15 for applying, which merges segments in memory at an ordinary priority, and up to 20 for checkpoints and copies. Admission learns of a burst only as its searches end, and always lets one write run on each coordinator.
 Each run also keeps the replaced documents of those before it, which may be why the later ones are worse.
 
@@ -95,10 +95,17 @@ We then ran the commits just before and after them, 58f48bd and 39da8cf, in turn
 | p99 beside a bulk load, ms | 369, 461, 594, 313, 404, 501 | 347, 620, 450, 486, 325, 563 |
 | bulk writes a second alone, just afterwards | 21, 23, 20, 25, 25, 25 | 21, 19, 21, 22, 21, 21 |
 
-**This shows no gain from either change,** and no clear cost to the default mix. The load alone was about a tenth slower, perhaps because paused merges were still to be done.
-The gains of the two kept rows above were measured on an older base, whose reads of the log still paused between each other (until 262156a), and in only two or three runs.
-So that commit may be what mended the deep searches and the small writes, and the earlier misses were also on a slower machine. We had no quiet machine on which to settle it.
-Repeat this table on one, and remove 48f17f7 and 39da8cf if it again shows nothing.
+That showed no gain from either change, and no clear cost to the default mix. The load alone was about a tenth slower, perhaps because paused merges were still to be done.
+So we ran the same two commits again, in turn, on a quiet machine with AVX2, at an R of 2,376. Each run had a new cluster, and no answers were checked.
+
+| | before | after |
+|---|---|---|
+| p99 beside deep searches, ms | 286, 263, 306 | 172, 152, 160 |
+| the one's deep searches a second, beside the others; alone | 140, 142, 103; 283, 291, 222 | 136, 122, 126; 204, 244, 239 |
+| p99 beside a bulk load, ms | 470, 365, 583 | 252, 270, 250 |
+| the one's bulk writes a second, beside the others; alone | 12, 16, 12; 23, 23, 22 | 11, 14, 12; 25, 25, 22 |
+
+**There both changes cut p99 by over two fifths, and meet the target, so they stay.** The busy machine had hidden that. The greedy user's deep searches may be up to a sixth slower when they run alone, though the ranges overlap.
 
 ## Charging small writes
 

@@ -35,6 +35,7 @@ A test checks that a seed replays to the same trace of deliveries.
 | `8849137` | 200,000 to 299,999 | 2,032,643 | 13,131,034 | 14,384,469 | 0 | 0, but see below |
 | `801e8e9` | 97,375 of 400,000 to 499,999 | 1,977,924 | 12,821,328 | 14,032,451 | 0 | 0 |
 | `1e98894` | 1,000,000 to 1,099,999 | 2,036,438 | 13,953,921 | 15,232,108 | 0 | 0 |
+| `3b5b829` | 65,000 from 2,000,000 and 35,000 from 2,100,000 | 2,032,598 | 12,922,216 | 13,271,611 | 0 | 0 |
 
 The totals are of the runs that passed. [Bugs found](bugs-found.md) has each failure.
 
