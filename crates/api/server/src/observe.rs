@@ -84,7 +84,7 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
     if route == SEARCH_ROUTE {
         match error {
             None => app.node.env.recent_searches.record_success(began.elapsed()),
-            Some(error) if is_cluster_fault(error.code) => app.node.env.recent_searches.record_failure(),
+            Some(error) if is_server_failure(error.code) => app.node.env.recent_searches.record_failure(),
             Some(_) => {}
         }
     }
@@ -105,7 +105,7 @@ fn request_id(request: &Request) -> String {
 }
 
 /// Whether an error is the fault of the cluster, as opposed to a mistake in the request.
-fn is_cluster_fault(code: ErrorCode) -> bool {
+fn is_server_failure(code: ErrorCode) -> bool {
     code.is_retryable() || code == ErrorCode::CorruptData
 }
 
@@ -117,7 +117,7 @@ fn log(route: &str, began: Instant, error: Option<&Error>) {
     // disk, and shedding load must be cheap.
     if !route.starts_with("/v1/") || matches!(code, ErrorCode::Unauthorized | ErrorCode::Overloaded) {
         tracing::debug!(ms, code = name, "refused");
-    } else if is_cluster_fault(*code) {
+    } else if is_server_failure(*code) {
         tracing::warn!(ms, code = name, cause = Secret::redact(message), "refused");
     } else {
         // The message is left out, because it may quote a document or a search.
