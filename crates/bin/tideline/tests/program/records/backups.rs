@@ -146,7 +146,8 @@ async fn an_archive_can_live_on_s3() {
     let _s3 = command.spawn().expect("scripts/setup installs moto");
     let endpoint = format!("http://127.0.0.1:{port}");
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    eventually("the bucket", || async { http.put(format!("{endpoint}/evidence")).send().await.ok() }).await;
+    let create = async || http.put(format!("{endpoint}/evidence")).send().await?.error_for_status();
+    eventually("the bucket", || async { create().await.ok() }).await;
     let operate = async |arguments: String| {
         let mut command = Command::new(PROGRAM);
         command.env_clear().envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")]);
