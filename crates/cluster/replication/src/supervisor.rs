@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{CollectionId, Error, ErrorCode, Result, ShardId, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, Result, ShardId, Snapshot, Version};
 use tideline_state::{CheckpointProgress, ClusterState, Command, Incarnation, ShardRef, ShardState};
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +19,7 @@ const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The most replicas in one report. After a start every replica has something to report, and one entry of the
 /// log must stay small enough for any link.
 const REPLICAS_PER_REPORT: usize = 2048;
+const VERSION_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Garbage is collected at least this often, even if the cluster state doesn't change.
 const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
@@ -47,6 +48,9 @@ impl Replication {
             sleep(RETRY_AFTER).await;
         };
         tracing::info!(position = %incarnation.0, "registered");
+        // The last node to register thus serves nothing under the older rules.
+        self.raise_version_if_supported().await;
+        tokio::spawn(self.clone().raise_version_once_supported());
         // From here on the cluster state includes the registration. It therefore also includes every commit
         // that counted on an earlier start of this node.
         tokio::spawn(self.clone().report_progress(incarnation));
@@ -68,6 +72,24 @@ impl Replication {
         let replaces = self.log.read_index().await?.incarnation(node);
         let supports = self.log.versions().newest;
         Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
+    }
+
+    /// Version 4 mends faults, so it doesn't wait for a request that needs it, as a feature would.
+    async fn raise_version_if_supported(&self) {
+        while self.log.cluster_state().require_support_for(Version::V4).is_ok()
+            && let Err(error) = self.log.require_version(Version::V4, "this program").await
+        {
+            tracing::debug!(%error, "the cluster's version is not raised yet");
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// The last older node may be removed instead of upgraded, or may stop just after it has registered.
+    async fn raise_version_once_supported(self: Arc<Self>) {
+        while self.log.cluster_state().version() < Version::V4 {
+            sleep(VERSION_INTERVAL).await;
+            self.raise_version_if_supported().await;
+        }
     }
 
     /// Starts a replica for each shard that is placed on this node or was left on its disk, and updates each

@@ -18,6 +18,9 @@ impl Version {
     pub const V2: Self = Self(2);
     /// A collection can be given more replicas.
     pub const V3: Self = Self(3);
+    /// The rules, commands and fields that mend faults of the earlier versions. A cluster takes this version
+    /// as soon as all its nodes support it.
+    pub const V4: Self = Self(4);
 }
 
 /// A log that has never recorded a version is of version 1.
@@ -43,7 +46,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V3 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V4 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)
