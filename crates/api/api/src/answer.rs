@@ -140,7 +140,7 @@ impl HitBody {
         After { score_bits, sort: self.sort.clone(), id: self.id.clone() }
     }
 
-    fn new(hit: Hit, include: Include) -> Self {
+    pub fn new(hit: Hit, include: Include) -> Self {
         let Document { text, vector, attributes, .. } = hit.document.map(|it| *it).unwrap_or_default();
         let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
             start: span.start,

@@ -25,6 +25,7 @@ mod report_response;
 mod score_bits;
 mod search;
 mod secret;
+mod signers;
 mod sort;
 #[cfg(test)]
 mod tests;
@@ -51,12 +52,13 @@ pub use history::{
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
-pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};
+pub use receipt::{Receipt, RerunRequest, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use score_bits::ScoreBits;
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;
+pub use signers::{HistoryEnd, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;
 

@@ -91,22 +91,6 @@ pub struct RerunRequest {
 }
 object!(RerunRequest);
 
-/// The public keys that sign this cluster's receipts, or that once did.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct SignerList {
-    pub signers: Vec<SignerBody>,
-}
-
-/// A public key that receipts can be verified with.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct SignerBody {
-    pub key: String,
-    /// The node that owns the key. Absent for a key that came with a restored collection.
-    pub node: Option<String>,
-    /// Whether the key no longer signs in this cluster. What it has signed stays valid.
-    pub retired: bool,
-}
-
 impl Receipt {
     /// The receipt for a search. The caller still has to fill in `asked_by` and sign it.
     pub fn new(collection: &str, request: &SearchRequest, answer: &Answer, asked_at: SystemTime) -> Self {

@@ -9,12 +9,14 @@ mod backup;
 mod format;
 mod replay;
 mod restore;
+mod saved;
 mod store;
 mod verdict;
 mod verify;
 
 pub use backup::{BackupSummary, backup};
 pub use restore::restore;
+pub use saved::SavedAnswer;
 pub use store::Archive;
 pub use verdict::Verdict;
 pub use verify::verify;

@@ -12,13 +12,39 @@ pub struct Verdict {
     pub(crate) location: String,
     pub(crate) counts: DocumentCounts,
     pub(crate) outcome: VerifiedAnswer,
-    pub(crate) keys_are_trusted: bool,
+    pub(crate) keys: KeyTrust,
+    /// Whether the receipt came with its hits, whose content was then compared with the archive.
+    pub(crate) had_hits: bool,
+}
+
+/// What is known of the keys that signed the receipt and the archive.
+#[derive(Clone, Copy)]
+pub(crate) enum KeyTrust {
+    Unchecked,
+    Listed,
+    /// Both are listed, but the archive's is no longer in use.
+    RetiredSeal,
 }
 
 /// The answer that the receipt was issued for, as recomputed from the archive.
 pub(crate) enum VerifiedAnswer {
     Hits(Vec<RankKey>),
     Findings(Findings),
+}
+
+impl KeyTrust {
+    fn described(self) -> &'static str {
+        match self {
+            Self::Unchecked => {
+                "NOT CHECKED: that the two keys are the cluster's. Compare them with a list from its operator."
+            }
+            Self::Listed => "Both keys are in the list of the cluster's keys that was supplied for this check.",
+            Self::RetiredSeal => {
+                "Both keys are in the list of the cluster's keys that was supplied for this check, but the archive's
+  key is no longer in use. Whoever has it could have made up an old archive. A new backup rules that out."
+            }
+        }
+    }
 }
 
 impl Display for Verdict {
@@ -109,12 +135,13 @@ What was checked
      text scores, rests on the receipt alone."
             )?;
         }
-        let keys = match self.keys_are_trusted {
-            true => "Both keys are in the list of the cluster's keys that was supplied for this check.",
-            false => {
-                "NOT CHECKED: that the two keys are the cluster's. Compare them with a list from its operator."
-            }
-        };
+        if self.had_hits {
+            writeln!(
+                f,
+                "  The text, attributes, vectors and highlights that were saved with the hits are the archive's."
+            )?;
+        }
+        let keys = self.keys.described();
         writeln!(
             f,
             "\nWhat is taken on trust\n  {keys}\n  Who asked and when is the word of the holder of the receipt's key."

@@ -4,13 +4,13 @@
 //! The archive is read newest first, as `replay.rs` explains. If it has too many ids to keep in
 //! memory, they are divided by hash, and the archive is read once for each part.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::num::NonZero;
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use tideline_api::Receipt;
+use tideline_api::{HitBody, Receipt, SignerList};
 use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
 use tideline_reference::{
     Analyzed, HitCollector, HitFamilies, RelatedCollector, ReportCounter, StatisticsCollector,
@@ -18,7 +18,8 @@ use tideline_reference::{
 
 use crate::format::ArchiveManifest;
 use crate::replay::{Replay, ReplayedVersion};
-use crate::verdict::{DocumentCounts, VerifiedAnswer};
+use crate::saved::{SavedAnswer, check_content};
+use crate::verdict::{DocumentCounts, KeyTrust, VerifiedAnswer};
 use crate::{Archive, Verdict};
 
 /// Reads the documents of a receipt's snapshot and scope from an archive.
@@ -30,12 +31,12 @@ struct SnapshotReader<'a> {
     readings: u32,
 }
 
-/// Fails unless the archive proves the receipt right. If `trusted` is given, both the receipt and
-/// the archive must be signed by keys in it.
+/// Fails unless the archive proves the answer right. If `trusted` is given, both the receipt and
+/// the archive must be signed by keys that it vouches for.
 pub async fn verify(
-    receipt: &Receipt,
+    SavedAnswer { receipt, hits }: &SavedAnswer,
     archive: &Archive,
-    trusted: Option<&[String]>,
+    trusted: Option<&SignerList>,
     ids_in_memory: NonZero<u64>,
 ) -> Result<Verdict> {
     receipt.check()?;
@@ -45,17 +46,15 @@ pub async fn verify(
         seal.signers.contains(&receipt.signer),
         "the archive does not know the receipt's key, which may be newer"
     );
-    for (what, key) in [("receipt", &receipt.signer), ("archive", &seal.signer)] {
-        ensure!(
-            trusted.is_none_or(|keys| keys.contains(key)),
-            "the {what}'s key, {key}, is not a trusted one"
-        );
-    }
+    let keys = trusted.map_or(Ok(KeyTrust::Unchecked), |list| {
+        list.check_receipt(receipt)?;
+        list.check_seal(seal).map(|key| if key.retired { KeyTrust::RetiredSeal } else { KeyTrust::Listed })
+    })?;
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
     let corpus = SnapshotReader { archive, manifest: &manifest, receipt, scope: None, readings };
     let (counts, outcome) = match receipt.kind {
-        None => corpus.search_again().await?,
+        None => corpus.search_again(hits.as_deref().unwrap_or_default()).await?,
         Some(_) => corpus.report_again().await?,
     };
     let Some(outcome) = outcome else {
@@ -65,13 +64,13 @@ pub async fn verify(
     let receipt = receipt.clone();
     let seal = manifest.seal.clone();
     let location = archive.location.clone();
-    Ok(Verdict { receipt, seal, location, counts, outcome, keys_are_trusted: trusted.is_some() })
+    Ok(Verdict { receipt, seal, location, counts, outcome, keys, had_hits: hits.is_some() })
 }
 
 impl SnapshotReader<'_> {
     /// Runs the receipt's search. The answer is `None` if it differs from the one that the receipt
-    /// was issued for.
-    async fn search_again(mut self) -> Result<(DocumentCounts, Option<VerifiedAnswer>)> {
+    /// was issued for. It fails if one of the `saved` hits has another content than its document.
+    async fn search_again(mut self, saved: &[HitBody]) -> Result<(DocumentCounts, Option<VerifiedAnswer>)> {
         let mut search = self.manifest.schema().validate_search(self.receipt.search()?)?;
         self.scope.clone_from(&search.scope);
         while let Some(mut relatives) = RelatedCollector::next_in(&mut search) {
@@ -79,7 +78,16 @@ impl SnapshotReader<'_> {
             relatives.finish();
         }
         let mut hit_collector = HitCollector::new(&search, &self.statistics(&search).await?);
-        let counts = self.read(|document| hit_collector.add(document)).await?;
+        let saved: HashMap<&DocId, &HitBody> = saved.iter().map(|hit| (&hit.id, hit)).collect();
+        let mut forgery = None;
+        let visit = |analyzed: &Analyzed| {
+            hit_collector.add(analyzed);
+            if let Some(hit) = saved.get(&analyzed.document.id).filter(|_| forgery.is_none()) {
+                forgery = check_content(hit, &analyzed.document, &search).err();
+            }
+        };
+        let counts = self.read(visit).await?;
+        forgery.map_or(Ok(()), Err)?;
         let expected = hit_collector.finish();
         let count = search.count.then_some(expected.count);
         let is_same = self.receipt.is_for(expected.hits.iter(), count, &expected.details);

@@ -3,11 +3,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tideline_model::{Change, DocId, Error, Result, Snapshot, Write};
-use tideline_state::{Collection, CollectionSpec, Command, Origin};
+use tideline_state::{ClusterState, Collection, CollectionSpec, Command, Origin};
+use tokio::time::timeout;
 
 use crate::Node;
+
+const NEW_KEYS_WITHIN: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Deletes the documents, and at once hides all their old versions too. Replicas erase them from their
@@ -33,10 +37,16 @@ impl Node {
         self.commit(Command::ReleaseHold { collection: collection.id, label, placed_at }).await.map(drop)
     }
 
-    /// Retires all signing keys. Every node makes a new one before it signs another receipt.
+    /// Retires all signing keys. Every node makes a new one before it signs another receipt. This waits for the
+    /// new keys of the nodes that are up, so that a list or a backup which is taken next has them.
     pub async fn rotate_signers(&self) -> Result<()> {
         let seen = self.log.read_index().await?.position();
-        self.commit(Command::RotateSigners { seen }).await.map(drop)
+        self.commit(Command::RotateSigners { seen }).await?;
+        let is_complete = |cluster_state: &Arc<ClusterState>| {
+            cluster_state.nodes_without_signer().all(|node| !self.log.seems_alive(node.spec.id))
+        };
+        _ = timeout(NEW_KEYS_WITHIN, self.log.changes().wait_for(is_complete)).await;
+        Ok(())
     }
 
     /// Creates the collection that an archive is restored into. If a restore of the same archive was

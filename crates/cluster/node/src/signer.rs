@@ -42,7 +42,7 @@ impl ReceiptSigner {
             key: Default::default(),
             replacing: Default::default(),
         });
-        tokio::spawn(signer.clone().register_key());
+        tokio::spawn(signer.clone().keep_key_registered());
         signer
     }
 
@@ -80,6 +80,15 @@ impl ReceiptSigner {
             None => self.make().await,
         };
         self.key.lock().insert(key).clone()
+    }
+
+    /// Makes a new key after each rotation, without waiting for something to sign.
+    async fn keep_key_registered(self: Arc<Self>) {
+        loop {
+            let rotated_at = self.log.cluster_state().rotated_at();
+            self.clone().register_key().await;
+            _ = self.log.changes().wait_for(|cluster_state| cluster_state.rotated_at() != rotated_at).await;
+        }
     }
 
     /// Registers the key as soon as the node has joined. That spares the first search a commit, and makes the

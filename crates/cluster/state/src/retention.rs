@@ -8,7 +8,9 @@ use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Snapshot};
 use tideline_signature::PublicKey;
 
 use crate::placement::PlacementOrder;
-use crate::{ClusterState, Collection, CollectionSpec, Origin, Outcome, Refusal, RestoreBatch, SignerRecord};
+use crate::{
+    ClusterState, Collection, CollectionSpec, NodeState, Origin, Outcome, Refusal, RestoreBatch, SignerRecord,
+};
 
 const MAX_HOLDS: usize = 1024;
 
@@ -60,6 +62,18 @@ impl ClusterState {
     /// receipts that it has signed stay valid.
     pub fn is_retired(&self, signer: &SignerRecord) -> bool {
         signer.since < self.rotated_at
+    }
+
+    /// The position of the last rotation of the signing keys, if there has been one.
+    pub fn rotated_at(&self) -> Option<Snapshot> {
+        Some(self.rotated_at).filter(|&at| at > Snapshot(0))
+    }
+
+    /// The nodes that have yet to register the key with which they will sign.
+    pub fn nodes_without_signer(&self) -> impl Iterator<Item = &NodeState> {
+        let in_use = self.signers.values().filter(|signer| !self.is_retired(signer));
+        let owners: BTreeSet<&String> = in_use.map(|signer| &signer.node).collect();
+        self.nodes().filter(move |node| !owners.contains(&node.spec.name))
     }
 
     /// Whether receipts that `key` has signed are accepted for this collection. The key may be one of this

@@ -1,17 +1,19 @@
 //! The routes that rerun a receipt, and that list and rotate the keys which sign receipts.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
-    Done, Findings, Receipt, ReportRequest, RerunRequest, RerunResponse, SearchResponse, SignerBody,
-    SignerList, check_timeout, parse,
+    Done, Findings, HistoryEnd, Receipt, ReportRequest, RerunRequest, RerunResponse, SearchResponse,
+    SignerBody, SignerList, check_timeout, parse,
 };
-use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search};
+use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search, Snapshot};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
+use tideline_state::Collection;
 
 use super::Shared;
 use crate::App;
@@ -146,23 +148,51 @@ fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Dig
 ///
 /// To verify a receipt without the cluster, get this list from a source that you trust.
 #[utoipa::path(get, path = "/v1/signers", responses((status = 200, body = SignerList)))]
-pub async fn signers(State(app): Shared) -> HandlerResult {
+pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
-    let origins = cluster_state.collections().filter_map(|collection| collection.origin.as_ref());
-    let inherited = origins.flat_map(|origin| &origin.signers).map(|key| (key, (None, true)));
-    let own = cluster_state
-        .signers()
-        .map(|(key, signer)| (key, (Some(signer.node.clone()), cluster_state.is_retired(signer))));
-    let all: BTreeMap<_, _> = inherited.chain(own).collect();
-    let signers =
-        all.into_iter().map(|(key, (node, retired))| SignerBody { key: key.to_string(), node, retired });
-    Ok(json(&SignerList { signers: signers.collect() }))
+    let collections = || cluster_state.collections().filter(|it| caller.grant().names(&it.name));
+    let mut all = inherited_signers(collections());
+    for (key, signer) in cluster_state.signers() {
+        let (node, retired) = (Some(signer.node.clone()), cluster_state.is_retired(signer));
+        all.insert(
+            key.to_string(),
+            SignerBody { key: key.to_string(), node, retired, came_with: Vec::new() },
+        );
+    }
+    let rotated_at = cluster_state.rotated_at();
+    let unchanged = collections().filter(|it| !it.is_restoring).filter_map(|collection| {
+        let since = collection.last_write.max(Snapshot(collection.id.0));
+        (Some(since) < rotated_at).then(|| HistoryEnd::new(&collection.name, since, collection.chain))
+    });
+    Ok(json(&SignerList {
+        signers: all.into_values().collect(),
+        rotated_at,
+        unchanged: unchanged.collect(),
+        awaited: cluster_state.nodes_without_signer().map(|node| node.spec.name.clone()).collect(),
+    }))
+}
+
+/// The keys that came with the archives from which these collections were restored.
+fn inherited_signers<'a>(
+    collections: impl Iterator<Item = &'a Arc<Collection>>,
+) -> BTreeMap<String, SignerBody> {
+    let mut all = BTreeMap::new();
+    for collection in collections {
+        let Some(origin) = &collection.origin else { continue };
+        for key in &origin.signers {
+            let new =
+                || SignerBody { key: key.to_string(), node: None, retired: true, came_with: Vec::new() };
+            let end = HistoryEnd::new(&collection.name, origin.last_write, origin.chain);
+            all.entry(key.to_string()).or_insert_with(new).came_with.push(end);
+        }
+    }
+    all
 }
 
 /// Rotate the keys that sign receipts
 ///
-/// Every node creates a new key before it signs again. Receipts that were signed earlier stay
-/// valid.
+/// Every node creates a new key, and the answer waits a few seconds for those that are up.
+/// Receipts that were signed earlier stay valid.
 #[utoipa::path(post, path = "/v1/signers/rotate", responses((status = 200, body = Done)))]
 pub async fn rotate_signers(State(app): Shared) -> HandlerResult {
     app.node.rotate_signers().await?;

@@ -5,9 +5,8 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::Value;
-use tideline_api::{Receipt, RerunResponse, SearchResponse, SignerList};
-use tideline_archive::Archive;
+use tideline_api::SignerList;
+use tideline_archive::{Archive, SavedAnswer};
 
 use crate::connection::ConnectionArguments;
 use crate::table::print_json;
@@ -50,7 +49,7 @@ pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
     let receipts = read_receipts(&receipt)?;
     let mut failures = Failures::among(receipts.len());
     for (place, receipt) in (1..).zip(receipts) {
-        let rerun = async { Ok(client.rerun_any(&receipt?).await?) };
+        let rerun = async { Ok(client.rerun_any(&receipt?.receipt).await?) };
         if let Some(reply) = failures.note(place, rerun.await) {
             print_json(&reply)?;
             let same = if reply.receipt().kind.is_none() { "documents, order and scores" } else { "figures" };
@@ -69,7 +68,7 @@ pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify)
     let mut failures = Failures::among(count);
     for (place, receipt) in (1..).zip(receipts) {
         let verify =
-            async { tideline_archive::verify(&receipt?, &archive, trusted.as_deref(), ids_in_memory).await };
+            async { tideline_archive::verify(&receipt?, &archive, trusted.as_ref(), ids_in_memory).await };
         let verdict = verify.await;
         let mut out = stdout().lock();
         if count > 1 {
@@ -115,40 +114,27 @@ pub async fn signers(Signers { rotate, connection }: Signers) -> Result<()> {
     if rotate {
         client.rotate_signers().await?;
     }
-    Ok(print_json(&client.signers().await?)?)
+    let list = client.signers().await?;
+    if !list.awaited.is_empty() {
+        let nodes = list.awaited.join(", ");
+        eprintln!("The list lacks the next keys of {nodes}. Take it again once those nodes are up.");
+    }
+    Ok(print_json(&list)?)
 }
 
-fn read_keys(path: &Path) -> Result<Vec<String>> {
-    let list: SignerList = serde_json::from_slice(&read(path)?).context("the list of signers")?;
-    Ok(list.signers.into_iter().map(|signer| signer.key).collect())
+fn read_keys(path: &Path) -> Result<SignerList> {
+    serde_json::from_slice(&read(path)?).context("the list of signers")
 }
 
 /// Reads all receipts in a file. One that is malformed gives an error in its position, and reading
 /// stops at invalid JSON.
-fn read_receipts(path: &Path) -> Result<Vec<Result<Receipt>>> {
+fn read_receipts(path: &Path) -> Result<Vec<Result<SavedAnswer>>> {
     let json = read(path)?;
-    let receipts = serde_json::Deserializer::from_slice(&json).into_iter().map(|value| receipt_in(value?));
+    let receipts =
+        serde_json::Deserializer::from_slice(&json).into_iter().map(|value| SavedAnswer::read(value?));
     let receipts: Vec<_> = receipts.map(|it| it.with_context(|| path.display().to_string())).collect();
     ensure!(!receipts.is_empty(), "{} holds no receipt", path.display());
     Ok(receipts)
-}
-
-/// Extracts the receipt from a whole reply, or reads a bare receipt. A reply's hits or figures are
-/// not signed themselves, so this checks that they are the ones that its receipt covers.
-fn receipt_in(json: Value) -> Result<Receipt> {
-    if json["terms"].is_array() || json["expansions"].is_object() {
-        let reply: RerunResponse = serde_json::from_value(json)?;
-        let is_signed = reply.findings().is_some_and(|findings| reply.receipt().is_for_findings(&findings));
-        ensure!(is_signed, "the figures are not those of their receipt");
-        return Ok(reply.receipt().clone());
-    }
-    if !json["hits"].is_array() {
-        return Ok(serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?);
-    }
-    let reply: SearchResponse = serde_json::from_value(json)?;
-    let receipt = reply.receipt.clone();
-    ensure!(receipt.is_for_answer(&reply.into()), "the hits are not those of their receipt");
-    Ok(receipt)
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {

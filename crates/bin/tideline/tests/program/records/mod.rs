@@ -6,6 +6,7 @@ mod fixtures;
 mod patches;
 mod purges;
 mod reruns;
+mod signers;
 mod tampering;
 
 use std::path::{Path, PathBuf};

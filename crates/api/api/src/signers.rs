@@ -1,0 +1,109 @@
+//! The list of a cluster's signing keys, and what a verifier may trust each of them for.
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Error, Result, Snapshot};
+use utoipa::ToSchema;
+
+use crate::{Receipt, Seal};
+
+/// The public keys that sign this cluster's receipts, or that once did.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignerList {
+    pub signers: Vec<SignerBody>,
+    /// The snapshot of the last rotation. No retired key has signed for a later one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub rotated_at: Option<Snapshot>,
+    /// The collections that have not changed since the last rotation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchanged: Vec<HistoryEnd>,
+    /// The nodes that have no key in use yet, because they are down. A later list will have theirs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited: Vec<String>,
+}
+
+/// A public key that receipts can be verified with.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignerBody {
+    pub key: String,
+    /// The node that owns the key. Absent for a key that came with a restored collection.
+    pub node: Option<String>,
+    /// Whether the key no longer signs in this cluster. What it has signed stays valid.
+    pub retired: bool,
+    /// For a key without a node, the archives that it came with. It is valid for no other collection.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub came_with: Vec<HistoryEnd>,
+}
+
+/// Says that from some snapshot on, a collection had this hash chain.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryEnd {
+    /// A digest of the collection's name. The list goes to the other side of one case, who should
+    /// not read the names of the other cases in it.
+    pub collection: String,
+    #[schema(value_type = u64)]
+    pub since: Snapshot,
+    pub chain: String,
+}
+
+impl HistoryEnd {
+    pub fn new(collection: &str, since: Snapshot, chain: Digest) -> Self {
+        Self { collection: name_digest(collection), since, chain: chain.to_string() }
+    }
+
+    fn is_of(&self, collection: &str) -> bool {
+        self.collection == name_digest(collection)
+    }
+
+    fn contradicts(&self, seal: &Seal) -> bool {
+        self.is_of(&seal.collection) && seal.through >= self.since && seal.chain != self.chain
+    }
+}
+
+fn name_digest(collection: &str) -> String {
+    Digest::of_fields(["tideline collection", collection].map(str::as_bytes)).to_string()
+}
+
+impl SignerList {
+    /// Fails unless the receipt's key could sign for its collection and snapshot.
+    pub fn check_receipt(&self, receipt: &Receipt) -> Result<()> {
+        self.signer("receipt", &receipt.signer, &receipt.collection, receipt.snapshot).map(drop)
+    }
+
+    /// Fails unless the seal's key could have made it, and returns that key's entry.
+    pub fn check_seal(&self, seal: &Seal) -> Result<&SignerBody> {
+        let signer = self.signer("archive", &seal.signer, &seal.collection, seal.through)?;
+        let ends = match signer {
+            SignerBody { node: None, came_with, .. } => &came_with[..],
+            SignerBody { retired: true, .. } => &self.unchanged,
+            SignerBody { retired: false, .. } => &[],
+        };
+        if ends.iter().any(|end| end.contradicts(seal)) {
+            return Err(untrusted("archive", &seal.signer, "it sealed writes that the cluster doesn't have"));
+        }
+        Ok(signer)
+    }
+
+    fn signer(&self, what: &str, key: &str, collection: &str, at: Snapshot) -> Result<&SignerBody> {
+        let refuse = |reason: &str| Err(untrusted(what, key, reason));
+        let Some(signer) = self.signers.iter().find(|signer| signer.key == key) else {
+            return refuse("it is not in the list");
+        };
+        match (&signer.node, self.rotated_at) {
+            (None, _) if signer.came_with.is_empty() => {
+                refuse("it came with an archive, and the list doesn't say which. Ask for a newer list")
+            }
+            (None, _) if !signer.came_with.iter().any(|end| end.is_of(collection)) => {
+                refuse("it came with the archive of another collection")
+            }
+            (Some(_), Some(rotated_at)) if signer.retired && at > rotated_at => {
+                refuse(&format!("it signed for snapshot {at}, but was retired by {rotated_at}"))
+            }
+            _ => Ok(signer),
+        }
+    }
+}
+
+fn untrusted(what: &str, key: &str, reason: &str) -> Error {
+    Error::invalid(format!("the {what}'s key, {key}, is not a trusted one: {reason}"))
+}

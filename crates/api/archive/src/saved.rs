@@ -1,0 +1,79 @@
+//! Reads a saved answer, and checks the parts of it that no signature covers.
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse};
+use tideline_model::{Document, Hit, Include, RankKey, Search, highlights};
+
+/// A receipt, and the hits that were saved with it.
+pub struct SavedAnswer {
+    pub receipt: Receipt,
+    /// Only the archive can confirm their content. It is `None` for a bare receipt and for a report.
+    pub(crate) hits: Option<Vec<HitBody>>,
+}
+
+impl SavedAnswer {
+    /// Reads a bare receipt, or a whole reply. A reply's hits or figures are not signed themselves,
+    /// so this checks that they are the ones that its receipt covers.
+    pub fn read(json: Value) -> Result<Self> {
+        if json.get("terms").or(json.get("expansions")).is_some() {
+            let reply: RerunResponse = read_reply(&json)?;
+            let is_signed = reply.findings().is_some_and(|it| reply.receipt().is_for_findings(&it));
+            ensure!(is_signed, "the figures are not those of their receipt");
+            return Ok(Self { receipt: reply.receipt().clone(), hits: None });
+        }
+        if json.get("hits").is_none() || json.get("receipt").is_none() {
+            let receipt = serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?;
+            return Ok(Self { receipt, hits: None });
+        }
+        let reply: SearchResponse = read_reply(&json)?;
+        let SearchResponse { receipt, hits, .. } = reply.clone();
+        ensure!(receipt.is_for_answer(&reply.into()), "the hits are not those of their receipt");
+        if let Some(hit) = hits.iter().find(|hit| hit.score as f32 != hit.score_bits.0.value()) {
+            bail!("the score of {} is not the one in its score_bits", hit.id);
+        }
+        Ok(Self { receipt, hits: Some(hits) })
+    }
+}
+
+fn read_reply<T: Serialize + DeserializeOwned>(json: &Value) -> Result<T> {
+    let reply = T::deserialize(json)?;
+    ensure!(json["snapshot"] == json["receipt"]["snapshot"], "the snapshot is not that of the receipt");
+    if let Some(field) = added_field(json, &serde_json::to_value(&reply)?) {
+        bail!("the answer has a field {field:?}, which Tideline did not put there");
+    }
+    Ok(reply)
+}
+
+/// Finds a field with some content that was dropped when `saved` was read, and so would escape every check.
+fn added_field<'a>(saved: &'a Value, read: &Value) -> Option<&'a str> {
+    match saved {
+        Value::Array(items) => items.iter().zip(read.as_array()?).find_map(|(a, b)| added_field(a, b)),
+        Value::Object(fields) => fields.iter().find_map(|(name, value)| match read.get(name) {
+            // A profile says what the search cost, and differs between versions.
+            _ if name == "profile" => None,
+            Some(kept) => added_field(value, kept),
+            None => (!value.is_null() && *value != serde_json::json!({})).then_some(name),
+        }),
+        _ => None,
+    }
+}
+
+/// Fails if the hit shows any content that is not the document's. Content that was left out is no forgery.
+pub(crate) fn check_content(saved: &HitBody, document: &Document, search: &Search) -> Result<()> {
+    let include = Include { text: true, attributes: true, vector: true, highlights: true };
+    let highlights = match saved.highlights {
+        Some(_) => highlights(&document.text, search, &|| false)?,
+        None => Vec::new(),
+    };
+    let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
+    let truth = HitBody::new(Hit { key, document: Some(document.clone().into()), highlights }, include);
+    let (saved_json, truth) = (serde_json::to_value(saved)?, serde_json::to_value(truth)?);
+    for (field, value) in saved_json.as_object().context("a hit is an object")? {
+        let is_content = ["text", "attributes", "vector", "highlights"].contains(&field.as_str());
+        ensure!(!is_content || *value == truth[field], "the {field} of {} is not the archive's", saved.id);
+    }
+    Ok(())
+}

@@ -1,0 +1,161 @@
+//! Checks what `verify` trusts each key for, and that it reads all of a saved answer.
+
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tideline_api::{Receipt, Seal};
+use tideline_model::Snapshot;
+use tideline_signature::SecretKey;
+
+use super::{save, small_cluster, tideline};
+use crate::support::{Serve, eventually, with_retries};
+
+/// Makes the collection, with one document that has this text, and returns the answer to a search for it.
+async fn fill(serve: &Serve, collection: &str, text: &str) -> Value {
+    let path = format!("/v1/collections/{collection}");
+    serve.ok(&format!("PUT {path}"), json!({})).await;
+    serve.ok(&format!("POST {path}/write"), json!({"upsert": [{"id": "a", "text": text}]})).await;
+    serve.ok(&format!("POST {path}/search"), json!({"text": text})).await
+}
+
+async fn back_up(serve: &Serve, archive: &Path) {
+    tideline(&format!("backup --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
+}
+
+async fn verify(answer: &Value, archive: &Path, signers: &Value) -> Result<String, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let (answer, signers) = (save(folder.path(), "answer", answer), save(folder.path(), "signers", signers));
+    tideline(&format!("verify {answer} --archive {} --signers {signers}", archive.display())).await
+}
+
+async fn signers(serve: &Serve) -> Value {
+    json!(serve.client.signers().await.unwrap())
+}
+
+#[tokio::test]
+async fn a_key_that_came_with_an_archive_vouches_for_nothing_else() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let (handed_over, invented) = (folder.path().join("handed-over"), folder.path().join("invented"));
+    let honest = fill(&other, "production", "lunch").await;
+    back_up(&other, &handed_over).await;
+    tideline(&format!("restore --archive {} --url {}", handed_over.display(), firm.url)).await.unwrap();
+    let mut list = signers(&firm).await;
+    assert!(!list.to_string().contains("production"), "the list names a case: {list}");
+    verify(&honest, &handed_over, &list).await.unwrap();
+
+    let (elsewhere, later) =
+        (fill(&other, "cases", "bribe").await, fill(&other, "production", "bribe").await);
+    back_up(&other, &invented).await;
+    assert!(verify(&elsewhere, &invented, &list).await.unwrap_err().contains("another collection"));
+    assert!(verify(&later, &invented, &list).await.unwrap_err().contains("the cluster doesn't have"));
+
+    // Earlier versions did not say which collection a key came with.
+    for signer in list["signers"].as_array_mut().unwrap() {
+        signer.as_object_mut().unwrap().remove("came_with");
+    }
+    assert!(verify(&elsewhere, &invented, &list).await.unwrap_err().contains("a newer list"));
+}
+
+#[tokio::test]
+async fn a_retired_key_vouches_only_for_what_it_could_have_signed() {
+    let ((folder, firm), (_folder, thief)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let (old, invented) = (folder.path().join("old"), folder.path().join("invented"));
+    fill(&firm, "cases", "breakfast").await;
+    let honest = fill(&firm, "cases", "lunch").await;
+    back_up(&firm, &old).await;
+    let stolen = std::fs::read(folder.path().join("signing-key")).unwrap();
+    let stolen = SecretKey::from_seed(&stolen.try_into().unwrap());
+    firm.client.rotate_signers().await.unwrap();
+    let list = signers(&firm).await;
+    assert!(verify(&honest, &old, &list).await.unwrap().contains("no longer in use"));
+
+    let receipt: Receipt =
+        serde_json::from_value(fill(&thief, "cases", "bribe").await["receipt"].take()).unwrap();
+    back_up(&thief, &invented).await;
+    let manifest_path = invented.join("cases/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
+    let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+    let rotated_at = list["rotated_at"].as_u64().unwrap();
+    for (snapshot, through, reason) in [
+        (rotated_at + 1, rotated_at, "receipt's key"),
+        (rotated_at, rotated_at + 1, "but was retired"),
+        (rotated_at, rotated_at, "the cluster doesn't have"),
+    ] {
+        let seal =
+            Seal { through: Snapshot(through), signers: vec![stolen.public().to_string()], ..seal.clone() };
+        manifest["seal"] = json!(seal.signed(&stolen));
+        std::fs::write(&manifest_path, manifest.to_string()).unwrap();
+        let receipt = Receipt { snapshot: Snapshot(snapshot), ..receipt.clone() }.signed(&stolen);
+        let refusal = verify(&json!(receipt), &invented, &list).await.unwrap_err();
+        assert!(refusal.contains("not a trusted one") && refusal.contains(reason), "{refusal}");
+    }
+
+    back_up(&firm, &old).await;
+    assert!(!verify(&honest, &old, &list).await.unwrap().contains("no longer in use"));
+}
+
+#[tokio::test]
+async fn the_list_after_a_rotation_has_the_keys_that_will_sign() {
+    let (_folder, cluster) = small_cluster().await;
+    let clients = cluster.clients();
+    let settings = Default::default();
+    with_retries(|| clients[0].create_collection("cases", &settings)).await.unwrap();
+    with_retries(|| clients[0].rotate_signers()).await.unwrap();
+    // Nothing is signed until the list is complete.
+    let complete = async || {
+        let list = clients[0].signers().await.ok()?;
+        (list.signers.iter().filter(|signer| !signer.retired).count() == 3).then_some(list)
+    };
+    let list = eventually("the new keys", complete).await;
+    assert!(list.awaited.is_empty());
+    for client in &clients {
+        let seal = with_retries(|| client.seal("cases")).await.unwrap();
+        assert!(!list.check_seal(&seal).unwrap().retired);
+        assert!(list.signers.iter().all(|signer| seal.signers.contains(&signer.key)));
+    }
+}
+
+#[tokio::test]
+async fn a_saved_answer_with_any_content_forged_is_not_verified() {
+    let (folder, serve) = Serve::in_new_folder().await;
+    let attributes = json!({"custodian": "keyword", "tags": "keywords", "sent": "date", "pages": "integer"});
+    serve.ok("PUT /v1/collections/cases", json!({"dimensions": 2, "attributes": attributes})).await;
+    let attributes = json!({"custodian": "lay", "tags": ["b", "a"], "sent": "2001-05-14", "pages": 3});
+    let document =
+        json!({"id": "a", "text": "never fix the price", "vector": [0.1, 0.7], "attributes": attributes});
+    serve.ok("POST /v1/collections/cases/write", json!({"upsert": [document]})).await;
+    serve.ok("POST /v1/collections/cases/write", json!({"patch": [{"id": "a", "set": {"pages": 4}}]})).await;
+    let include = ["text", "attributes", "vector", "highlights"];
+    let search = json!({"text": "price", "filter": {"match": "fix"}, "include": include, "profile": true});
+    let answer = serve.ok("POST /v1/collections/cases/search", search).await;
+    let report = serve.ok("POST /v1/collections/cases/terms", json!({"terms": ["price"]})).await;
+    let archive = folder.path().join("archive");
+    back_up(&serve, &archive).await;
+    let list = signers(&serve).await;
+    verify(&answer, &archive, &list).await.unwrap();
+    verify(&report, &archive, &list).await.unwrap();
+
+    let mut without_text = answer.clone();
+    without_text["hits"][0].as_object_mut().unwrap().remove("text");
+    verify(&without_text, &archive, &list).await.unwrap();
+
+    for (original, object, field, value) in [
+        (&answer, "/hits/0", "text", json!("fix the price")),
+        (&answer, "/hits/0", "score", json!(99.0)),
+        (&answer, "/hits/0", "vector", json!([0.1, 0.8])),
+        (&answer, "/hits/0", "attributes", json!({})),
+        (&answer, "/hits/0", "highlights", json!([])),
+        (&answer, "/hits/0", "summary", json!("a confession")),
+        (&answer, "/hits/0/attributes", "pages", json!(3)),
+        (&answer, "/hits/0/highlights/0", "text", json!("rig")),
+        (&answer, "", "snapshot", json!(1)),
+        (&report, "", "snapshot", json!(1)),
+        (&report, "/terms/0", "privileged", json!(0)),
+    ] {
+        let mut forged = original.clone();
+        forged.pointer_mut(object).unwrap()[field] = value;
+        let refusal = verify(&forged, &archive, &list).await.expect_err(field);
+        let part_of_hit = object.split('/').nth(3).unwrap_or(field);
+        assert!(refusal.contains(part_of_hit), "{object}/{field}: {refusal}");
+    }
+}
