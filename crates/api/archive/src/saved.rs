@@ -22,11 +22,11 @@ impl SavedAnswer {
             let reply: RerunResponse = read_reply(&json)?;
             let is_signed = reply.findings().is_some_and(|it| reply.receipt().is_for_findings(&it));
             ensure!(is_signed, "the figures are not those of their receipt");
-            return Ok(Self { receipt: reply.receipt().clone(), hits: None });
+            return Ok(reply.receipt().clone().into());
         }
         if json.get("hits").is_none() || json.get("receipt").is_none() {
-            let receipt = serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?;
-            return Ok(Self { receipt, hits: None });
+            let receipt: Receipt = serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?;
+            return Ok(receipt.into());
         }
         let reply: SearchResponse = read_reply(&json)?;
         let SearchResponse { receipt, hits, .. } = reply.clone();
@@ -35,6 +35,12 @@ impl SavedAnswer {
             bail!("the score of {} is not the one in its score_bits", hit.id);
         }
         Ok(Self { receipt, hits: Some(hits) })
+    }
+}
+
+impl From<Receipt> for SavedAnswer {
+    fn from(receipt: Receipt) -> Self {
+        Self { receipt, hits: None }
     }
 }
 

@@ -40,8 +40,11 @@ impl Load {
     }
 
     pub(crate) async fn verify(&self, receipt: &Receipt) {
-        let work =
-            async { verify(receipt, &self.archive, None, IDS_IN_MEMORY).await.map(|_| receipt.snapshot) };
+        let work = async {
+            verify(&receipt.clone().into(), &self.archive, None, IDS_IN_MEMORY)
+                .await
+                .map(|_| receipt.snapshot)
+        };
         self.record(&receipt.collection, ArchiveStep::Verify(receipt.snapshot), work).await;
     }
 
