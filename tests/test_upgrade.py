@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-import tideline
 from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually, requests_that_must_not_fail
 
 NO_HISTORY = 3
@@ -68,22 +67,15 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             for index, waiting in [(0, "n2, n3"), (1, "n3")]:
                 install(cluster, index, PROGRAM)
                 check_answers()
-                assert f"Still to be upgraded to version 3: {waiting}\n" in cluster.run(
+                assert f"Still to be upgraded to version 4: {waiting}\n" in cluster.run(
                     "status", "--url", cluster.urls[index]
                 )
-                refusal = f"RaiseReplicas: needs cluster version 3: first upgrade or remove {waiting}"
-                with pytest.raises(tideline.Conflict, match=refusal):
-                    cluster.client(cluster.urls[index]).collection("spread").raise_replicas(3)
-            install(cluster, 2, PROGRAM)
 
-            # Requests that change nothing leave the way back open.
-            spread.raise_replicas(1)
-            with pytest.raises(tideline.InvalidRequest):
-                spread.raise_replicas(4)
-            assert status(cluster)["version"] == 2
+            # Until the last node is upgraded, nothing that the others do closes the way back.
             cases.patch(filter={"eq": {"custodian": "c0"}}, set={"privileged": True})
+            assert status(cluster)["version"] == 2
             for program in [previous, PROGRAM]:
-                for index in range(3):
+                for index in range(2):
                     install(cluster, index, program)
                 check_answers()
 
@@ -92,6 +84,9 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
                 "the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"])
             )
             assert status(cluster)["version"] == 3
+            install(cluster, 2, PROGRAM)
+            assert status(cluster, 2)["version"] == 4
+            check_answers()
 
         cluster.stop(0)
         assert [it.hits for it in searches(spread)] == [it.hits for it in answers]
@@ -126,7 +121,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         node["command"][0] = previous
         cluster.start(2)
         log = Path(node["log"])
-        refusal = "the caller supports versions 2-2, and the node it called 3-3"
+        refusal = "the caller supports versions 2-3, and the node it called 4-4"
         eventually("the refusal", lambda: refusal in log.read_text())
         if disk == "kept":
             eventually("the log's refusal", lambda: "a later version of Tideline wrote it" in log.read_text())

@@ -1,17 +1,19 @@
 //! A rolling upgrade of a local cluster, whose steps are taken between the faults.
 //!
 //! 1. The nodes get the new program one at a time. Halfway, one goes back to the old program for a while.
-//! 2. Before each of those steps, a request for more replicas must be refused, since that is new in version 3.
-//! 3. Once every node is upgraded, the same request must succeed, and in the end every shard must have them.
+//! 2. Before each of those steps, the cluster must still be at a version that the old program supports.
+//! 3. Once every node is upgraded, the cluster must take the new version by itself.
+//! 4. The collections then get more replicas, and in the end every shard must have them.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tideline_launcher::LocalCluster;
-use tideline_model::ErrorCode;
+use tideline_model::VersionRange;
 use tokio::time::{Instant, sleep};
 
+const NEW_VERSION: u32 = VersionRange::SUPPORTED.newest.0;
 /// The load's collections are created with three.
 const RAISED_REPLICAS: u32 = 4;
 /// The share of a run that the upgrade takes. The rest is left for faults that hit the adding of replicas.
@@ -31,7 +33,7 @@ pub struct Upgrade {
     step_interval: Duration,
     next_step_at: Instant,
     has_rolled_back: bool,
-    refusals: u32,
+    version_checks: u32,
 }
 
 impl Upgrade {
@@ -55,13 +57,13 @@ impl Upgrade {
             step_interval,
             next_step_at: Instant::now() + step_interval,
             has_rolled_back: false,
-            refusals: 0,
+            version_checks: 0,
         }
     }
 
-    /// How often the new request was refused by name while the programs were mixed.
-    pub fn refusals(&self) -> u32 {
-        self.refusals
+    /// How often the cluster was seen to keep its old version while the programs were mixed.
+    pub fn version_checks(&self) -> u32 {
+        self.version_checks
     }
 
     /// Takes the next step if it is due. Returns the node that got another program, which the caller must restart.
@@ -76,7 +78,7 @@ impl Upgrade {
     pub(crate) async fn finish(&mut self, cluster: &mut LocalCluster) -> Result<()> {
         let deadline = Instant::now() + FINISH_TIMEOUT;
         while !self.is_finished(cluster).await {
-            ensure!(Instant::now() < deadline, "the upgrade has not ended, or its replicas were not added");
+            ensure!(Instant::now() < deadline, "the version has not risen, or the replicas were not added");
             cluster.wait_ready().await?;
             if let Some(node) = self.step(cluster).await? {
                 cluster.restart(node)?;
@@ -94,13 +96,13 @@ impl Upgrade {
             return Ok(None);
         };
         for &node in &upgraded {
-            if self.is_refused_by(cluster, node).await? {
-                self.refusals += 1;
+            if keeps_old_version(cluster, node).await? {
+                self.version_checks += 1;
                 break;
             }
         }
-        if waiting.len() == 1 && self.refusals == 0 {
-            // Faults have hidden every refusal so far, and this is the last chance to see one.
+        if waiting.len() == 1 && self.version_checks == 0 {
+            // Faults have hidden the version so far, and this is the last chance to see it.
             return Ok(None);
         }
         self.next_step_at += self.step_interval;
@@ -113,24 +115,13 @@ impl Upgrade {
         Ok(Some(next))
     }
 
-    /// Asks an upgraded node for more replicas. It is `false` if a fault kept the node from answering.
-    async fn is_refused_by(&self, cluster: &LocalCluster, node: usize) -> Result<bool> {
-        let client = cluster.client(node).with_timeout(REQUEST_TIMEOUT);
-        match client.raise_replicas(&self.collections[0], RAISED_REPLICAS).await {
-            Err(failure) if names_older_nodes(&failure) => Ok(true),
-            Err(failure) if failure.is_retryable() => Ok(false),
-            other => bail!("a request for more replicas, in the middle of the upgrade, got {other:?}"),
-        }
-    }
-
     async fn raise_replicas(&mut self, cluster: &LocalCluster) -> Result<()> {
         for client in cluster.clients() {
             let client = client.with_timeout(REQUEST_TIMEOUT);
             while let Some(collection) = self.to_raise.last() {
                 match client.raise_replicas(collection, RAISED_REPLICAS).await {
                     Ok(_) => _ = self.to_raise.pop(),
-                    // The last node may have yet to start with its new program.
-                    Err(failure) if failure.is_retryable() || names_older_nodes(&failure) => break,
+                    Err(failure) if failure.is_retryable() => break,
                     Err(failure) => bail!("a request for more replicas, after the upgrade, got {failure}"),
                 }
             }
@@ -142,14 +133,20 @@ impl Upgrade {
         let Ok(status) = cluster.client(0).with_timeout(REQUEST_TIMEOUT).cluster().await else {
             return false;
         };
-        self.collections.iter().all(|name| {
-            let mut shards = status.shards.iter().filter(|shard| shard.collection == *name).peekable();
-            shards.peek().is_some() && shards.all(|shard| shard.replicas.len() == RAISED_REPLICAS as usize)
-        })
+        status.version == NEW_VERSION
+            && self.collections.iter().all(|name| {
+                let mut shards = status.shards.iter().filter(|shard| shard.collection == *name).peekable();
+                shards.peek().is_some()
+                    && shards.all(|shard| shard.replicas.len() == RAISED_REPLICAS as usize)
+            })
     }
 }
 
-fn names_older_nodes(failure: &tideline_client::Failure) -> bool {
-    failure.code() == Some(ErrorCode::Conflict)
-        && failure.to_string().contains("RaiseReplicas: needs cluster version 3: first upgrade or remove n")
+/// Asks an upgraded node for the cluster's version. It is `false` if a fault kept the node from answering.
+async fn keeps_old_version(cluster: &LocalCluster, node: usize) -> Result<bool> {
+    match cluster.client(node).with_timeout(REQUEST_TIMEOUT).cluster().await {
+        Ok(status) if status.version < NEW_VERSION => Ok(status.waiting_for.is_none()),
+        Err(failure) if failure.is_retryable() => Ok(false),
+        other => bail!("a request for the version, in the middle of the upgrade, got {other:?}"),
+    }
 }

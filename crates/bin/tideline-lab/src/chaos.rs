@@ -102,8 +102,8 @@ async fn run_locally(
         println!("seed {seed}: {} faults, {injected:?}", injected.values().sum::<u64>());
         if let Some(upgrade) = &upgrade {
             println!(
-                "all nodes are upgraded; more replicas were refused {} times before that",
-                upgrade.refusals()
+                "all nodes are upgraded; the old version was seen to hold {} times before that",
+                upgrade.version_checks()
             );
         }
         drop(heal);
