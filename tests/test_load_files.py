@@ -114,8 +114,8 @@ def test_bad_records_are_set_aside_and_the_totals_add_up(cluster, name):
 
 def test_the_order_of_day_and_month_is_never_guessed(cluster, name):
     Path("in.csv").write_text("id,sent\n1,03/04/2001\n")
-    assert "--dates month-first" in cluster.refuse("import", name, "in.csv", "--create")
-    cluster.run("import", name, "in.csv", "--dates=day-first")
+    assert "--dates month-first" in cluster.refuse("import", name, "in.csv", "--create", "--no-text")
+    cluster.run("import", name, "in.csv", "--dates=day-first", "--no-text")
     assert documents(cluster, name)["1"]["sent"] == "2001-04-03T00:00:00.000Z"
 
 
@@ -129,7 +129,7 @@ def test_a_schema_is_proposed_as_a_command_and_later_extended(cluster, name):
     assert documents(cluster, name)["1"] == {"text": "two\nlines", "zip": "02134"}
 
     Path("bare.csv").write_text("3,yes\n")
-    arguments = ["import", name, "bare.csv", "--columns=id,hot", "--set=custodian=lay"]
+    arguments = ["import", name, "bare.csv", "--columns=id,hot", "--no-text", "--set=custodian=lay"]
     assert "--create adds it" in cluster.refuse(*arguments)
     cluster.run(*arguments, "--create")
     assert documents(cluster, name)["3"] == {"text": "", "hot": True, "custodian": "lay"}

@@ -1,17 +1,18 @@
 //! Reads Concordance DAT and CSV files. An empty cell means that the attribute has no value.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde_json::Value;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::Schema;
 
+use super::line_ends::with_line_feeds;
 use super::text_files::{SAMPLE_BYTES, TextFiles, detect_encoding};
 use super::{Fields, Options, Record, Records};
 use crate::Format;
@@ -27,8 +28,26 @@ const TEXT_COLUMNS: [&str; 8] =
 type Decoded = Box<dyn Read + Send>;
 
 enum Table {
-    Csv(Box<csv::Reader<Decoded>>),
+    Csv(Box<csv::Reader<Recorded>>),
     Dat { lines: BufReader<Decoded>, lines_read: u64 },
+}
+
+/// Keeps the bytes that the CSV library reads. The library accepts any misuse of quotes, so each row is checked
+/// as it was written.
+struct Recorded {
+    decoded: Decoded,
+    unchecked: VecDeque<u8>,
+}
+
+impl Read for Recorded {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        if self.unchecked.len() >= MAX_BODY_BYTES {
+            return Err(std::io::Error::other("it is longer than a write may be; is a quote not closed?"));
+        }
+        let length = self.decoded.read(buffer)?;
+        self.unchecked.extend(&buffer[..length]);
+        Ok(length)
+    }
 }
 
 pub struct Rows {
@@ -54,9 +73,12 @@ impl Rows {
         let decoded = decode(file.try_clone()?, encoding)?;
         let table = match format {
             Format::Dat => Table::Dat { lines: BufReader::new(decoded), lines_read: 0 },
-            _ => Table::Csv(
-                csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(decoded).into(),
-            ),
+            _ => {
+                let bytes = Recorded { decoded, unchecked: VecDeque::new() };
+                Table::Csv(
+                    csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(bytes).into(),
+                )
+            }
         };
         let mut rows = Self {
             table,
@@ -73,6 +95,11 @@ impl Rows {
             rows.columns = rows.next_row()?.context("it is empty")?.context("its header")?;
         }
         let fields = resolve_columns(&options.fields, &rows.columns, schema)?;
+        ensure!(
+            options.has_no_text || has_text_column(&fields, &rows.columns),
+            "it has no column of texts, only {}; name one in --text-field, or give --no-text",
+            rows.columns.join(", ")
+        );
         rows.id_column = fields.id.clone();
         rows.text_column = fields.text.clone();
         Ok((rows, fields))
@@ -82,8 +109,18 @@ impl Rows {
         match &mut self.table {
             Table::Csv(csv) => {
                 let mut row = csv::ByteRecord::new();
+                let start = csv.position().clone();
+                self.line = start.line();
                 let is_read = csv.read_byte_record(&mut row)?;
-                self.line = row.position().map_or(self.line, csv::Position::line);
+                let length = (csv.position().byte() - start.byte()) as usize;
+                let written: Vec<u8> = csv.get_mut().unchecked.drain(..length).collect();
+                let blank = written.iter().take_while(|byte| b"\r\n".contains(byte)).count();
+                self.line += written[..blank].iter().filter(|&&byte| byte == b'\n').count() as u64;
+                if let Err(fault) = check_quotes(&written[blank..]) {
+                    // If the quote has run on into later lines, nobody can tell where the next row begins.
+                    let has_run_on = written.trim_ascii().contains(&b'\n');
+                    return if has_run_on { Err(fault) } else { Ok(Some(Err(fault))) };
+                }
                 Ok(is_read.then(|| row.iter().map(|cell| Ok(utf8(cell)?.to_owned())).collect()))
             }
             Table::Dat { lines, lines_read } => {
@@ -104,9 +141,22 @@ impl Rows {
         }
     }
 
+    /// Where the last row of a DAT file ended, if that is a later line. It may then have swallowed another row.
+    fn last_line(&self) -> Option<u64> {
+        match self.table {
+            Table::Dat { lines_read, .. } if lines_read > self.line => Some(lines_read),
+            _ => None,
+        }
+    }
+
     fn record(&mut self, cells: Vec<String>) -> Result<Record> {
         let expected = self.columns.len();
-        ensure!(cells.len() == expected, "it has {} fields, but there are {expected} columns", cells.len());
+        ensure!(
+            cells.len() == expected,
+            "it has {} fields, but there are {expected} columns{}",
+            cells.len(),
+            self.last_line().map(|line| format!("; it runs on to line {line}")).unwrap_or_default()
+        );
         let id_place = self.columns.iter().position(|column| *column == self.id_column);
         self.last_id = id_place.map(|place| cells[place].clone()).filter(|id| !id.is_empty());
         let mut record = Record::new();
@@ -151,11 +201,32 @@ fn decode(mut file: File, encoding: Option<&'static Encoding>) -> Result<Decoded
         .encoding(Some(encoding).filter(|&it| it != encoding_rs::UTF_8))
         .utf8_passthru(true)
         .strip_bom(true);
-    Ok(Box::new(decoder.build(file)))
+    Ok(with_line_feeds(decoder.build(file))?)
 }
 
 fn utf8(bytes: &[u8]) -> Result<&str> {
     str::from_utf8(bytes).ok().context("it is not UTF-8; if the whole file isn't, name its --encoding")
+}
+
+/// A field that begins with a quote must end with one, and every quote between them must be doubled.
+fn check_quotes(row: &[u8]) -> Result<()> {
+    let mut bytes = row.iter().copied().peekable();
+    while bytes.peek().is_some() {
+        if bytes.next_if_eq(&b'"').is_some() {
+            loop {
+                ensure!(bytes.any(|byte| byte == b'"'), "a field's quotes are not closed");
+                if bytes.next_if_eq(&b'"').is_none() {
+                    break;
+                }
+            }
+            while bytes.next_if_eq(&b' ').is_some() {}
+            if bytes.peek().is_some_and(|byte| !b",\r\n".contains(byte)) {
+                bail!("a field's quotes are not closed, or a quote within it is not doubled");
+            }
+        }
+        bytes.find(|&byte| byte == b',');
+    }
+    Ok(())
 }
 
 /// Some tools leave real line breaks within a quoted field.
@@ -182,7 +253,18 @@ fn normalized(name: &str) -> String {
     words.collect::<Vec<_>>().join("_").to_lowercase()
 }
 
-/// Finds the column for each field. Two names match if their [`normalized`] forms are equal.
+/// Whether two names differ only in case and punctuation, as `FullText` and `Full Text` do.
+fn is_alike(one: &str, other: &str) -> bool {
+    normalized(one).replace('_', "") == normalized(other).replace('_', "")
+}
+
+/// A column of texts that the user ignores counts too, since the documents are then empty on purpose.
+fn has_text_column(fields: &Fields, columns: &[String]) -> bool {
+    let is_usual = |column: &String| TEXT_COLUMNS.iter().any(|name| is_alike(name, column));
+    columns.contains(&fields.text) || fields.ignored.iter().any(is_usual)
+}
+
+/// Finds the column for each field. One whose [`normalized`] name is equal comes before one that is only alike.
 fn resolve_columns(fields: &Fields, columns: &[String], schema: &Schema) -> Result<Fields> {
     let mut seen = BTreeSet::new();
     for column in columns {
@@ -191,11 +273,13 @@ fn resolve_columns(fields: &Fields, columns: &[String], schema: &Schema) -> Resu
             "two columns are named {column:?}; if it has no header, give --columns"
         );
     }
-    let find = |name: &str| columns.iter().find(|column| normalized(column) == normalized(name)).cloned();
+    let equal = |name: &str| columns.iter().find(|column| normalized(column) == normalized(name)).cloned();
+    let find = |name: &str| equal(name).or_else(|| columns.iter().find(|it| is_alike(it, name)).cloned());
     let ignored: Vec<String> = fields.ignored.iter().filter_map(|name| find(name)).collect();
     let choose = |given: &str, usual: &[&str]| {
         let names = if usual.first() == Some(&given) { usual } else { &[given] };
-        names.iter().filter_map(|name| find(name)).find(|column| !ignored.contains(column))
+        let found = names.iter().filter_map(|name| equal(name));
+        found.chain(names.iter().filter_map(|name| find(name))).find(|column| !ignored.contains(column))
     };
     let missing = |name: &str| format!("it has no column {name:?}, only {}", columns.join(", "));
     let id = choose(&fields.id, &ID_COLUMNS);
@@ -206,12 +290,13 @@ fn resolve_columns(fields: &Fields, columns: &[String], schema: &Schema) -> Resu
         find(name).with_context(|| missing(name))?;
     }
     let attribute_of = |column: &String| {
-        let given = fields
-            .renamed
-            .iter()
-            .find(|(name, _)| normalized(name) == normalized(column))
-            .map(|(_, new)| new);
-        let known = || schema.attributes.keys().find(|name| normalized(name) == normalized(column));
+        let given =
+            fields.renamed.iter().find(|(name, _)| find(name).as_ref() == Some(column)).map(|(_, new)| new);
+        let names = || schema.attributes.keys();
+        let known = || {
+            let equal = names().find(|name| normalized(name) == normalized(column));
+            equal.or_else(|| names().find(|name| find(name).as_ref() == Some(column)))
+        };
         (column.clone(), given.or_else(known).cloned().unwrap_or_else(|| normalized(column)))
     };
     Ok(Fields {

@@ -1,15 +1,21 @@
 //! Turns one message into a *family*: a record for the message, and one for each attachment.
 
-use anyhow::{Context, Result};
-use mail_parser::decoders::html::html_to_text;
-use mail_parser::{
-    Addr, Address, DateTime, HeaderName, HeaderValue, Message, MessageParser, MessagePart, MimeHeaders,
-    PartType,
-};
+use anyhow::{Result, ensure};
+use mail_parser::{Addr, Address, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
-use tideline_model::{AttributeKind, Date};
+use tideline_model::AttributeKind;
 
-use super::Record;
+use super::mime::{self, Content, Part};
+use super::{Record, charset, html, mail_date, transfer};
+
+/// Each member takes over a kilobyte here, however few bytes it has in the message.
+const MAX_MEMBERS: usize = 100_000;
+/// No line of a message may be longer. Every member gets a copy of the thread's id, so it needs a bound.
+const MAX_THREAD_BYTES: usize = 998;
+/// How deeply parts may be nested. What lies deeper is marked as not read.
+const MAX_DEPTH: usize = 100;
+/// What an encoded attached message counts for in that depth, since each one is held as a copy.
+const ENCODED_DEPTH: usize = 20;
 
 /// Every attribute that a member of a family can have.
 pub const ATTRIBUTES: [(&str, AttributeKind); 15] = [
@@ -33,22 +39,20 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 15] = [
 /// The message first, then its attachments, with those of an attached message after that one.
 /// Their ids are `id`, `id.0001` and so on, so that in the order of ids a family stays together.
 pub fn records(raw: &[u8], id: &str, source: &str) -> Result<Vec<Record>> {
+    let part = Part::parse(raw);
+    let message = part.headers();
     let is_mail =
-        |it: &Message| it.from().is_some() || it.header_raw("Date").is_some() || it.message_id().is_some();
-    let message = parser().parse(raw).filter(is_mail);
-    let message = message.context("it is not a message: it has no From, Date or Message-ID")?;
-    let mut family = vec![message_record(&message)];
-    let mut attachments: Vec<&MessagePart> = reversed_attachments(&message);
-    while let Some(part) = attachments.pop() {
-        family.push(attachment_record(part));
-        attachments.extend(part.message().map(reversed_attachments).unwrap_or_default());
-    }
+        message.from().is_some() || message.header_raw("Date").is_some() || message.message_id().is_some();
+    ensure!(is_mail, "it is not a message: it has no From, Date or Message-ID");
+    let mut family = Family::default();
+    family.add_message(&part, 0)?;
     let shared = fields(json!({
         "family": id,
         "family_date": sent(&message),
-        "thread": thread(&message).unwrap_or(id),
+        "thread": thread(&message).filter(|thread| thread.len() <= MAX_THREAD_BYTES).unwrap_or(id),
         "source": source,
     }));
+    let mut family: Vec<Record> = family.members.into_iter().chain(family.uuencoded).collect();
     for (place, member) in family.iter_mut().enumerate() {
         let id = if place == 0 { id.to_owned() } else { format!("{id}.{place:04}") };
         member.extend(fields(json!({"id": id, "is_attachment": place > 0})));
@@ -57,23 +61,189 @@ pub fn records(raw: &[u8], id: &str, source: &str) -> Result<Vec<Record>> {
     Ok(family)
 }
 
-/// Dates are left as they are written. The library's reader of dates takes three bytes for a zone, so
-/// after `UT` or `Z` it would eat the end of the line, and lose the next header or the first paragraph.
-fn parser() -> MessageParser {
-    MessageParser::new()
-        .with_mime_headers()
-        .with_address_headers()
-        .with_message_ids()
-        .header_text(HeaderName::Subject)
+#[derive(Default)]
+struct Family {
+    members: Vec<Record>,
+    /// Files that were found within texts. They are numbered last, so that the other members have the ids
+    /// that older versions gave them.
+    uuencoded: Vec<Record>,
 }
 
-fn reversed_attachments<'a>(message: &'a Message) -> Vec<&'a MessagePart<'a>> {
-    message.attachments.iter().rev().filter_map(|&part| message.part(part)).collect()
+/// What the parts of one message add to its own record.
+#[derive(Default)]
+struct Body {
+    text: String,
+    /// The words of the last part, for telling whether an alternative to it says anything else.
+    last_words: String,
+    attachment_names: Vec<String>,
+    is_text_missing: bool,
 }
 
-fn message_record(message: &Message) -> Record {
+/// Where a part lies.
+#[derive(Clone, Copy)]
+struct Position<'a> {
+    /// The subtype of the multipart that holds it, if any does.
+    parent: &'a str,
+    is_first: bool,
+    is_in_alternative: bool,
+    depth: usize,
+}
+
+impl Family {
+    fn add_message(&mut self, part: &Part, depth: usize) -> Result<()> {
+        let place = self.members.len();
+        self.members.push(Record::new());
+        let mut body = Body::default();
+        self.add_part(
+            part,
+            Position { parent: "", is_first: true, is_in_alternative: false, depth },
+            &mut body,
+        )?;
+        self.members[place] = message_record(&part.headers(), &body);
+        Ok(())
+    }
+
+    fn add_part(&mut self, part: &Part, position: Position, body: &mut Body) -> Result<()> {
+        self.check_size()?;
+        let headers = part.headers();
+        let media_type = mime::media_type(&headers);
+        let default_type = if position.parent == "digest" { "message/rfc822" } else { "text/plain" };
+        let kind = media_type.as_deref().unwrap_or(default_type);
+        body.add_note(&charset::decode(part.stray_lines, None));
+        if let Some(subtype) = kind.strip_prefix("multipart/").filter(|_| position.depth < MAX_DEPTH)
+            && let Some(multipart) = part.split(&headers)
+        {
+            return self.add_multipart(&multipart, subtype, position, body);
+        }
+        let content = part.content(&headers);
+        if is_body(&headers, kind, position) {
+            let text = self.text_in(&content, kind, &headers)?;
+            body.add(&text, position.is_in_alternative);
+        } else {
+            let place = self.members.len();
+            self.add_attachment(&content, kind, &headers, position.depth)?;
+            let name = headers.attachment_name();
+            body.attachment_names.extend(name.map(str::to_owned));
+            self.members[place].insert("file_name".into(), json!(name));
+            self.members[place].extend(media_type.map(|it| ("media_type".into(), it.into())));
+        }
+        body.add_note(&charset::decode(content.footer, None));
+        Ok(())
+    }
+
+    fn add_multipart(
+        &mut self,
+        multipart: &mime::Multipart,
+        subtype: &str,
+        outer: Position,
+        body: &mut Body,
+    ) -> Result<()> {
+        let is_in_alternative = outer.is_in_alternative || subtype == "alternative";
+        for (place, raw) in multipart.parts.iter().enumerate() {
+            let position =
+                Position { parent: subtype, is_first: place == 0, is_in_alternative, depth: outer.depth + 1 };
+            self.add_part(&Part::parse(raw), position, body)?;
+        }
+        for raw in &multipart.outside {
+            let mut text = charset::decode(raw, None);
+            text.is_damaged |= transfer::has_base64(raw);
+            body.add_note(&text);
+        }
+        Ok(())
+    }
+
+    /// No text is taken from a binary file, such as a PDF. The record says so, since no search can find what is in it.
+    fn add_attachment(
+        &mut self,
+        content: &Content,
+        kind: &str,
+        headers: &Message,
+        depth: usize,
+    ) -> Result<()> {
+        let record = match kind {
+            _ if depth >= MAX_DEPTH => fields(json!({"text_missing": true})),
+            "message/rfc822" | "message/global" => {
+                let place = self.members.len();
+                let depth = depth + if content.is_encoded() { ENCODED_DEPTH } else { 1 };
+                self.add_message(&Part::parse(&content.bytes), depth)?;
+                self.members[place].extend(content.is_damaged.then(|| ("text_missing".into(), true.into())));
+                return Ok(());
+            }
+            // A multipart comes here only if it has no parts.
+            _ if kind.starts_with("text") || kind.starts_with("multipart") => {
+                text_record(self.text_in(content, kind, headers)?)
+            }
+            _ => fields(json!({"text_missing": true})),
+        };
+        self.members.push(record);
+        Ok(())
+    }
+
+    fn text_in(&mut self, content: &Content, kind: &str, headers: &Message) -> Result<charset::Text> {
+        let parameter = |name| headers.content_type().and_then(|it| it.attribute(name));
+        let mut text = match kind {
+            "text/html" => html::text_of(&content.bytes, parameter("charset")),
+            _ => charset::decode(&content.bytes, parameter("charset")),
+        };
+        text.is_damaged |=
+            content.is_damaged || (kind.starts_with("multipart") && transfer::has_base64(&content.bytes));
+        if parameter("delsp").is_some_and(|it| it.eq_ignore_ascii_case("yes")) {
+            // The sender has broken long lines, perhaps within a word, and marked each break with a blank.
+            text.text = text.text.replace(" \r\n", "").replace(" \n", "");
+        }
+        for (name, bytes) in transfer::take_uuencoded(&mut text.text, MAX_MEMBERS) {
+            self.uuencoded.push(uuencoded_record(&name, &bytes));
+            self.check_size()?;
+        }
+        Ok(text)
+    }
+
+    fn check_size(&self) -> Result<()> {
+        ensure!(
+            self.members.len() + self.uuencoded.len() < MAX_MEMBERS,
+            "it has {MAX_MEMBERS} attachments or more"
+        );
+        Ok(())
+    }
+}
+
+/// Whether a mail program shows the part as the message itself, and not as an attachment.
+fn is_body(headers: &Message, kind: &str, position: Position) -> bool {
+    let is_attached = headers.content_disposition().is_some_and(|it| it.is_attachment());
+    let is_named = headers.content_type().is_some_and(|it| it.has_attribute("name"));
+    let is_inline = !is_attached && (position.is_first || (position.parent != "related" && !is_named));
+    ["text/plain", "text/html"].contains(&kind) && (position.parent == "alternative" || is_inline)
+}
+
+impl Body {
+    /// The plain form of a message may be a mere stub for its HTML. So an alternative is left out only if it
+    /// repeats the one before it, word for word.
+    fn add(&mut self, text: &charset::Text, is_alternative: bool) {
+        self.is_text_missing |= text.is_damaged;
+        let words =
+            text.text.split(|character: char| !character.is_alphanumeric()).filter(|it| !it.is_empty());
+        let words = words.fold(" ".to_owned(), |all, word| all + word + " ");
+        if !(is_alternative && self.last_words.contains(&words)) {
+            self.text.push('\n');
+            self.text.push_str(&text.text);
+        }
+        self.last_words = words;
+    }
+
+    /// Adds text that lies outside every part, such as a footer from a gateway.
+    fn add_note(&mut self, text: &charset::Text) {
+        if !text.text.trim().is_empty() {
+            self.is_text_missing |= text.is_damaged;
+            self.text.push('\n');
+            self.text.push_str(&text.text);
+        }
+    }
+}
+
+fn message_record(message: &Message, body: &Body) -> Record {
+    let heading = heading(message, &body.attachment_names);
     fields(json!({
-        "text": text_of(message),
+        "text": format!("{heading}{}", body.text),
         "from": addresses(message.from()).first(),
         "to": addresses(message.all_to()),
         "cc": addresses(message.all_cc()),
@@ -82,30 +252,28 @@ fn message_record(message: &Message) -> Record {
         "sent": sent(message),
         "message_id": message.message_id(),
         "media_type": "message/rfc822",
-        "text_missing": false,
+        "text_missing": body.is_text_missing || heading.contains(char::REPLACEMENT_CHARACTER),
     }))
 }
 
-/// No text is taken from a binary file, such as a PDF. The record says so, since no search can find what is in it.
-fn attachment_record(part: &MessagePart) -> Record {
-    let mut record = match &part.body {
-        PartType::Message(message) => message_record(message),
-        PartType::Text(text) => fields(json!({"text": text, "text_missing": false})),
-        PartType::Html(html) => fields(json!({"text": html_to_text(html), "text_missing": false})),
+fn text_record(text: charset::Text) -> Record {
+    fields(json!({"text": text.text, "text_missing": text.is_damaged}))
+}
+
+/// Such a file has no media type, so its name must tell whether it is text.
+fn uuencoded_record(name: &str, bytes: &[u8]) -> Record {
+    let mut record = match name.rsplit('.').next().unwrap_or_default().to_lowercase().as_str() {
+        "txt" | "csv" => text_record(charset::decode(bytes, None)),
+        "htm" | "html" => text_record(html::text_of(bytes, None)),
         _ => fields(json!({"text_missing": true})),
     };
-    record.insert("file_name".into(), json!(part.attachment_name()));
-    if let Some(kind) = part.content_type() {
-        let media_type = [kind.ctype()].into_iter().chain(kind.subtype()).collect::<Vec<_>>().join("/");
-        record.insert("media_type".into(), media_type.to_lowercase().into());
-    }
+    record.insert("file_name".into(), name.into());
     record
 }
 
-/// As review tools extract it: the headers that a reader sees, then the body. So a search of the text
-/// also finds a word that is only in the subject, a name or an attachment's name.
-fn text_of(message: &Message) -> String {
-    let attachments: Vec<&str> = message.attachments().filter_map(MimeHeaders::attachment_name).collect();
+/// As review tools extract it, a message's text begins with the headers that a reader sees. So a search of the
+/// text also finds a word that is only in the subject, a name or an attachment's name.
+fn heading(message: &Message, attachments: &[String]) -> String {
     let headers = [
         ("From", spelled(message.from())),
         ("To", spelled(message.all_to())),
@@ -116,12 +284,7 @@ fn text_of(message: &Message) -> String {
         ("Attachments", attachments.join(", ")),
     ];
     let present = headers.into_iter().filter(|(_, value)| !value.is_empty());
-    let mut text: String = present.map(|(name, value)| format!("{name}: {value}\n")).collect();
-    for body in (0..message.text_body_count()).filter_map(|part| message.body_text(part)) {
-        text.push('\n');
-        text.push_str(&body);
-    }
-    text
+    present.map(|(name, value)| format!("{name}: {value}\n")).collect()
 }
 
 /// In lower case. A name stands in for an address that is missing.
@@ -140,13 +303,7 @@ fn spelled<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> String {
 
 /// `None` for a date that can't be read. It is still in the text, as it was written.
 fn sent(message: &Message) -> Option<String> {
-    let written = message.header_raw("Date")?.trim();
-    let date = match DateTime::parse_rfc822(&format!("{written}  \n")).filter(DateTime::is_valid) {
-        Some(date) => Date::try_from(date.to_timestamp() * 1000),
-        // Some programs write RFC 3339 where RFC 5322 belongs.
-        None => Date::parse(written),
-    };
-    Some(date.ok()?.to_string())
+    Some(mail_date::parse(message.header_raw("Date")?)?.to_string())
 }
 
 /// The Message-ID of the thread's first message, as far as this one's headers tell.

@@ -63,7 +63,8 @@ impl Fields {
             _ => Default::default(),
         };
         record.retain(|name, value| !(name == "attributes" && value.is_object()));
-        let given = record.into_iter().chain(nested).filter(|(_, value)| !value.is_null());
+        let given = record.into_iter().chain(nested);
+        let given = given.filter(|(name, value)| !value.is_null() && !self.ignored.contains(name));
         let given = given.map(|(name, value)| {
             let raw = match value {
                 Value::String(cell) if has_cells => Raw::Cell(cell),

@@ -7,11 +7,12 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use mail_parser::mailbox::mbox::MessageIterator;
+use anyhow::{Context, Result, ensure};
 use tideline_model::Digest;
 use walkdir::WalkDir;
 
+use super::line_ends::with_line_feeds;
+use super::mailbox::{self, Mailbox, Message};
 use super::{Record, Records, family};
 
 /// Attachments make a message far larger than the text that is taken from it.
@@ -20,13 +21,17 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 30;
 /// messages get the same id is below 10^-11.
 const ID_DIGITS: usize = 24;
 
+/// How the id of every message and attachment begins.
+pub const MAIL_ID_PREFIX: &str = "M-";
+
 pub struct Messages {
     /// The `source` attribute is a path relative to this folder.
     base: PathBuf,
     files: Vec<PathBuf>,
     files_begun: usize,
-    /// The open mbox, and how many of its messages have been read.
-    mailbox: Option<(MessageIterator<BufReader<File>>, u64)>,
+    mailbox: Option<Mailbox>,
+    /// The id of the open mailbox's first message, if older versions took the whole file for one message.
+    first_id: Option<String>,
     /// The file and number of the last message.
     source: String,
     /// The members of its family that have yet to be returned.
@@ -46,21 +51,22 @@ impl Messages {
             files,
             files_begun: 0,
             mailbox: None,
+            first_id: None,
             source: String::new(),
             family: VecDeque::new(),
             constants: serde_json::to_string(constants)?,
         })
     }
 
-    fn next_message(&mut self) -> Result<Option<Result<Vec<u8>>>> {
+    /// The next message, after its id.
+    fn next_message(&mut self) -> Result<Option<Result<(String, Vec<u8>)>>> {
         loop {
-            if let Some((mailbox, number)) = &mut self.mailbox
-                && let Some(message) = mailbox.next()
+            if let Some(mailbox) = &mut self.mailbox
+                && let Some(Message { number, bytes, id_length }) = mailbox.next_message()?
             {
-                *number += 1;
-                let number = *number;
                 self.source = format!("{}#{number}", self.file_name());
-                return Ok(Some(Ok(message?.unwrap_contents())));
+                let id = self.first_id.take().unwrap_or_else(|| self.id_of(&bytes[..id_length]));
+                return Ok(Some(Ok((id, bytes))));
             }
             self.mailbox = None;
             let Some(path) = self.files.get(self.files_begun).cloned() else { return Ok(None) };
@@ -73,29 +79,43 @@ impl Messages {
     }
 
     /// The file's one message, or `None` if it is a mailbox, which is then open.
-    fn begin_file(&mut self, path: &Path) -> Result<Option<Vec<u8>>> {
+    fn begin_file(&mut self, path: &Path) -> Result<Option<(String, Vec<u8>)>> {
         ensure!(path.symlink_metadata()?.is_file(), "it is a link or a device, and is not followed");
-        let mut file = BufReader::new(File::open(path)?);
+        let mut file = open_lines(path)?;
         let begins_as_mailbox = file.fill_buf()?.starts_with(b"From ");
-        let has_extension = |wanted| path.extension().is_some_and(|it| it.eq_ignore_ascii_case(wanted));
-        // A single message may also begin with "From ". It must not be read as a mailbox, because any
-        // line of its body that begins with "From " would then split it in two.
-        let is_in_maildir =
-            path.parent().is_some_and(|folder| folder.ends_with("cur") || folder.ends_with("new"));
-        let is_unnamed_mailbox = begins_as_mailbox && path.extension().is_none() && !is_in_maildir;
-        if has_extension("mbox") || is_unnamed_mailbox {
-            // The library would drop all that comes before the first "From " line.
-            ensure!(begins_as_mailbox || file.buffer().is_empty(), "a mailbox must begin with \"From \"");
-            self.mailbox = Some((MessageIterator::new(file), 0));
+        let is_in_new_or_cur = path.parent().is_some_and(|it| it.ends_with("cur") || it.ends_with("new"));
+        let is_unnamed_mailbox = begins_as_mailbox && path.extension().is_none() && !is_in_new_or_cur;
+        if path.extension().is_some_and(|it| it.eq_ignore_ascii_case("mbox")) || is_unnamed_mailbox {
+            ensure!(begins_as_mailbox || file.fill_buf()?.is_empty(), "a mailbox must begin with \"From \"");
+            self.mailbox = Some(Mailbox::new(file)?);
             return Ok(None);
         }
+        let id = self.id_of_file(path)?;
+        // A single message may also begin with "From ", so only a second message shows a mailbox.
+        let is_in_maildir = is_in_new_or_cur && is_maildir(path.parent().and_then(Path::parent));
+        if begins_as_mailbox && !is_in_maildir && mailbox::has_several_messages(open_lines(path)?)? {
+            self.mailbox = Some(Mailbox::new(file)?);
+            self.first_id = id;
+            return Ok(None);
+        }
+        let id = id.with_context(|| format!("it has {} GiB or more", MAX_MESSAGE_BYTES >> 30))?;
         if begins_as_mailbox {
             file.skip_until(b'\n')?;
         }
         let mut message = Vec::new();
         file.take(MAX_MESSAGE_BYTES).read_to_end(&mut message)?;
-        ensure!((message.len() as u64) < MAX_MESSAGE_BYTES, "it has {} GiB or more", MAX_MESSAGE_BYTES >> 30);
-        Ok(Some(message))
+        Ok(Some((id, message)))
+    }
+
+    /// The id of a file as one message, from its bytes as they are. `None` if it is too large for one.
+    fn id_of_file(&self, path: &Path) -> Result<Option<String>> {
+        if path.metadata()?.len() >= MAX_MESSAGE_BYTES {
+            return Ok(None);
+        }
+        let bytes = std::fs::read(path)?;
+        let envelope_end =
+            bytes.iter().position(|&byte| byte == b'\n').filter(|_| bytes.starts_with(b"From "));
+        Ok(Some(self.id_of(&bytes[envelope_end.map_or(0, |end| end + 1)..])))
     }
 
     fn file_name(&self) -> String {
@@ -103,19 +123,33 @@ impl Messages {
         path.strip_prefix(&self.base).unwrap_or(path).display().to_string()
     }
 
-    /// The same message gets the same id when it is imported again. A copy of it in another place, or of
-    /// another custodian, gets another: who had a copy is evidence too.
+    /// The same message gets the same id when it is imported again. A copy of it with another `source`, or
+    /// with other constants, gets another: who had a copy is evidence too.
     fn id_of(&self, message: &[u8]) -> String {
         let digest = Digest::of_fields([message, self.source.as_bytes(), self.constants.as_bytes()]);
-        format!("M-{}", &digest.to_string()[..ID_DIGITS])
+        format!("{MAIL_ID_PREFIX}{}", &digest.to_string()[..ID_DIGITS])
     }
+}
+
+/// Opens a file of mail, without its byte order mark and with a line feed at the end of each line.
+fn open_lines(path: &Path) -> Result<Box<dyn BufRead + Send>> {
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    let mut file = BufReader::new(File::open(path)?);
+    if file.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        file.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(Box::new(BufReader::new(with_line_feeds(file)?)))
+}
+
+fn is_maildir(folder: Option<&Path>) -> bool {
+    folder.is_some_and(|folder| ["cur", "new", "tmp"].iter().all(|name| folder.join(name).is_dir()))
 }
 
 impl Records for Messages {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         if self.family.is_empty() {
             let Some(message) = self.next_message()? else { return Ok(None) };
-            match message.and_then(|message| family::records(&message, &self.id_of(&message), &self.source)) {
+            match message.and_then(|(id, message)| family::records(&message, &id, &self.source)) {
                 Ok(family) => self.family = family.into(),
                 Err(reason) => return Ok(Some(Err(reason))),
             }

@@ -2,15 +2,22 @@
 //! them are the id, the text and the vector. The collection's schema then gives the rest their types.
 
 mod cells;
+mod charset;
 mod delimited;
 mod family;
 mod fields;
+mod html;
 mod jsonl;
+mod line_ends;
 mod mail;
+mod mail_date;
+mod mailbox;
+mod mime;
 mod npy;
 mod parquet;
 mod propose;
 mod text_files;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,10 +26,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 pub use cells::DateOrder;
 pub use fields::Fields;
+pub use mail::MAIL_ID_PREFIX;
 pub use propose::ProposedSchema;
 use serde::Serialize;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_model::{Document, Schema};
+use tideline_model::{DocId, Document, Schema};
 
 use self::fields::Untyped;
 use crate::Format;
@@ -64,6 +72,12 @@ pub struct Source {
     pub vectors: Option<PathBuf>,
 }
 
+impl Source {
+    pub fn is_mail(&self) -> bool {
+        Format::of(&self.path).is_ok_and(|format| format == Format::Mail)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Options {
     pub fields: Fields,
@@ -74,10 +88,12 @@ pub struct Options {
     pub columns: Vec<String>,
     /// The folder that the paths of text files start from, if not the load file's.
     pub text_root: Option<PathBuf>,
+    /// Whether a DAT or CSV file may lack a column of texts.
+    pub has_no_text: bool,
 }
 
 /// A record that can't become a document. The records after it can still be read.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct BadRecord {
     pub file: String,
     pub place: String,
@@ -123,15 +139,20 @@ impl Reader {
         Ok(self.next_untyped()?.map(|untyped| match untyped {
             Ok(untyped) => {
                 let id = untyped.id.clone();
-                self.admit(untyped).map_err(|reason| self.bad_record(Some(id), &reason))
+                self.admit(untyped).map_err(|reason| self.bad_record(Some(id), format!("{reason:#}")))
             }
-            Err(reason) => Err(self.bad_record(self.records.last_id(), &reason)),
+            Err(reason) => Err(self.bad_record(self.records.last_id(), format!("{reason:#}"))),
         }))
     }
 
     /// How much of the source has been read, from 0 to 1.
     pub fn fraction_read(&self) -> f64 {
         self.records.fraction_read()
+    }
+
+    /// Where the last document was, if it is mail. The reason is left empty.
+    pub fn mail_origin(&self, id: &DocId) -> Option<BadRecord> {
+        (self.format == Format::Mail).then(|| self.bad_record(Some(id.to_string()), String::new()))
     }
 
     fn next_untyped(&mut self) -> Result<Option<Result<Untyped>>> {
@@ -152,9 +173,9 @@ impl Reader {
         Ok(document)
     }
 
-    fn bad_record(&self, id: Option<String>, reason: &anyhow::Error) -> BadRecord {
+    fn bad_record(&self, id: Option<String>, reason: String) -> BadRecord {
         let file = self.path.display().to_string();
-        BadRecord { file, place: self.records.place(), id, reason: format!("{reason:#}") }
+        BadRecord { file, place: self.records.place(), id, reason }
     }
 }
 

@@ -1,16 +1,16 @@
 //! Reads the rows of a Parquet file as JSON values. Ignored columns are never read.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{Compression, LogicalType, TimeUnit};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
-use parquet::schema::types::Type;
+use parquet::schema::types::{Type, TypePtr};
 use serde_json::{Number, Value};
 use tideline_model::Date;
 
@@ -22,8 +22,8 @@ const UNNAMED_INDEX: &str = "__index_level_";
 
 pub struct Rows {
     rows: RowIter<'static>,
-    /// The columns of timestamps that the library gives as plain integers, each with its ticks in a millisecond.
-    timestamps: BTreeMap<String, i64>,
+    /// The types of the columns that are read. The library gives some timestamps as plain integers.
+    columns: Type,
     number: u64,
     total: u64,
 }
@@ -44,30 +44,26 @@ impl Rows {
         fields.ignored.extend(indexes);
         let wanted =
             schema.get_fields().iter().filter(|column| !fields.ignored.iter().any(|it| it == column.name()));
-        let timestamps = wanted
-            .clone()
-            .filter_map(|column| Some((column.name().to_owned(), ticks_per_millisecond(column)?)))
-            .collect();
         let wanted =
             Type::group_type_builder(schema.name()).with_fields(wanted.cloned().collect()).build()?;
-        let rows = RowIter::from_file_into(Box::new(file)).project(Some(wanted))?;
-        Ok((Self { rows, timestamps, number: 0, total }, fields))
+        check_names(&wanted)?;
+        let rows = RowIter::from_file_into(Box::new(file)).project(Some(wanted.clone()))?;
+        Ok((Self { rows, columns: wanted, number: 0, total }, fields))
     }
+}
 
-    fn record(&self, row: &Row) -> Result<Record> {
-        let column = |(name, field): (&String, &Field)| {
-            let value = match (field, self.timestamps.get(name)) {
-                (Field::Long(ticks), Some(&ticks_per_millisecond)) => {
-                    date(ticks.div_euclid(ticks_per_millisecond))
-                }
-                // To pandas, NaN is how a column of numbers lacks a value.
-                (Field::Double(number), _) if number.is_nan() => Ok(Value::Null),
-                _ => value(field),
-            };
-            Ok((name.clone(), value.with_context(|| name.clone())?))
-        };
-        row.get_column_iter().map(column).collect()
+/// Of two columns with one name, the library would read only one.
+fn check_names(group: &Type) -> Result<()> {
+    let mut names = BTreeSet::new();
+    for column in members(group) {
+        ensure!(names.insert(column.name()), "two columns are named {:?}", column.name());
+        check_names(column)?;
     }
+    Ok(())
+}
+
+fn members(column: &Type) -> &[TypePtr] {
+    if column.is_group() { column.get_fields() } else { &[] }
 }
 
 /// The library would only say that a feature was disabled when it was compiled.
@@ -96,7 +92,7 @@ fn ticks_per_millisecond(column: &Type) -> Option<i64> {
 impl Records for Rows {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         self.number += 1;
-        Ok(self.rows.next().transpose()?.map(|row| self.record(&row)))
+        Ok(self.rows.next().transpose()?.map(|row| Ok(columns(&row, &self.columns)?.into_iter().collect())))
     }
 
     fn count(&mut self) -> Result<u64> {
@@ -112,13 +108,28 @@ impl Records for Rows {
     }
 }
 
-fn columns(row: &Row) -> Result<serde_json::Map<String, Value>> {
-    let column =
-        |(name, field): (&String, _)| Ok((name.clone(), value(field).with_context(|| name.clone())?));
+/// The type of a list's elements lies under groups of one member each.
+fn innermost(column: &Type) -> &Type {
+    match members(column) {
+        [only] => innermost(only),
+        _ => column,
+    }
+}
+
+fn columns(row: &Row, group: &Type) -> Result<serde_json::Map<String, Value>> {
+    let column = |(name, field): (&String, &Field)| {
+        let column = members(group).iter().find(|it| it.name() == name).map_or(group, |it| it);
+        let value = match field {
+            // To pandas, NaN is how a column of numbers lacks a value.
+            Field::Double(number) if number.is_nan() => Value::Null,
+            _ => value(field, column).with_context(|| name.clone())?,
+        };
+        Ok((name.clone(), value))
+    };
     row.get_column_iter().map(column).collect()
 }
 
-fn value(field: &Field) -> Result<Value> {
+fn value(field: &Field, column: &Type) -> Result<Value> {
     let finite =
         |x: f64| Number::from_f64(x).map(Value::Number).with_context(|| format!("{x} is not finite"));
     Ok(match field {
@@ -127,7 +138,10 @@ fn value(field: &Field) -> Result<Value> {
         Field::Byte(number) => (*number).into(),
         Field::Short(number) => (*number).into(),
         Field::Int(number) => (*number).into(),
-        Field::Long(number) => (*number).into(),
+        Field::Long(number) => match ticks_per_millisecond(innermost(column)) {
+            Some(ticks) => date(number.div_euclid(ticks))?,
+            None => (*number).into(),
+        },
         Field::UByte(number) => (*number).into(),
         Field::UShort(number) => (*number).into(),
         Field::UInt(number) => (*number).into(),
@@ -136,8 +150,11 @@ fn value(field: &Field) -> Result<Value> {
         Field::Float(x) => finite((*x).into())?,
         Field::Double(x) => finite(*x)?,
         Field::Str(text) => text.clone().into(),
-        Field::Group(row) => Value::Object(columns(row)?),
-        Field::ListInternal(list) => Value::Array(list.elements().iter().map(value).collect::<Result<_>>()?),
+        Field::Group(row) => Value::Object(columns(row, column)?),
+        Field::ListInternal(list) => {
+            let elements = list.elements().iter().map(|field| value(field, column));
+            Value::Array(elements.collect::<Result<_>>()?)
+        }
         // Dates become strings, so an integer attribute refuses them. We can't know whether it counts days
         // or seconds, or is written as YYYYMMDD.
         Field::Date(days) => date(i64::from(*days) * DAY_MS)?,

@@ -15,7 +15,7 @@ mod terms;
 use anyhow::{Context, Result};
 use tideline_api::{EmbedRequest, SearchRequest, SearchResponse, TextRole, Vector};
 use tideline_client::{CollectionBody, Failover};
-use tideline_model::{ErrorCode, Schema};
+use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot};
 
 use crate::connection::ConnectionArguments;
 
@@ -74,6 +74,18 @@ impl Remote {
         }
         let CollectionBody { name, dimensions, metric, attributes, cluster_by, model, .. } = found?;
         Ok(Some(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by, model } }))
+    }
+
+    /// A snapshot that shows every write so far.
+    async fn snapshot(&self) -> tideline_client::Result<Snapshot> {
+        Ok(self.nodes.with_retries(|node| async move { node.collection(&self.name).await }).await?.snapshot)
+    }
+
+    async fn document(&self, id: &DocId, at: Option<Snapshot>) -> tideline_client::Result<Option<Document>> {
+        match self.nodes.with_retries(|node| async move { node.document(&self.name, id, at).await }).await {
+            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(None),
+            found => found.map(Some),
+        }
     }
 
     /// Returns one vector for each text, from the collection's model.

@@ -16,6 +16,8 @@ pub struct ListedTerm {
 /// list at once.
 pub fn read(path: &Path, syntax: Syntax, schema: &Schema) -> Result<Vec<ListedTerm>> {
     let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    // Some programs on the Mac end a line with a carriage return alone.
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let mut terms = Vec::new();
     let mut faults = Vec::new();
     for (line, number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {

@@ -1,15 +1,15 @@
-//! Reads the records of all files as one sequence, and cuts it into batches. The cuts fall in the
-//! same places on every run, so a resumed import repeats the same writes.
+//! Reads the records of all files as one sequence, and cuts it into batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::Result;
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
-use tideline_files::{Options, Reader, Source};
+use tideline_files::{BadRecord, Options, Reader, Source};
 use tideline_model::{Change, Digest, Document, Schema, Write};
 
 use super::totals::Totals;
+use super::unsettled::{Fingerprint, Written};
 use crate::table::progress_bar;
 
 /// This keeps a batch well below the 64 MiB limit on a body, even if JSON escapes every byte as
@@ -24,9 +24,25 @@ pub struct ImportPosition {
     pub digest: Digest,
 }
 
-/// One write of an import, and the position in the input at which it ends.
+/// A valid record.
+#[derive(Clone)]
+pub struct Record {
+    pub document: Document,
+    pub fingerprint: Fingerprint,
+    /// Where a member of a family of mail came from, in case it has to be set aside after all.
+    pub mail_origin: Option<BadRecord>,
+    end: ImportPosition,
+}
+
+/// Of two records with the same id, the write has the later.
+pub fn write_of(records: Vec<Record>) -> Write {
+    let by_id: BTreeMap<_, _> = records.into_iter().map(|it| (it.fingerprint.0, it.document)).collect();
+    Write { changes: by_id.into_values().map(Change::Upsert).collect() }
+}
+
+/// The records for one write of an import, and the position in the input at which it ends.
 pub struct ImportBatch {
-    pub write: Write,
+    pub records: Vec<Record>,
     pub end: ImportPosition,
 }
 
@@ -36,10 +52,15 @@ pub struct Batches {
     files_done: usize,
     reader: Option<Reader>,
     options: Options,
-    totals: Totals,
+    pub totals: Totals,
+    /// What an interrupted run wrote, and is therefore passed over.
+    pub written: Written,
     schema: Schema,
     batch_size: usize,
+    /// The end of the last record that was taken.
     mark: ImportPosition,
+    /// The records that have been read beyond that.
+    ahead: VecDeque<Record>,
     bar: ProgressBar,
 }
 
@@ -60,7 +81,9 @@ impl Batches {
             totals,
             schema,
             batch_size,
+            written: Written::default(),
             mark: ImportPosition::default(),
+            ahead: VecDeque::new(),
             bar,
         }
     }
@@ -70,24 +93,37 @@ impl Batches {
     }
 
     pub fn next(&mut self) -> Result<Option<ImportBatch>> {
-        let mut documents = BTreeMap::new();
+        let mut records = Vec::new();
+        let mut ids = BTreeSet::new();
         let mut bytes = 0;
-        while documents.len() < self.batch_size
+        while ids.len() < self.batch_size
             && bytes < BATCH_BYTES
-            && let Some(document) = self.next_document()?
+            && let Some(record) = self.take()?
         {
-            bytes += document.total_bytes();
-            documents.insert(document.id.clone(), Change::Upsert(document));
+            if !self.written.take(&record.fingerprint) {
+                bytes += record.document.total_bytes();
+                ids.insert(record.document.id.clone());
+                records.push(record);
+            }
         }
-        let write = Write { changes: documents.into_values().collect() };
-        Ok((!write.changes.is_empty()).then_some(ImportBatch { write, end: self.mark }))
+        Ok((!records.is_empty()).then_some(ImportBatch { records, end: self.mark }))
     }
 
     /// Skips ahead until `records` records have been read, or the files end.
     pub fn skip_to(&mut self, records: u64) -> Result<()> {
-        while self.mark.records < records && self.next_document()?.is_some() {}
+        while self.mark.records < records && self.take()?.is_some() {}
         self.bar.reset_eta();
         Ok(())
+    }
+
+    /// The records from here until `records` have been read. They will still be put into batches.
+    pub fn look_ahead(&mut self, records: u64) -> Result<&[Record]> {
+        while self.mark.records + (self.ahead.len() as u64) < records
+            && let Some(record) = self.read()?
+        {
+            self.ahead.push_back(record);
+        }
+        Ok(self.ahead.make_contiguous())
     }
 
     pub fn finish(self) -> Totals {
@@ -95,7 +131,12 @@ impl Batches {
         self.totals
     }
 
-    fn next_document(&mut self) -> Result<Option<Document>> {
+    fn take(&mut self) -> Result<Option<Record>> {
+        let record = if self.ahead.is_empty() { self.read()? } else { self.ahead.pop_front() };
+        Ok(record.inspect(|record| self.mark = record.end))
+    }
+
+    fn read(&mut self) -> Result<Option<Record>> {
         while let Some(source) = self.sources.get(self.files_done) {
             let open = || Reader::open(source, &self.options, self.schema.clone());
             let reader = match &mut self.reader {
@@ -110,22 +151,25 @@ impl Batches {
                 Some(Err(bad_record)) => self.totals.reject(&bad_record)?,
                 Some(Ok(document)) => {
                     let fraction_read = reader.fraction_read();
-                    self.advance_past(&document, fraction_read);
-                    return Ok(Some(document));
+                    let mail_origin = reader.mail_origin(&document.id);
+                    return Ok(Some(self.accept(document, mail_origin, fraction_read)));
                 }
             }
         }
         Ok(None)
     }
 
-    fn advance_past(&mut self, document: &Document, share_of_file: f64) {
+    fn accept(&mut self, document: Document, mail_origin: Option<BadRecord>, share_of_file: f64) -> Record {
         self.totals.accept(&document.id);
-        let digest = Digest::of_fields([&self.mark.digest.0[..], &document.digest().0]);
-        self.mark = ImportPosition { records: self.mark.records + 1, digest };
+        let own = document.digest();
+        let start = self.ahead.back().map_or(self.mark, |record| record.end);
+        let digest = Digest::of_fields([&start.digest.0[..], &own.0]);
+        let end = ImportPosition { records: start.records + 1, digest };
         let step = ((self.files_done as f64 + share_of_file) * STEPS_A_FILE as f64) as u64;
         if step != self.bar.position() {
             self.bar.set_position(step);
-            self.bar.set_message(format!("{} records", self.mark.records));
+            self.bar.set_message(format!("{} records", end.records));
         }
+        Record { fingerprint: (document.id.clone(), own.to_string()), document, mail_origin, end }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tideline_api::{EmbedRequest, TextRole};
-use tideline_model::{Change, Document, Write};
+use tideline_model::{Change, Document, Snapshot, Write};
 
 use crate::data::Remote;
 
@@ -12,8 +12,21 @@ use crate::data::Remote;
 /// Short calls also let searches by meaning through during an import.
 const WANTED_CALL_TIME: Duration = Duration::from_secs(2);
 
+/// Sends one batch, after the collection's model, if it has one, has supplied the missing vectors.
+pub async fn embed_and_write(
+    remote: &Remote,
+    mut write: Write,
+    key: &str,
+) -> tideline_client::Result<Snapshot> {
+    if remote.schema.model.is_some() {
+        embed_missing(remote, &mut write).await?;
+    }
+    let write = &write;
+    remote.nodes.with_retries(|node| async move { node.write(&remote.name, write, Some(key)).await }).await
+}
+
 /// Gives a vector to each document that has a text and no vector.
-pub async fn embed_missing(remote: &Remote, write: &mut Write) -> tideline_client::Result<()> {
+async fn embed_missing(remote: &Remote, write: &mut Write) -> tideline_client::Result<()> {
     let mut missing: Vec<&mut Document> = Vec::new();
     for change in &mut write.changes {
         if let Change::Upsert(document) = change

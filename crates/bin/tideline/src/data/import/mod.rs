@@ -3,9 +3,12 @@
 
 mod batches;
 mod embed;
+mod known_mail;
 mod progress;
+mod rejects;
 mod schema;
 mod totals;
+mod unsettled;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
@@ -14,12 +17,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tideline_files::{DateOrder, Fields, Options, Source};
-use tideline_model::{DocId, Snapshot};
+use tideline_model::{Digest, DocId, Snapshot};
 use tokio::task::JoinHandle;
 
-use self::batches::{Batches, ImportBatch, ImportPosition};
-use self::embed::embed_missing;
+use self::batches::{Batches, ImportBatch, ImportPosition, write_of};
+use self::embed::embed_and_write;
 use self::progress::ProgressFile;
+use self::rejects::Rejects;
 use self::totals::Totals;
 use super::Remote;
 use crate::connection::ConnectionArguments;
@@ -50,6 +54,10 @@ pub struct Arguments {
     /// Give every document this value, such as custodian=lay
     #[arg(long, value_name = "ATTRIBUTE=VALUE", value_parser = pair)]
     set: Vec<(String, String)>,
+    /// The collection has some of this very mail, and not another custodian's copies. Add only what
+    /// it lacks
+    #[arg(long)]
+    repeat: bool,
     /// Put a field into an attribute of another name, such as BEGATTACH=family
     #[arg(long, value_name = "FIELD=ATTRIBUTE", value_parser = pair)]
     rename: Vec<(String, String)>,
@@ -76,6 +84,9 @@ pub struct Arguments {
     /// The field that holds each document's text
     #[arg(long, value_name = "NAME", default_value = "text")]
     text_field: String,
+    /// Import a .dat or .csv file although it has no column of texts
+    #[arg(long, conflicts_with = "text_field")]
+    no_text: bool,
     /// The field that holds each document's vector
     #[arg(long, value_name = "NAME", default_value = "vector")]
     vector_field: String,
@@ -99,20 +110,27 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    if let Some(path) = &arguments.rejects {
+        rejects::check_path(path, arguments.files.iter().chain(&arguments.vectors), arguments.check)?;
+    }
     let remote = Arc::new(schema::open_or_create(&arguments).await?);
+    let input = arguments.input_digest();
+    let mut progress = ProgressFile::open(arguments.progress_path(), input)?;
+    let is_repeat = known_mail::check(&arguments, &remote, progress.continues(input)).await?;
     let mut batches = arguments.batches(&remote)?;
     let mut skipped = 0;
     let mut snapshot = None;
     if arguments.check {
         while batches.next()?.is_some() {}
     } else {
-        let progress = ProgressFile::resume(arguments.progress_path(), &remote, &mut batches).await?;
+        progress.resume(&remote, &mut batches).await?;
         skipped = batches.mark().records;
-        let mut import = Import { remote, progress, in_flight: VecDeque::new() };
+        let mut import = Import { remote, progress, is_repeat, in_flight: VecDeque::new() };
         import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
-        snapshot = import.progress.finish()?;
+        snapshot = Some(import.progress.finish()?);
     }
     let totals = batches.finish();
+    let snapshot = snapshot.filter(|_| totals.good > 0);
     match snapshot {
         _ if arguments.json => print_json(&json!({
             "records": totals.records(),
@@ -143,7 +161,8 @@ fn date_order(argument: &str) -> Result<DateOrder> {
 
 impl Arguments {
     fn batches(&self, remote: &Remote) -> Result<Batches> {
-        let totals = Totals::new(self.rejects.as_deref())?;
+        let rejects = self.rejects.as_ref().map(|path| Rejects::create(path, self.check));
+        let totals = Totals::new(rejects.transpose()?);
         Ok(Batches::new(
             self.sources()?,
             self.options(),
@@ -179,7 +198,13 @@ impl Arguments {
             encoding: self.encoding.clone(),
             columns: self.columns.clone(),
             text_root: self.text_root.clone(),
+            has_no_text: self.no_text,
         }
+    }
+
+    fn input_digest(&self) -> Digest {
+        let paths: Vec<_> = self.files.iter().filter_map(|path| path.canonicalize().ok()).collect();
+        Digest::of_fields(paths.iter().map(|path| path.as_os_str().as_encoded_bytes()))
     }
 
     /// The progress file is not put beside the input, because evidence is often mounted read-only.
@@ -192,6 +217,8 @@ impl Arguments {
 struct Import {
     remote: Arc<Remote>,
     progress: ProgressFile,
+    /// Whether the collection may have some of the mail already.
+    is_repeat: bool,
     /// The writes that have not been acknowledged yet, oldest first.
     in_flight: VecDeque<Sent>,
 }
@@ -208,7 +235,14 @@ impl Import {
     async fn send_all(&mut self, batches: &mut Batches) -> Result<()> {
         let outcome = loop {
             match batches.next() {
-                Ok(Some(batch)) => self.send(batch).await?,
+                Ok(Some(mut batch)) => {
+                    if self.is_repeat {
+                        let totals = &mut batches.totals;
+                        batch.records =
+                            known_mail::without_known(&self.remote, batch.records, totals).await?;
+                    }
+                    self.send(batch).await?
+                }
                 end_or_bad_record => break end_or_bad_record.map(drop),
             }
         };
@@ -218,8 +252,11 @@ impl Import {
         outcome
     }
 
-    async fn send(&mut self, ImportBatch { mut write, end }: ImportBatch) -> Result<()> {
-        let ids: BTreeSet<DocId> = write.changes.iter().map(|change| change.id().clone()).collect();
+    async fn send(&mut self, batch: ImportBatch) -> Result<()> {
+        let ids: BTreeSet<DocId> = batch.records.iter().map(|record| record.document.id.clone()).collect();
+        if ids.is_empty() {
+            return Ok(());
+        }
         // Writes in flight may commit in any order, so no two of them may change the same
         // document.
         while self.in_flight.len() == WRITES_IN_FLIGHT
@@ -228,19 +265,9 @@ impl Import {
             self.settle_oldest().await?;
         }
         let remote = self.remote.clone();
-        let mut key = self.progress.key_of(&write, end)?;
-        let outcome = tokio::spawn(async move {
-            if remote.schema.model.is_some() {
-                embed_missing(&remote, &mut write).await?;
-                // After a resume the model may return slightly different vectors, and reusing the
-                // key for those would be a conflict.
-                key = format!("{key}-{}", write.digest());
-            }
-            let name = &remote.name;
-            let write = &write;
-            let key = &key;
-            remote.nodes.with_retries(|node| async move { node.write(name, write, Some(key)).await }).await
-        });
+        let key = self.progress.begin(&batch, ids.len())?;
+        let ImportBatch { records, end } = batch;
+        let outcome = tokio::spawn(async move { embed_and_write(&remote, write_of(records), &key).await });
         self.in_flight.push_back(Sent { ids, end, outcome });
         Ok(())
     }

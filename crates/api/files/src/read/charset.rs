@@ -1,0 +1,73 @@
+//! Turns the bytes of a part of a message into characters.
+
+use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
+use mail_parser::decoders::charsets::map::charset_decoder;
+
+use super::text_files::{SAMPLE_BYTES, detect_encoding};
+
+/// How many bytes that are letters in most encodings a guess must rest on.
+const MIN_EVIDENCE: usize = 4;
+
+pub struct Text {
+    pub text: String,
+    /// Whether some of the words may be missing or garbled.
+    pub is_damaged: bool,
+}
+
+/// A byte order mark counts most, then the charset that the part names, and then what the bytes look like.
+pub fn decode(bytes: &[u8], label: Option<&str>) -> Text {
+    let label = label.unwrap_or_default().trim().as_bytes();
+    let apparent = detect_encoding(bytes);
+    let is_ascii_name = |name: &[u8]| label.to_ascii_lowercase().ends_with(name);
+    let is_unlabelled = Encoding::for_bom(bytes).is_some() || is_ascii_name(b"ascii");
+    match (Encoding::for_label_no_replacement(label), charset_decoder(label)) {
+        _ if is_unlabelled => guess(bytes, apparent),
+        // Many programs name one of these two whatever they send.
+        (Some(named), _) if named == UTF_8 && apparent != UTF_8 => guess(bytes, apparent),
+        (Some(named), _) if named == WINDOWS_1252 && apparent != UTF_8 => decode_as(bytes, apparent),
+        (Some(named), _) if named == WINDOWS_1252 && str::from_utf8(bytes).is_ok() => guess(bytes, UTF_8),
+        (Some(named), _) => decode_as(bytes, named),
+        (None, Some(decoder)) if Encoding::for_label(label).is_none() => {
+            let text = decoder(bytes);
+            Text { is_damaged: text.contains(char::REPLACEMENT_CHARACTER), text }
+        }
+        // The charset is known but can't be decoded. What it has in ASCII can still be found.
+        (None, Some(_)) => Text { is_damaged: true, ..guess(bytes, apparent) },
+        (None, None) => guess(bytes, apparent),
+    }
+}
+
+/// Unicode shows in the bytes. Which older encoding they have is only a guess, so the text is marked unless the
+/// guess reads the same as the most common of them.
+fn guess(bytes: &[u8], apparent: &'static Encoding) -> Text {
+    let shifts_to_japanese = bytes.windows(3).any(|escape| escape == b"\x1b$B");
+    if apparent != WINDOWS_1252 && !(apparent == UTF_8 && shifts_to_japanese && bytes.is_ascii()) {
+        let text = decode_as(bytes, apparent);
+        return if text.is_damaged && apparent == UTF_8 { mend_utf8(bytes) } else { text };
+    }
+    let mut detector = EncodingDetector::new(Iso2022JpDetection::Allow);
+    let sample = &bytes[..bytes.len().min(SAMPLE_BYTES as usize)];
+    detector.feed(sample, sample.len() == bytes.len());
+    let (usual, guessed) =
+        (decode_as(bytes, WINDOWS_1252), decode_as(bytes, detector.guess(None, Utf8Detection::Deny)));
+    // A few accents or signs say too little to overrule the usual.
+    let is_sparse = !shifts_to_japanese && sample.iter().filter(|byte| **byte >= 0xc0).count() < MIN_EVIDENCE;
+    let is_damaged = usual.is_damaged || usual.text != guessed.text;
+    Text { is_damaged, ..if is_sparse { usual } else { guessed } }
+}
+
+/// Text that is mostly UTF-8 may quote some that is in Windows-1252.
+fn mend_utf8(bytes: &[u8]) -> Text {
+    let mend = |chunk: std::str::Utf8Chunk| {
+        chunk.valid().to_owned() + &decode_as(chunk.invalid(), WINDOWS_1252).text
+    };
+    Text { text: bytes.utf8_chunks().map(mend).collect(), is_damaged: true }
+}
+
+/// A zero within a text shows that it is binary, or in an encoding that was not recognized.
+fn decode_as(bytes: &[u8], encoding: &'static Encoding) -> Text {
+    let (text, _, is_malformed) = encoding.decode(bytes);
+    let has_zero = text.trim_end_matches(['\0', '\r', '\n']).contains('\0');
+    Text { is_damaged: is_malformed || has_zero, text: text.into_owned() }
+}

@@ -1,0 +1,137 @@
+//! Reads the Date header of a message. Every word of it must be understood, since a date that is absent shows up
+//! in a check, and one that is wrong does not.
+
+use tideline_model::Date;
+
+const MONTHS: [&str; 12] = [
+    "JANUARY",
+    "FEBRUARY",
+    "MARCH",
+    "APRIL",
+    "MAY",
+    "JUNE",
+    "JULY",
+    "AUGUST",
+    "SEPTEMBER",
+    "OCTOBER",
+    "NOVEMBER",
+    "DECEMBER",
+];
+const WEEKDAYS: [&str; 7] = ["MONDAY", "TUESDAY", "WEDNESDAY", "THURSDAY", "FRIDAY", "SATURDAY", "SUNDAY"];
+
+/// A time without a zone is taken for UTC.
+pub fn parse(written: &str) -> Option<Date> {
+    // Some programs write RFC 3339 where RFC 5322 belongs.
+    if let Ok(date) = Date::parse(written.trim()) {
+        return Some(date);
+    }
+    let written = written.to_ascii_uppercase().replace(',', " ");
+    let (date, comment) = written.split_once('(').unwrap_or((&written, ""));
+    let (comment, after_comment) = comment.rsplit_once(')').unwrap_or((comment, ""));
+    let mut words: Vec<&str> = date.split_whitespace().chain(after_comment.split_whitespace()).collect();
+    let time_place = words.iter().position(|word| word.contains(':'))?;
+    let mut after_time = words.split_off(time_place + 1);
+    let (time, attached) = words.pop().map(|it| it.split_at(it.bytes().take_while(is_of_time).count()))?;
+    let mut day_words: Vec<&str> = words.iter().flat_map(|word| word.split(['-', '/'])).collect();
+    day_words.retain(|word| !WEEKDAYS.iter().any(|weekday| is_short_for(word, weekday)));
+    if day_words.len() == 2 {
+        // The form of C's `asctime` has the year after the time.
+        day_words.push(after_time.remove(after_time.iter().position(|word| number(word).is_some())?));
+    }
+    let rest = format!("{attached} {}", after_time.join(" "));
+    let (half, zone) = match rest.trim().split_at_checked(2) {
+        Some((half @ ("AM" | "PM"), zone)) => (half, zone.trim()),
+        _ => ("", rest.trim()),
+    };
+    let zone = offset(if zone.is_empty() { comment.trim() } else { zone })?;
+    Date::parse(&format!("{}T{}{zone}", day(&day_words)?, clock(time, half)?)).ok()
+}
+
+/// From 1 to 12.
+pub fn month(word: &str) -> Option<usize> {
+    let word = word.to_ascii_uppercase();
+    MONTHS.iter().position(|month| is_short_for(&word, month)).map(|place| place + 1)
+}
+
+fn is_short_for(word: &str, name: &str) -> bool {
+    word.len() >= 3 && name.starts_with(word.trim_end_matches('.'))
+}
+
+fn is_of_time(byte: &u8) -> bool {
+    byte.is_ascii_digit() || b":.".contains(byte)
+}
+
+fn number(word: &str) -> Option<u32> {
+    word.parse().ok().filter(|_| word.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
+/// As `2001-12-07`. Short years are read as RFC 5322 says.
+fn day(words: &[&str]) -> Option<String> {
+    let &[first, second, year] = words else { return None };
+    let (month, day, year) = match (month(first), month(second)) {
+        (None, Some(month)) => (month, first, year),
+        (Some(month), None) => (month, second, year),
+        (None, None) if first.len() == 4 => (number(second)? as usize, year, first),
+        _ => return None,
+    };
+    let year = match (number(year)?, year.len()) {
+        (year @ 0..50, 2) => year + 2000,
+        (year, 2 | 3) => year + 1900,
+        (year @ 1900..=3000, 4) => year,
+        _ => return None,
+    };
+    Some(format!("{year}-{month:02}-{:02}", number(day)?))
+}
+
+/// As `23:14:00`.
+fn clock(time: &str, half: &str) -> Option<String> {
+    let whole_seconds = time.split('.').next()?;
+    let numbers: Vec<u32> = whole_seconds.split(':').map(number).collect::<Option<_>>()?;
+    let (hour, minute, second) = match numbers[..] {
+        [hour, minute] => (hour, minute, 0),
+        [hour, minute, second] => (hour, minute, second),
+        _ => return None,
+    };
+    let hour = match (hour, half) {
+        (_, "") | (13.., "PM") => hour,
+        (..=12, "AM") => hour % 12,
+        (1..=12, "PM") => hour % 12 + 12,
+        _ => return None,
+    };
+    Some(format!("{hour:02}:{minute:02}:{second:02}"))
+}
+
+/// As `-06:00`. A number counts for more than a name that follows it.
+fn offset(zone: &str) -> Option<String> {
+    let Some(sign_place) = zone.find(['+', '-']) else {
+        return Some(format!("{:+03}:00", named_zone(zone)?));
+    };
+    let (name, signed) = zone.split_at(sign_place);
+    let (sign, rest) = signed.split_at(1);
+    let (digits, after) = rest.split_once(' ').unwrap_or((rest, ""));
+    let digits = digits.replace(':', "");
+    let (hours, minutes) = match (number(&digits)?, digits.len()) {
+        (hours, 1 | 2) => (hours, 0),
+        (both, 3 | 4) => (both / 100, both % 100),
+        _ => return None,
+    };
+    let is_plain = named_zone(name.trim()) == Some(0) && !["AM", "PM"].contains(&after);
+    is_plain.then(|| format!("{sign}{hours:02}:{minutes:02}"))
+}
+
+/// In hours. These are the names of RFC 5322, and a few others that have only one meaning.
+fn named_zone(name: &str) -> Option<i32> {
+    Some(match name.trim_matches('"') {
+        "" | "UT" | "UTC" | "GMT" | "Z" | "0000" => 0,
+        "EDT" | "EASTERN DAYLIGHT TIME" => -4,
+        "EST" | "CDT" | "EASTERN STANDARD TIME" | "CENTRAL DAYLIGHT TIME" => -5,
+        "CST" | "MDT" | "CENTRAL STANDARD TIME" | "MOUNTAIN DAYLIGHT TIME" => -6,
+        "MST" | "PDT" | "MOUNTAIN STANDARD TIME" | "PACIFIC DAYLIGHT TIME" => -7,
+        "PST" | "PACIFIC STANDARD TIME" => -8,
+        "CET" | "MET" => 1,
+        "CEST" | "MEST" | "EET" => 2,
+        "EEST" => 3,
+        "JST" => 9,
+        _ => return None,
+    })
+}

@@ -1,0 +1,147 @@
+"""An import that is resumed or repeated writes nothing twice, since that would remove reviewers' tags."""
+
+import json
+import threading
+import uuid
+from pathlib import Path
+
+import pytest
+
+from support import TIMEOUT_S, Proxy, eventually
+from test_import import save
+from test_meaning import endpoint, node  # noqa: F401
+
+RECORDS = [{"id": f"D{number:02}", "text": f"memo {number}"} for number in range(60)]
+MESSAGE = "From: counsel@firm.com\nSubject: Price\n\nMy advice is to stop.\n"
+
+
+def texts(collection, **query):
+    return {hit.id: hit.text for hit in collection.ranking(include=["text"], **query)}
+
+
+def mark_all(collection):
+    ids = set(texts(collection))
+    collection.write(patch=[{"id": id, "set": {"privileged": True}} for id in ids])
+    return ids
+
+
+def marked(collection):
+    return set(texts(collection, filter={"eq": {"privileged": True}}))
+
+
+def interrupt(cluster, collection):
+    """Kills an import of `RECORDS` whose first four writes are committed, but not acknowledged."""
+    save("in.jsonl", RECORDS)
+    is_killed = threading.Event()
+
+    def withhold(path, _, answer):
+        return None if path.endswith("/write") and is_killed.wait(TIMEOUT_S) else answer
+
+    with Proxy(cluster, withhold) as proxy:
+        child = cluster.spawn("import", collection.name, "in.jsonl", "--batch-size=10", "--url", proxy.url)
+        eventually("four writes", lambda: len(texts(collection)) == 40)
+        child.kill()
+        child.wait()
+        is_killed.set()
+    return mark_all(collection)
+
+
+@pytest.mark.parametrize("size", [3, 10, 1000])
+def test_a_resume_with_any_batch_size_keeps_tags(cluster, empty, size):
+    tagged = interrupt(cluster, empty)
+    cluster.run("import", empty.name, "in.jsonl", "--batch-size", size)
+    assert marked(empty) == tagged and len(texts(empty)) == 60
+
+
+@pytest.mark.parametrize(
+    "records",
+    [
+        [*RECORDS[:5], {"id": "D05", "text": "corrected"}, *RECORDS[6:]],
+        [*RECORDS[:5], {"id": "new", "text": "inserted"}, *RECORDS[5:]],
+        RECORDS[:5] + RECORDS[6:],
+    ],
+    ids=["corrected", "inserted", "removed"],
+)
+def test_a_resume_writes_only_the_record_that_has_changed(cluster, empty, records):
+    tagged = interrupt(cluster, empty)
+    save("in.jsonl", records)
+    cluster.run("import", empty.name, "in.jsonl", "--batch-size=10")
+    assert texts(empty) == {it["id"]: it["text"] for it in RECORDS + records}
+    assert marked(empty) == tagged - {it["id"] for it in records if it not in RECORDS}
+
+
+def test_a_resume_keeps_tags_after_the_keys_have_expired(cluster, empty):
+    tagged = interrupt(cluster, empty)
+    empty.write(delete=[it["id"] for it in RECORDS[10:20]])
+    [path] = Path().glob("*.progress")
+    progress = json.loads(path.read_text())
+    progress["run"] ^= 1
+    for write in progress.get("unsettled", []):
+        write["key"] += "-forgotten"
+        write["sent_at"]["secs_since_epoch"] -= 2 * 24 * 60 * 60
+    path.write_text(json.dumps(progress))
+    cluster.run("import", empty.name, "in.jsonl", "--batch-size=10")
+    assert marked(empty) == tagged - {it["id"] for it in RECORDS[10:20]} and len(texts(empty)) == 60
+
+
+def test_a_resume_keeps_tags_though_the_model_gives_other_vectors(node, endpoint):  # noqa: F811
+    notes = node.client().create_collection("notes", model="words", attributes={"privileged": "boolean"})
+    tagged = interrupt(node, notes)
+    endpoint.spoil = lambda data: [it | {"embedding": [x + 1e-4 for x in it["embedding"]]} for it in data]
+    node.run("import", "notes", "in.jsonl", "--batch-size=10")
+    assert marked(notes) == tagged and len(texts(notes)) == 60
+
+
+@pytest.fixture
+def mail(cluster):
+    for custodian in ("lay", "skilling"):
+        Path(custodian, "Inbox").mkdir(parents=True)
+        Path(custodian, "Inbox/Price.eml").write_text(MESSAGE)
+    return cluster.client().create_collection(uuid.uuid4().hex, attributes={"privileged": "boolean"})
+
+
+@pytest.mark.parametrize("flags", [[], ["--set=matter=acme"], ["--rejects=rejects.jsonl"]])
+def test_a_second_custodians_copy_is_not_taken_for_the_first(cluster, mail, flags):
+    cluster.run("import", mail.name, "lay/Inbox", "--create", *flags)
+    tagged = mark_all(mail)
+    Path("skilling/Inbox/Lunch.eml").write_text(MESSAGE)
+    said = cluster.refuse("import", mail.name, "skilling/Inbox", "--batch-size=1", *flags)
+    assert "--set custodian=" in said and set(texts(mail)) == tagged
+    cluster.run("import", mail.name, "skilling/Inbox", "--create", "--set=custodian=skilling", *flags)
+    assert marked(mail) == tagged and len(texts(mail)) == 3
+
+
+def test_two_custodians_copies_in_one_command_are_not_merged(cluster, mail):
+    assert "--set custodian=" in cluster.refuse(
+        "import", mail.name, "lay/Inbox", "skilling/Inbox", "--create"
+    )
+    cluster.run("import", mail.name, "lay", "skilling")
+    assert len(texts(mail)) == 2
+
+
+@pytest.mark.parametrize("first, again", [([], ["--repeat"]), (["--set=custodian=lay"], [])])
+def test_mail_that_is_imported_again_keeps_its_tags(cluster, mail, first, again):
+    cluster.run("import", mail.name, "lay/Inbox", "--create", *first)
+    tagged = mark_all(mail)
+    Path("lay/Inbox/Lunch.eml").write_text(MESSAGE)
+    cluster.run("import", mail.name, "lay/Inbox", *first, *again)
+    assert marked(mail) == tagged and len(texts(mail)) == 2
+
+
+def test_mail_from_an_older_version_is_not_doubled_and_is_named_if_it_lost_words(cluster, mail):
+    envelope = "From lay@enron.com Fri Dec  7 13:14:00 2001\n"
+    Path("old").mkdir()
+    Path("old/cut.mbox").write_text(f"{envelope}{MESSAGE}From here on, shred.\n\n{envelope}{MESSAGE}")
+    Path("old/U.S. v. Lay").write_text(f"{envelope}{MESSAGE}\n{envelope}{MESSAGE}")
+    Path("old/one.eml").write_text(envelope + MESSAGE)
+    # The ids that version 0.2 gave to what it read in those files.
+    held = [
+        "M-0a6ce3d0fc0a047c127a3be3",
+        "M-3c198f1d3060f74ddcb5b65b",
+        "M-df6f489ccbe52bedc97c18b6",
+        "M-e7e468825312e34ab4eb9c98",
+    ]
+    mail.write([{"id": id, "text": MESSAGE, "privileged": True} for id in held])
+    cluster.run("import", mail.name, "old", "--create", "--repeat", "--rejects=rejects.jsonl")
+    assert marked(mail) == set(held) and len(texts(mail)) == len(held) + 1
+    assert json.loads(Path("rejects.jsonl").read_text())["place"] == "message old/cut.mbox#1"
