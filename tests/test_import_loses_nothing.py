@@ -70,6 +70,12 @@ def test_a_sentence_that_begins_with_from_does_not_cut_a_message(imported):
     assert len(found) == 2 and "minutes from the meeting date friday shred it" in words(found)
 
 
+def test_an_attached_message_with_an_envelope_does_not_make_a_mailbox(imported):
+    inner = b"Content-Type: message/rfc822\n\n" + ENVELOPE + HEADERS + b"\nShred it"
+    family = imported("in.eml", ENVELOPE + HEADERS + multipart(b"mixed", b"\nHello", inner, b"\nBye"))
+    assert [it["is_attachment"] for it in family] == [False, True] and family[0]["text"].endswith("Bye")
+
+
 SECRET = attached(b"text/plain", b"Shred the ledgers")
 BODIES = {
     "div": HTML + b"<div>Ken<div>Shred the ledgers</div></div>",
@@ -129,6 +135,8 @@ UNREADABLE = {
     "pdf": multipart(b"mixed", b"\nHi", attached(b"application/pdf", b"%PDF"), is_closed=False),
     "uuencoded": b"\nSee the memo.\n" + uuencoded(b"memo.doc", b"\xd0\xcf\x11\xe0"),
     "bad bytes": b"Content-Type: text/plain; charset=shift_jis\n\n\x82\xa0\x82\xff",
+    "pasted part": b"\nHe sent this:\n\n" + SECRET,
+    "spoilt base64": BASE64 + b"U2hy ZWQg dGhl IGxl ZGdl cnM=\n",
     "open comment": HTML + b"Ken <!-- Shred the ledgers",
     "deep": (b"Content-Type: message/rfc822\n\n" + HEADERS) * 300 + b"\nShred",
 }

@@ -146,7 +146,7 @@ impl Family {
         }
         for raw in &multipart.outside {
             let mut text = charset::decode(raw, None);
-            text.is_damaged |= transfer::has_base64(raw);
+            text.is_damaged |= transfer::has_encoded_part(raw);
             body.add_note(&text);
         }
         Ok(())
@@ -185,8 +185,7 @@ impl Family {
             "text/html" => html::text_of(&content.bytes, parameter("charset")),
             _ => charset::decode(&content.bytes, parameter("charset")),
         };
-        text.is_damaged |=
-            content.is_damaged || (kind.starts_with("multipart") && transfer::has_base64(&content.bytes));
+        text.is_damaged |= content.is_damaged || transfer::has_encoded_part(&content.bytes);
         if parameter("delsp").is_some_and(|it| it.eq_ignore_ascii_case("yes")) {
             // The sender has broken long lines, perhaps within a word, and marked each break with a blank.
             text.text = text.text.replace(" \r\n", "").replace(" \n", "");

@@ -69,17 +69,27 @@ impl Mailbox {
 
     fn is_envelope(&self, line: &[u8]) -> bool {
         let rest = line[ENVELOPE_START.len()..].trim_ascii();
-        let is_sender_alone = !rest.contains(&b' ') && (rest.contains(&b'@') || rest.len() <= 1);
+        let is_sender_alone =
+            !rest.contains(&b' ') && (rest.iter().any(|it| b"@-".contains(it)) || rest.len() <= 1);
         let is_followed =
             mime::header_name(&self.next_line).is_some() || self.next_line.starts_with(b">From ");
         is_followed && (!self.has_dates || is_sender_alone || is_dated(line))
     }
 }
 
+/// An attached message may have an envelope too, so one that lies within the first message's parts doesn't count.
 pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
     let mut mailbox = Mailbox::new(lines)?;
-    mailbox.next_message()?;
-    Ok(!mailbox.next_line.is_empty())
+    let Some(first) = mailbox.next_message()?.filter(|_| !mailbox.next_line.is_empty()) else {
+        return Ok(false);
+    };
+    let Some(end) = mime::Part::parse(&first.bytes).missing_end() else { return Ok(true) };
+    while !mailbox.next_line.is_empty() {
+        if mailbox.read_line()?.trim_ascii() == end.as_bytes() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether a line ends in a date with a time, as an envelope does and a sentence hardly ever.

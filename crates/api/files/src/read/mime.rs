@@ -87,16 +87,23 @@ impl<'a> Part<'a> {
         })
     }
 
+    /// The line that should close this multipart, if the body lacks it.
+    pub fn missing_end(&self) -> Option<String> {
+        let end = format!("--{}--", self.headers().content_type()?.attribute("boundary")?);
+        lines(self.body).all(|line| line.trim_ascii() != end.as_bytes()).then_some(end)
+    }
+
     pub fn content(&self, headers: &Message) -> Content<'a> {
         let as_it_is = Content { bytes: self.body.into(), footer: &[], is_damaged: false };
         let encoding = headers.content_transfer_encoding().unwrap_or_default().to_lowercase();
         if encoding.contains("base64") {
             let (encoded, footer) = transfer::split_base64(self.body);
             if encoded.trim_ascii().is_empty() {
-                return Content { is_damaged: transfer::has_base64(self.body), ..as_it_is };
+                return Content { is_damaged: !footer.is_empty(), ..as_it_is };
             }
             let (bytes, is_damaged) = transfer::decode_base64(encoded);
-            Content { bytes: bytes.into(), footer, is_damaged: is_damaged || transfer::has_base64(footer) }
+            let is_damaged = is_damaged || transfer::continues_base64(encoded, footer);
+            Content { bytes: bytes.into(), footer, is_damaged }
         } else if encoding.contains("quoted") {
             Content { bytes: transfer::decode_quoted_printable(self.body).into(), ..as_it_is }
         } else {

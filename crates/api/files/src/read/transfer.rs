@@ -20,12 +20,21 @@ fn is_base64(byte: &u8) -> bool {
     byte.is_ascii_alphanumeric() || b"+/=".contains(byte)
 }
 
-/// Whether something that is taken for plain text has encoded content in it.
-pub fn has_base64(bytes: &[u8]) -> bool {
-    let is_encoded = |line: &[u8]| line.len() >= LONG_LINE && line.iter().all(is_base64) && line[0] != b'=';
-    lines(bytes)
-        .map(<[u8]>::trim_ascii)
-        .any(|line| is_encoded(line) || line.to_ascii_lowercase().ends_with(b": base64"))
+fn is_encoded_line(line: &[u8]) -> bool {
+    let line = line.trim_ascii();
+    line.len() >= LONG_LINE && line.iter().all(is_base64) && line[0] != b'='
+}
+
+/// Whether a text has a part of a message within it that is still encoded.
+pub fn has_encoded_part(bytes: &[u8]) -> bool {
+    let header = b"content-transfer-encoding: base64";
+    lines(bytes).any(|line| line.trim_ascii().eq_ignore_ascii_case(header))
+}
+
+/// Whether what was taken for a footer may be the rest of the base64, after a flaw.
+pub fn continues_base64(encoded: &[u8], footer: &[u8]) -> bool {
+    let is_open = lines(encoded).last().is_some_and(|line| is_encoded_line(line) && !line.contains(&b'='));
+    (is_open && footer.first().is_some_and(is_base64)) || lines(footer).any(is_encoded_line)
 }
 
 /// Splits a body into its base64 and the plain text that follows, such as a footer from a gateway.
