@@ -123,7 +123,7 @@ def report_terms(page):
     page.get_by_role("link", name="Term report").click()
     page.fill("#term-lines", Path("terms.txt").read_text())
     page.get_by_role("button", name="Run the report").click()
-    expect(page.locator("#report-count")).to_have_text("The terms hit 73 of 6,296 documents")
+    expect(page.locator("#report-count")).to_have_text("The terms hit 73 of 6,244 documents")
 
 
 def tag_the_hits(page):
@@ -187,7 +187,7 @@ def draw_the_sample(page):
     page.fill("#sample-size", "400")
     page.fill("#sample-seed", "order of 12 March")
     page.get_by_role("button", name="Draw").click()
-    expect(page.locator("#count")).to_have_text("A sample of 400 from 6,221 documents")
+    expect(page.locator("#count")).to_have_text("A sample of 400 from 6,169 documents")
     return ids_in(downloaded(page, "#export-csv", ".csv"))
 
 
