@@ -5,10 +5,10 @@
 **Cause.** Only a file's name and folder decided whether it was a mailbox.
 
 **Fix.** Any file that begins with `From ` and has a second envelope is a mailbox, unless it lies in a real maildir, or
-that envelope is within the first message's parts. Its first message keeps the id that the whole file had, so an older
-import is not doubled.
+that envelope is within the first message's parts. Its first message is also looked for under the id that the whole file
+had, so an older import is not doubled.
 
 **Test.** `test_a_mailbox_is_split_whatever_its_name` in `tests/test_import_loses_nothing.py`.
 
-**Cost.** Such a file is read up to three times. Its first message's id depends on the whole file, as before, so that
-one message is doubled if the mailbox grows and is imported again.
+**Cost.** Such a file is read up to three times. That older id depends on every byte of the file, so it is not found if
+the mailbox has changed since.

@@ -128,6 +128,15 @@ def test_mail_that_is_imported_again_keeps_its_tags(cluster, mail, first, again)
     assert marked(mail) == tagged and len(texts(mail)) == 2
 
 
+def test_a_mailbox_that_has_grown_adds_only_its_new_messages(cluster, mail):
+    for count in (2, 3):
+        Path("lay/U.S. v. Lay").write_text(
+            f"From lay@enron.com Fri Dec  7 13:14:00 2001\n{MESSAGE}\n" * count
+        )
+        cluster.run("import", mail.name, "lay", "--create", "--set=custodian=lay")
+        assert len(texts(mail)) == 1 + count
+
+
 def test_mail_from_an_older_version_is_not_doubled_and_is_named_if_it_lost_words(cluster, mail):
     envelope = "From lay@enron.com Fri Dec  7 13:14:00 2001\n"
     Path("old").mkdir()

@@ -1,4 +1,4 @@
-"""The text that `import` takes from the tutorial's 6,046 messages, beside what Python's `email` and Chromium read."""
+"""What `import` reads in the tutorial's 6,046 messages, beside what Python's `email` and Chromium read."""
 
 import email
 import re
@@ -10,7 +10,7 @@ from pathlib import Path
 from support import ROOT, TIMEOUT_S
 
 FETCH = re.search(r"npm pack .*\ntar .*\n", (ROOT / "docs/tutorial.md").read_text())[0]
-#: Lays a page out and returns its text. A picture or a field keeps words apart, though it adds none to the text.
+#: Returns a page's text. A picture or a field keeps words apart, though it adds none to the text.
 RENDER = """html => {
     const page = new DOMParser().parseFromString(html, "text/html");
     page.querySelectorAll("meta, link, script, iframe, frame, object, embed").forEach(it => it.remove());

@@ -9,7 +9,9 @@ mod write;
 use std::path::Path;
 
 use anyhow::{Result, bail};
-pub use read::{BadRecord, DateOrder, Fields, MAIL_ID_PREFIX, Options, ProposedSchema, Reader, Source};
+pub use read::{
+    BadRecord, DateOrder, Fields, MAIL_ID_PREFIX, MailOrigin, Options, ProposedSchema, Reader, Source,
+};
 pub use write::{Columns, SafeCsv, Writer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

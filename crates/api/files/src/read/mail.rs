@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tideline_model::Digest;
+use tideline_model::{Digest, DocId};
 use walkdir::WalkDir;
 
 use super::line_ends::with_line_feeds;
@@ -24,14 +24,18 @@ const ID_DIGITS: usize = 24;
 /// How the id of every message and attachment begins.
 pub const MAIL_ID_PREFIX: &str = "M-";
 
+/// A message's id and its bytes.
+type Identified = (String, Vec<u8>);
+
 pub struct Messages {
     /// The `source` attribute is a path relative to this folder.
     base: PathBuf,
     files: Vec<PathBuf>,
     files_begun: usize,
     mailbox: Option<Mailbox>,
-    /// The id of the open mailbox's first message, if older versions took the whole file for one message.
-    first_id: Option<String>,
+    /// While the first message of a mailbox is read: the id of the whole file, if older versions took that for
+    /// one message.
+    former_id: Option<String>,
     /// The file and number of the last message.
     source: String,
     /// The members of its family that have yet to be returned.
@@ -51,24 +55,24 @@ impl Messages {
             files,
             files_begun: 0,
             mailbox: None,
-            first_id: None,
+            former_id: None,
             source: String::new(),
             family: VecDeque::new(),
             constants: serde_json::to_string(constants)?,
         })
     }
 
-    /// The next message, after its id.
-    fn next_message(&mut self) -> Result<Option<Result<(String, Vec<u8>)>>> {
+    fn next_message(&mut self) -> Result<Option<Result<Identified>>> {
         loop {
             if let Some(mailbox) = &mut self.mailbox
                 && let Some(Message { number, bytes, id_length }) = mailbox.next_message()?
             {
                 self.source = format!("{}#{number}", self.file_name());
-                let id = self.first_id.take().unwrap_or_else(|| self.id_of(&bytes[..id_length]));
-                return Ok(Some(Ok((id, bytes))));
+                self.former_id.take_if(|_| number > 1);
+                return Ok(Some(Ok((self.id_of(&bytes[..id_length]), bytes))));
             }
             self.mailbox = None;
+            self.former_id = None;
             let Some(path) = self.files.get(self.files_begun).cloned() else { return Ok(None) };
             self.files_begun += 1;
             self.source = self.file_name();
@@ -79,7 +83,7 @@ impl Messages {
     }
 
     /// The file's one message, or `None` if it is a mailbox, which is then open.
-    fn begin_file(&mut self, path: &Path) -> Result<Option<(String, Vec<u8>)>> {
+    fn begin_file(&mut self, path: &Path) -> Result<Option<Identified>> {
         ensure!(path.symlink_metadata()?.is_file(), "it is a link or a device, and is not followed");
         let mut file = open_lines(path)?;
         let begins_as_mailbox = file.fill_buf()?.starts_with(b"From ");
@@ -95,7 +99,7 @@ impl Messages {
         let is_in_maildir = is_in_new_or_cur && is_maildir(path.parent().and_then(Path::parent));
         if begins_as_mailbox && !is_in_maildir && mailbox::has_several_messages(open_lines(path)?)? {
             self.mailbox = Some(Mailbox::new(file)?);
-            self.first_id = id;
+            self.former_id = id;
             return Ok(None);
         }
         let id = id.with_context(|| format!("it has {} GiB or more", MAX_MESSAGE_BYTES >> 30))?;
@@ -155,6 +159,13 @@ impl Records for Messages {
             }
         }
         Ok(self.family.pop_front().map(Ok))
+    }
+
+    /// An attachment that an older version lost is to be compared with its message.
+    fn former_ids(&self, id: &DocId) -> Vec<DocId> {
+        let Some(former) = self.former_id.as_deref() else { return Vec::new() };
+        let number = id.as_str().get(former.len()..).unwrap_or_default();
+        vec![format!("{former}{number}").as_str().into(), former.into()]
     }
 
     fn place(&self) -> String {

@@ -54,6 +54,11 @@ trait Records: Send {
         None
     }
 
+    /// Other ids that older versions may have given to the last record, which has this one now.
+    fn former_ids(&self, _id: &DocId) -> Vec<DocId> {
+        Vec::new()
+    }
+
     /// Counts the records that are left. That may use them up.
     fn count(&mut self) -> Result<u64> {
         let mut records = 0;
@@ -109,6 +114,15 @@ impl fmt::Display for BadRecord {
 
 impl std::error::Error for BadRecord {}
 
+/// Where a message or an attachment came from.
+#[derive(Clone, Debug)]
+pub struct MailOrigin {
+    /// Its place, in case it has to be set aside after all. The reason is left empty.
+    pub record: BadRecord,
+    /// The ids under which a collection may have it, the likeliest first.
+    pub ids: Vec<DocId>,
+}
+
 /// The documents of one source, each known to fit the collection.
 pub struct Reader {
     path: PathBuf,
@@ -150,9 +164,12 @@ impl Reader {
         self.records.fraction_read()
     }
 
-    /// Where the last document was, if it is mail. The reason is left empty.
-    pub fn mail_origin(&self, id: &DocId) -> Option<BadRecord> {
-        (self.format == Format::Mail).then(|| self.bad_record(Some(id.to_string()), String::new()))
+    /// `None` unless the last document, which has this id, is mail.
+    pub fn mail_origin(&self, id: &DocId) -> Option<MailOrigin> {
+        (self.format == Format::Mail).then(|| MailOrigin {
+            record: self.bad_record(Some(id.to_string()), String::new()),
+            ids: std::iter::once(id.clone()).chain(self.records.former_ids(id)).collect(),
+        })
     }
 
     fn next_untyped(&mut self) -> Result<Option<Result<Untyped>>> {

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use anyhow::Result;
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
-use tideline_files::{BadRecord, Options, Reader, Source};
+use tideline_files::{MailOrigin, Options, Reader, Source};
 use tideline_model::{Change, Digest, Document, Schema, Write};
 
 use super::totals::Totals;
-use super::unsettled::{Fingerprint, Written};
+use super::written::{Fingerprint, Written};
 use crate::table::progress_bar;
 
 /// This keeps a batch well below the 64 MiB limit on a body, even if JSON escapes every byte as
@@ -29,8 +29,7 @@ pub struct ImportPosition {
 pub struct Record {
     pub document: Document,
     pub fingerprint: Fingerprint,
-    /// Where a member of a family of mail came from, in case it has to be set aside after all.
-    pub mail_origin: Option<BadRecord>,
+    pub mail_origin: Option<MailOrigin>,
     end: ImportPosition,
 }
 
@@ -159,7 +158,7 @@ impl Batches {
         Ok(None)
     }
 
-    fn accept(&mut self, document: Document, mail_origin: Option<BadRecord>, share_of_file: f64) -> Record {
+    fn accept(&mut self, document: Document, mail_origin: Option<MailOrigin>, share_of_file: f64) -> Record {
         self.totals.accept(&document.id);
         let own = document.digest();
         let start = self.ahead.back().map_or(self.mark, |record| record.end);

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use tideline_api::{After, ScoreBits, SearchRequest};
-use tideline_files::{MAIL_ID_PREFIX, Reader};
-use tideline_model::{DocId, Document, Score};
+use tideline_files::{MAIL_ID_PREFIX, MailOrigin, Reader};
+use tideline_model::{Document, Score};
 
 use super::Arguments;
 use super::batches::Record;
@@ -32,13 +32,14 @@ pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> 
         let mut places = BTreeMap::new();
         for source in &sources {
             let mut reader = Reader::open(source, &arguments.options(), remote.schema.clone())?;
-            let ids = message_ids(&mut reader)?;
+            let messages = messages(&mut reader)?;
             if must_be_new {
-                refuse_known(remote, &ids)
+                refuse_known(remote, &messages)
                     .await
                     .map_err(|it| it.context(source.path.display().to_string()))?;
             }
-            let Some(other) = ids.into_iter().find_map(|id| places.insert(id, &source.path)) else {
+            let Some(other) = messages.iter().find_map(|it| places.insert(it.ids[0].clone(), &source.path))
+            else {
                 continue;
             };
             bail!(
@@ -52,20 +53,30 @@ pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> 
 }
 
 /// The first valid document of each family. Bad records are left for the import itself to report.
-fn message_ids(reader: &mut Reader) -> Result<Vec<DocId>> {
-    let mut ids: Vec<DocId> = Vec::new();
+fn messages(reader: &mut Reader) -> Result<Vec<MailOrigin>> {
+    let mut messages: Vec<MailOrigin> = Vec::new();
     while let Some(record) = reader.next_document()? {
         let Ok(Document { id, .. }) = record else { continue };
-        if ids.last().is_none_or(|message| !id.as_str().starts_with(message.as_str())) {
-            ids.push(id);
+        if messages.last().is_none_or(|message| !id.as_str().starts_with(message.ids[0].as_str())) {
+            messages.extend(reader.mail_origin(&id));
         }
     }
-    Ok(ids)
+    Ok(messages)
 }
 
-async fn refuse_known(remote: &Remote, ids: &[DocId]) -> Result<()> {
-    let mut held = stream::iter(ids).map(|id| remote.document(id, None)).buffered(LOOKUPS_AT_ONCE);
-    while let Some(document) = held.try_next().await? {
+/// What the collection has in the place of a message or an attachment.
+async fn held(remote: &Remote, origin: &MailOrigin) -> Result<Option<Document>> {
+    for id in &origin.ids {
+        if let Some(document) = remote.document(id, None).await? {
+            return Ok(Some(document));
+        }
+    }
+    Ok(None)
+}
+
+async fn refuse_known(remote: &Remote, messages: &[MailOrigin]) -> Result<()> {
+    let mut found = stream::iter(messages).map(|origin| held(remote, origin)).buffered(LOOKUPS_AT_ONCE);
+    while let Some(document) = found.try_next().await? {
         let Some(Document { id, .. }) = document else { continue };
         bail!(
             "{} already has {id}, which is the same message from a file of the same name. Nothing was written.\n\
@@ -92,8 +103,8 @@ pub async fn without_known(
     totals: &mut Totals,
 ) -> Result<Vec<Record>> {
     let look_up = |record: Record| async move {
-        let held = match record.mail_origin {
-            Some(_) => remote.document(&record.document.id, None).await?,
+        let held = match &record.mail_origin {
+            Some(origin) => held(remote, origin).await?,
             None => None,
         };
         anyhow::Ok((record, held))
@@ -104,7 +115,7 @@ pub async fn without_known(
         match held.zip(record.mail_origin.clone()) {
             None => new.push(record),
             Some((held, _)) if covers(&held, &record.document) => totals.known += 1,
-            Some((held, mut origin)) => {
+            Some((held, MailOrigin { record: mut origin, .. })) => {
                 origin.reason = format!(
                     "{} is in the collection with less of its content, and was left as it is to keep its tags; \
                      to read it anew, note its tags, delete it and import it again",

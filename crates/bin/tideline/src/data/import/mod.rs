@@ -9,6 +9,7 @@ mod rejects;
 mod schema;
 mod totals;
 mod unsettled;
+mod written;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;

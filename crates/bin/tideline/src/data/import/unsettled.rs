@@ -3,22 +3,20 @@
 //! Writing a document again would remove the tags that reviewers have given it since. So the progress file
 //! lists the records of each write before it is sent, and a resumed run passes over those that are in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tideline_model::{DocId, ErrorCode, Snapshot};
+use tideline_model::{ErrorCode, Snapshot};
 
 use super::batches::{Record, write_of};
 use super::embed::embed_and_write;
+use super::written::Fingerprint;
 use crate::data::Remote;
 
 /// How long the cluster promises to remember an idempotency key.
 const KEY_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
-
-/// A record's id, and the digest of its document as it was read, before a model gave it a vector.
-pub type Fingerprint = (DocId, String);
 
 /// A write that may or may not have been committed.
 #[derive(Serialize, Deserialize)]
@@ -92,25 +90,4 @@ impl UnsettledWrite {
 
 fn is_reused_key(failure: &tideline_client::Failure) -> bool {
     failure.code() == Some(ErrorCode::Conflict) && failure.to_string().contains("idempotency key")
-}
-
-/// The records that an interrupted run wrote beyond its saved position: for each id, the digests in order.
-#[derive(Default)]
-pub struct Written(BTreeMap<DocId, Vec<String>>);
-
-impl Written {
-    pub fn extend(&mut self, records: Vec<Fingerprint>) {
-        for (id, digest) in records {
-            self.0.entry(id).or_default().push(digest);
-        }
-    }
-
-    /// Whether this record is in already. If it isn't, it is about to replace its document, and so every later
-    /// record with the same id must be written again too.
-    pub fn take(&mut self, (id, digest): &Fingerprint) -> bool {
-        let Some(mut digests) = self.0.remove(id) else { return false };
-        let Some(place) = digests.iter().position(|written| written == digest) else { return false };
-        self.0.insert(id.clone(), digests.split_off(place + 1));
-        true
-    }
 }
