@@ -5,8 +5,8 @@
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    AccessFilter, Change, Digest, DocId, Error, ErrorCode, Patch, PatchByFilter, Result, Search, Snapshot,
-    Write,
+    AccessFilter, Change, Digest, DocId, Error, ErrorCode, Grant, Patch, PatchByFilter, Result, Search,
+    Snapshot, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -80,7 +80,7 @@ impl Node {
     ) -> Result<(Snapshot, u64)> {
         let name = target.key();
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, patch.request));
-        let number = match self.resolve(target.collection, patch).await {
+        let number = match self.resolve(target, patch).await {
             Ok((write, _memory)) => {
                 let count = write.changes.len() as u64;
                 let number = self.commit_write(target, write, key, Vec::new()).await?;
@@ -115,7 +115,13 @@ impl Node {
 
     /// Builds a write with a salted patch for each document that the filter chooses. It also returns the
     /// memory that was reserved for coordinating that write.
-    async fn resolve(&self, collection: &str, patch: PatchByFilter) -> Result<(Write, Vec<Charge>)> {
+    async fn resolve(&self, target: WriteTarget<'_>, patch: PatchByFilter) -> Result<(Write, Vec<Charge>)> {
+        let collection = target.collection;
+        if let Some(snapshot) = patch.listing.snapshot {
+            // Otherwise the count, or the refusal of a hidden document, would tell what that document holds.
+            let grant = Grant { access_filter: target.access_filter.cloned(), ..Grant::EVERYTHING };
+            self.searcher.check_snapshot(collection, snapshot, &grant).await?;
+        }
         let edit = self.collection(collection).await?.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);

@@ -88,6 +88,12 @@ impl<'a> Coordinator<'a> {
         })
     }
 
+    /// The same request's coordinator for the whole of the newest snapshot.
+    pub fn at_newest(&self) -> Self {
+        let collection = self.collection.clone();
+        Self { snapshot: collection.last_write, collection, scope: None, salvage: None, ..*self }
+    }
+
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
         let mut search = self.collection.schema.validate_search(search)?;
         self.scope.clone_from(&search.scope);

@@ -12,6 +12,7 @@ mod coordinator;
 mod counters;
 mod fetch;
 mod health;
+mod hidden;
 mod lookups;
 mod outbox;
 mod past;
@@ -35,8 +36,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tideline_consensus::Log;
 use tideline_model::{
-    AccessFilter, Answer, DocId, Document, Error, ErrorCode, NodeId, Report, ReportResult, Result, Search,
-    ShardId, Snapshot,
+    Answer, DocId, Document, Error, ErrorCode, Grant, NodeId, Report, ReportResult, Result, Search, ShardId,
+    Snapshot,
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -138,14 +139,15 @@ pub struct Options {
     pub request_id: Option<String>,
     /// The client wants to see how the cutoff rose, so nodes report their progress even on short scans.
     pub is_watched: bool,
-    /// The filter that the asker's key forces. The search's own filter must include it already: this
-    /// only keeps the statistics of terms that lie wholly beyond it out of the answer.
-    pub access_filter: Option<AccessFilter>,
+    /// What the asker's key may see, if it is confined. The request must keep to its filter and scopes
+    /// already. This only refuses a snapshot that shows what they hide now, and keeps the statistics of
+    /// terms that lie wholly beyond the filter out of the answer.
+    pub grant: Option<Grant>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false, access_filter: None }
+        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false, grant: None }
     }
 }
 
@@ -225,13 +227,14 @@ impl Searcher {
     ) -> Result<Answer> {
         let tolerates_slow_nodes = self.admission.is_overloaded();
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes, ..Trace::default() };
-        let access_filter = options.access_filter.take();
+        let grant = options.grant.take();
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
+            coordinator.check_snapshot(grant.as_ref()).await?;
             coordinator.salvage = salvage;
-            coordinator.access_filter = access_filter.as_ref();
+            coordinator.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
             coordinator.answer(search).await.inspect(|_| admitted.is_served = true)
         };
         let answer = self.supervise(&trace, options, work).await;
@@ -262,14 +265,16 @@ impl Searcher {
         &self,
         collection: &str,
         report: Report,
-        options: Options,
+        mut options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<ReportResult> {
+        let grant = options.grant.take();
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let work = async {
             // A report takes seconds by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, report.snapshot).await?;
+            coordinator.check_snapshot(grant.as_ref()).await?;
             coordinator.salvage = salvage;
             coordinator.report(report).await
         };

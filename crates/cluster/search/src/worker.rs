@@ -30,7 +30,7 @@ use crate::accounting::{context_for, spent_by};
 use crate::relay::Origin;
 use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
-use crate::{Settings, fetch, past, report, tally};
+use crate::{Settings, fetch, hidden, past, report, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -257,6 +257,9 @@ impl LeafTask {
             }
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await),
             Task::Terms(asked) => encode(&report::count_terms(&worker.env, view, asked).await?),
+            Task::HidesAnyOf(earlier, filter) => {
+                encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
+            }
             Task::Chain => encode(&view.chain()),
             Task::Salvage(query) => {
                 encode(&past::scan_remains(&worker.env, &worker.engine, view, query.clone()).await?)

@@ -60,6 +60,9 @@ pub struct PartCopies {
 pub struct IdBits(#[serde(with = "serde_bytes")] [u8; 16]);
 
 impl IdBits {
+    /// Stands for every id.
+    pub const ALL: Self = Self([u8::MAX; 16]);
+
     pub fn of<'a>(ids: impl IntoIterator<Item = &'a DocId>) -> Self {
         let bit = |id: &DocId| 1 << (Digest::of(id.as_str().as_bytes()).0[31] % 128);
         Self(ids.into_iter().fold(0u128, |bits, id| bits | bit(id)).to_le_bytes())

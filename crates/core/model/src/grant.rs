@@ -151,6 +151,27 @@ impl AccessFilter {
     }
 }
 
+impl Filter {
+    /// The attributes that an access filter tests. It must hold neither `match` nor `related`.
+    pub fn own_attributes(&self) -> BTreeSet<String> {
+        let mut attributes = BTreeSet::new();
+        let mut rest = vec![self];
+        while let Some(filter) = rest.pop() {
+            match filter {
+                Filter::In { attribute, .. }
+                | Filter::Range { attribute, .. }
+                | Filter::Between { attribute, .. }
+                | Filter::Like { attribute, .. }
+                | Filter::Exists(attribute) => _ = attributes.insert(attribute.clone()),
+                Filter::And(parts) | Filter::Or(parts) => rest.extend(parts),
+                Filter::Not(part) => rest.push(part),
+                _ => unreachable!("an access filter tests only a document's own attributes"),
+            }
+        }
+        attributes
+    }
+}
+
 fn needs_index(filter: &Filter) -> bool {
     match filter {
         Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => false,
@@ -184,21 +205,7 @@ impl ValidatedAccessFilter<'_> {
     /// The attributes that the filter tests. Patching any other attribute can't change whether a
     /// document passes.
     pub fn attributes(&self) -> BTreeSet<String> {
-        let mut attributes = BTreeSet::new();
-        let mut rest = vec![&self.filter];
-        while let Some(filter) = rest.pop() {
-            match filter {
-                Filter::In { attribute, .. }
-                | Filter::Range { attribute, .. }
-                | Filter::Between { attribute, .. }
-                | Filter::Like { attribute, .. }
-                | Filter::Exists(attribute) => _ = attributes.insert(attribute.clone()),
-                Filter::And(parts) | Filter::Or(parts) => rest.extend(parts),
-                Filter::Not(part) => rest.push(part),
-                _ => unreachable!("an access filter tests only a document's own attributes"),
-            }
-        }
-        attributes
+        self.filter.own_attributes()
     }
 
     /// Whether the key may see or write this document. The document need not have been validated

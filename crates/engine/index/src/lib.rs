@@ -32,6 +32,7 @@ mod cost;
 mod file_check;
 mod filter;
 mod folder;
+mod hidden;
 mod policy;
 mod purge;
 mod report;

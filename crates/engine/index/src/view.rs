@@ -159,6 +159,24 @@ impl View {
         Ok(views)
     }
 
+    /// Every segment of the shard, whatever the snapshot and the scope see of it.
+    pub(crate) fn all_segments(&self) -> &[Arc<Segment>] {
+        &self.0.segments
+    }
+
+    /// A view that shows just these versions of one of [`Self::all_segments`], with their patches up
+    /// to `snapshot`. Use it only for filtering.
+    pub(crate) fn showing(&self, place: u32, versions: DocSet, snapshot: Snapshot) -> Result<SegmentView> {
+        let segment = self.0.segments[place as usize].clone();
+        Ok(SegmentView {
+            readers: segment.readers()?,
+            visible: Visible::for_filtering(versions),
+            segment,
+            snapshot,
+            max_unfolded_patches: self.0.settings.max_unfolded_patches,
+        })
+    }
+
     /// The number of documents in all segments, visible or not. It is an upper bound on the work of
     /// scanning the view.
     pub fn rows(&self) -> u64 {

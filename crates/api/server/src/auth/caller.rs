@@ -165,6 +165,11 @@ impl Caller {
         self.grant().access_filter.as_ref()
     }
 
+    /// The key's grant, if a filter or scopes confine it. Every search and report must be given this.
+    pub fn confinement(&self) -> Option<Grant> {
+        Some(self.grant()).filter(|grant| grant.is_confined()).cloned()
+    }
+
     /// Prefixes a request id with the key's name, so that no key can cancel another key's search or
     /// learn that it exists.
     pub fn scoped(&self, request_id: &str) -> String {

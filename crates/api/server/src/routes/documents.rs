@@ -139,11 +139,14 @@ pub async fn read_by_query(
 /// doesn't exist.
 async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> HandlerResult {
     let asked = snapshot.map(Snapshot);
-    let scopes = caller.grant().scopes.as_ref();
+    let grant = caller.grant();
+    if let Some(asked) = asked {
+        app.node.searcher.check_snapshot(name, asked, grant).await?;
+    }
     let (snapshot, document) = match (app.node.searcher.document(name, id.clone(), asked).await, asked) {
-        // The purged document may have been in a scope that this key must not know of. It counts
-        // as absent here, and `check_unpurged` below decides by the key's own scopes.
-        (Err(error), Some(asked)) if error.code == ErrorCode::SnapshotPurged && scopes.is_some() => {
+        // The purged document may be one that this key must not know of. It counts as absent here,
+        // and `check_unpurged` below decides by the key's own scopes.
+        (Err(error), Some(asked)) if error.code == ErrorCode::SnapshotPurged && grant.is_confined() => {
             (asked, None)
         }
         (found, _) => found?,
@@ -153,8 +156,8 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
     let access_filter = access_filter.map(|access_filter| access_filter.validate(&schema)).transpose()?;
     let document =
         document.filter(|document| access_filter.is_none_or(|access_filter| access_filter.allows(document)));
-    if let (None, Some(asked), Some(scopes)) = (&document, asked, scopes) {
-        check_unpurged(app, name, &schema, scopes, asked).await?;
+    if let (None, Some(asked), true) = (&document, asked, grant.is_confined()) {
+        check_unpurged(app, name, &schema, grant.scopes.as_ref(), asked).await?;
     }
     let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
     let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
@@ -167,21 +170,24 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
     ))
 }
 
-/// Fails with `snapshot_purged` if a search in one of `scopes` would. It deliberately does not take
-/// the id that was asked for, so that its result can't reveal which documents were purged from
-/// other scopes.
+/// Fails with `snapshot_purged` if a search in one of `scopes` would, or without scopes, a search of
+/// the whole collection. It deliberately does not take the id that was asked for, so that its result
+/// can't reveal which hidden documents were purged.
 async fn check_unpurged(
     app: &App,
     name: &str,
     schema: &Schema,
-    scopes: &BTreeSet<Value>,
+    scopes: Option<&BTreeSet<Value>>,
     snapshot: Snapshot,
 ) -> Result<()> {
+    let listing = Search { snapshot: Some(snapshot), ..Search::top(1, Ranking::Listing) };
+    let Some(scopes) = scopes else {
+        return app.node.searcher.search(name, listing, Options::default()).await.map(drop);
+    };
     let Some((attribute, kind)) = schema.scoped_by() else { return Ok(()) };
     for value in scopes.iter().filter(|value| value.kind() == kind) {
         let scope = Some(Scope { attribute: attribute.to_owned(), value: value.clone() });
-        let listing = Search { scope, snapshot: Some(snapshot), ..Search::top(1, Ranking::Listing) };
-        app.node.searcher.search(name, listing, Options::default()).await?;
+        app.node.searcher.search(name, Search { scope, ..listing.clone() }, Options::default()).await?;
     }
     Ok(())
 }

@@ -58,7 +58,8 @@ async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: 
     let body = app.shed_search(body).await?;
     let ((timeout, report, request), _share) = app.other_bodies.read(body, read).await?;
     caller.grant().check_scope(report.scope.as_ref())?;
-    let options = Options { timeout: timeout.unwrap_or(Options::default().timeout), ..Options::default() };
+    let timeout = timeout.unwrap_or(Options::default().timeout);
+    let options = Options { timeout, grant: caller.confinement(), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
     let key = app.node.signer.key().await?;
     let findings = request.findings(&report, reported.figures);

@@ -54,7 +54,7 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
     let timeout = check_timeout(timeout_ms)?.unwrap_or(Options::default().timeout);
-    let options = Options { timeout, ..Options::default() };
+    let options = Options { timeout, grant: caller.confinement(), ..Options::default() };
     match asked {
         OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, options).await,
         OriginalRequest::Report(asked) => {

@@ -76,7 +76,7 @@ pub async fn search(
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let include = search.include;
-    let options = Options { timeout, request_id, is_watched, access_filter: caller.forced_filter().cloned() };
+    let options = Options { timeout, request_id, is_watched, grant: caller.confinement() };
     let _candidates = app.responses.reserve(&search)?;
     let mut answer = app.node.searcher.search(&name, search, options).await?;
     if asked.profile {

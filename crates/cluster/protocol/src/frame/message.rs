@@ -102,6 +102,9 @@ pub enum Task {
     Presence(Option<Filter>),
     /// Answered with the number of changes to the shard in the write whose number is the request's snapshot.
     WriteSize,
+    /// Answered with whether this access filter hides, at the request's snapshot, a document that it showed at
+    /// this earlier one. A program from before version 4 drops the request, and another replica is asked.
+    HidesAnyOf(Snapshot, Filter),
 }
 
 /// What a request says about one particular shard.

@@ -67,6 +67,11 @@ pub(crate) struct Visible {
 }
 
 impl Visible {
+    /// Any set of documents, without the totals that statistics would need.
+    pub fn for_filtering(set: DocSet) -> Self {
+        Self { documents: set.len(), tokens: 0, ordinals: set.bounds(), removals: None, set }
+    }
+
     fn hide(&mut self, rows: &Rows, ordinal: u32) {
         assert!(self.set.contains(ordinal), "a version is removed once");
         self.set.remove(ordinal);

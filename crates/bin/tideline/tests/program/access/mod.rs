@@ -5,6 +5,7 @@ mod access_filter;
 mod audit;
 mod commands;
 mod http2;
+mod old_snapshots;
 mod patches;
 mod peers;
 mod relatives;

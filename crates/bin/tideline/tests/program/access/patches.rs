@@ -38,7 +38,7 @@ async fn a_patch_neither_reaches_past_the_filter_nor_moves_a_document_out_of_it(
     assert_eq!(ids_of(&secure, &secure.root, json!({"eq": {"matter": "m3"}})).await, ["a"]);
 
     // Another key's patches swap which of the two documents passes the filter. The old snapshot
-    // still shows the key its old document.
+    // would show the key its old document, and so is refused.
     secure.ok(&secure.root, WRITE, moving("a", "m2")).await;
     secure.ok(&secure.root, WRITE, moving("b", "m1")).await;
     assert_eq!(ids_of(&secure, &key, Value::Null).await, ["b"]);
@@ -47,7 +47,7 @@ async fn a_patch_neither_reaches_past_the_filter_nor_moves_a_document_out_of_it(
     };
     assert_eq!(
         (fetch("a".into()).await, fetch(format!("a?snapshot={}", patched["snapshot"])).await),
-        (404, 200)
+        (404, 403)
     );
     let stale = json!({"filter": everything, "snapshot": patched["snapshot"], "set": {"matter": "m1"}});
     assert_eq!(secure.send(&key, PATCH, stale).await.status, 403);

@@ -10,12 +10,12 @@
 mod columns;
 mod log;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_model::{Edit, Operation, Result, Snapshot, Value};
-use tideline_postings::DROPPED;
+use tideline_postings::{DROPPED, DocSet};
 
 use columns::Cache;
 pub(crate) use columns::PatchedColumns;
@@ -88,6 +88,16 @@ impl PatchLog {
             let value = Operation::apply_all(attributes.remove(&name), operations.iter().map(Arc::as_ref));
             attributes.extend(value.map(|value| (name, value)));
         }
+    }
+
+    /// The documents in which a write above `after` and up to `through` has patched one of these
+    /// attributes.
+    pub fn patched_between(&self, names: &BTreeSet<String>, after: Snapshot, through: Snapshot) -> DocSet {
+        let named = self.attributes().into_iter().filter(|(name, _)| names.contains(name));
+        named.fold(DocSet::default(), |all, (_, attribute)| {
+            let log = attribute.log.lock();
+            all.or(&log.changed_between(log.seen_at(after), log.seen_at(through)))
+        })
     }
 
     pub fn heap_bytes(&self) -> u64 {

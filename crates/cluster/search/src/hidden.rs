@@ -1,0 +1,89 @@
+//! Keeps old snapshots from showing an API key what its filter or scopes hide from it now.
+//!
+//! An answer depends on its snapshot alone, so such a document can't just be left out. The key is refused
+//! the whole snapshot instead. The verdict depends only on the key and the snapshot. If it depended on the
+//! query, the id or the scope as well, the refusal would say what the hidden document holds.
+
+use tideline_index::View;
+use tideline_model::{Error, ErrorCode, Filter, Grant, Result, Snapshot};
+use tideline_postings::Pacer;
+use tideline_protocol::Task;
+use tideline_runtime::Env;
+use tideline_state::{ClusterState, IdBits};
+
+use crate::coordinator::Coordinator;
+use crate::trace::Trace;
+use crate::turns::in_turns;
+use crate::{Options, Searcher};
+
+impl Searcher {
+    /// Fails with `forbidden` if `snapshot` would show a key with this grant something that is hidden from it
+    /// now. Searches and reports check this themselves, by [`Options::grant`].
+    pub async fn check_snapshot(&self, collection: &str, snapshot: Snapshot, grant: &Grant) -> Result<()> {
+        if !grant.is_confined() {
+            return Ok(());
+        }
+        let trace = Trace::default();
+        let work = async {
+            Coordinator::begin(self, &trace, collection, Some(snapshot))
+                .await?
+                .check_snapshot(Some(grant))
+                .await
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// Whether a validated access filter hides, at the newest snapshot in `cluster_state`, a document that it
+    /// showed at `earlier`.
+    pub async fn hides_any_of(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &str,
+        earlier: Snapshot,
+        filter: &Filter,
+    ) -> Result<bool> {
+        let trace = Trace::default();
+        let work = async {
+            let present = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
+            present.hides_any_of(earlier, filter).await
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
+}
+
+impl Coordinator<'_> {
+    /// See [`Searcher::check_snapshot`]. This must end before any other round begins, since even the way in
+    /// which one fails could depend on the hidden document.
+    pub async fn check_snapshot(&self, grant: Option<&Grant>) -> Result<()> {
+        let Some(grant) = grant.filter(|_| self.snapshot < self.collection.last_write) else { return Ok(()) };
+        let schema = &self.collection.schema;
+        let Some(access_filter) = grant.access_filter_in(schema)? else { return Ok(()) };
+        if !self.at_newest().hides_any_of(self.snapshot, &access_filter.validated_filter(schema)?).await? {
+            return Ok(());
+        }
+        let message = format!(
+            "snapshot {} shows a document that has since been hidden from this key; start again at the newest",
+            self.snapshot
+        );
+        Err(Error::new(ErrorCode::Forbidden, message))
+    }
+
+    /// A shard is not asked if the log shows that its writes since have only patched other attributes.
+    async fn hides_any_of(&self, earlier: Snapshot, filter: &Filter) -> Result<bool> {
+        let attributes = filter.own_attributes();
+        let changed = self.every_shard().zip(&self.collection.shards).filter_map(|(asked, shard)| {
+            shard.may_have_changed(IdBits::ALL, Some(&attributes), earlier).then_some(asked)
+        });
+        let changed = Vec::from_iter(changed);
+        if changed.is_empty() {
+            return Ok(false);
+        }
+        let task = Task::HidesAnyOf(earlier, filter.clone());
+        Ok(self.gather::<bool>(&task, changed.into_iter()).await?.into_values().any(|hides| hides))
+    }
+}
+
+/// Does a shard's part of the check.
+pub(crate) async fn hides_any_of(env: &Env, view: View, earlier: Snapshot, filter: Filter) -> Result<bool> {
+    in_turns(env, async move { view.hides_any_of(earlier, &filter, &mut Pacer::default()).await }).await
+}

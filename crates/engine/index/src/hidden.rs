@@ -1,0 +1,78 @@
+//! Finds out whether an old snapshot would show an API key something that its filter hides now.
+//!
+//! Only the documents that have been replaced since, or patched in an attribute that the filter tests, can
+//! differ. The segments' logs list those, so the work grows with the changes and not with the shard.
+
+use std::collections::BTreeMap;
+
+use tideline_model::{Filter, Result, Snapshot};
+use tideline_postings::{DocSet, Pacer};
+
+use crate::{View, purge};
+
+/// The effort of looking an id up in one segment, in the units of [`Pacer::spend`].
+const LOOK_UP_EFFORT: usize = 20;
+
+impl View {
+    /// Whether a version that passed `filter` at the snapshot `earlier` is hidden at this view's. It is if it
+    /// has been patched so that it fails, or if its document's last version fails. A deleted version is judged
+    /// as it was in the end, so deleting a hidden document doesn't expose it. `filter` tests only attributes.
+    ///
+    /// Purged versions are left out, since no snapshot shows them any more.
+    pub async fn hides_any_of(&self, earlier: Snapshot, filter: &Filter, pace: &mut Pacer) -> Result<bool> {
+        let segments = self.all_segments();
+        let now = self.snapshot();
+        let attributes = filter.own_attributes();
+        let mut to_judge = BTreeMap::<u32, Vec<u32>>::new();
+        for (place, segment) in (0..).zip(segments) {
+            let removed = segment.removals.between(earlier, now).into_iter().map(|(_, ordinal)| ordinal);
+            let removed: DocSet = removed.collect();
+            let changed = segment.patch_log.patched_between(&attributes, earlier, now).or(&removed);
+            let existed = changed.iter().filter(|&ordinal| segment.rows.number(ordinal) <= earlier).collect();
+            for ordinal in self.passing_at(place, existed, earlier, filter, pace).await?.iter() {
+                pace.spend(LOOK_UP_EFFORT * segments.len()).await;
+                let id = segment.rows.id(ordinal);
+                if purge::is_purged_after(segments, id, earlier) {
+                    continue;
+                }
+                to_judge.entry(place).or_default().push(ordinal);
+                if removed.contains(ordinal) {
+                    let (place, ordinal) = self.last_version_of(id).unwrap_or((place, ordinal));
+                    to_judge.entry(place).or_default().push(ordinal);
+                }
+            }
+        }
+        for (place, ordinals) in to_judge {
+            let versions: DocSet = ordinals.into_iter().collect();
+            let count = versions.len();
+            if self.passing_at(place, versions, now, filter, pace).await?.len() < count {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The segment and the ordinal of the id's last version up to the snapshot, even if that has been deleted.
+    fn last_version_of(&self, id: &str) -> Option<(u32, u32)> {
+        let segments = self.all_segments();
+        let versions = purge::supersessions(segments, id).filter(|&(number, place, ordinal)| {
+            number <= self.snapshot() && segments[place as usize].rows.is_upsert(ordinal)
+        });
+        versions.max().map(|(_, place, ordinal)| (place, ordinal))
+    }
+
+    /// Those of a segment's `versions` that pass the filter with the patches that they had at `snapshot`.
+    async fn passing_at(
+        &self,
+        place: u32,
+        versions: DocSet,
+        snapshot: Snapshot,
+        filter: &Filter,
+        pace: &mut Pacer,
+    ) -> Result<DocSet> {
+        if versions.is_empty() {
+            return Ok(versions);
+        }
+        self.showing(place, versions, snapshot)?.passing_in_steps(Some(filter), pace).await
+    }
+}
