@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use crate::audit::AuditLog;
+pub use crate::auth::AllowedHosts;
 use crate::body::BodyMemory;
 pub use crate::listener::Listener;
 use crate::metrics::Metrics;
@@ -41,6 +42,7 @@ struct App {
     name: String,
     node: Arc<Node>,
     models: EmbeddingModels,
+    allowed_hosts: AllowedHosts,
     root_key_hash: Option<Digest>,
     monitor_key_hash: Option<Digest>,
     audit: Option<AuditLog>,
@@ -58,6 +60,7 @@ struct App {
 /// Where the server listens, and how it authenticates and logs requests.
 pub struct HttpOptions {
     pub listener: Listener,
+    pub allowed_hosts: AllowedHosts,
     /// If this is set, every request needs an API key.
     pub root_key_hash: Option<Digest>,
     pub monitor_key_hash: Option<Digest>,
@@ -73,7 +76,7 @@ pub async fn serve(
     models: EmbeddingModels,
     stop: impl Future<Output = ()>,
 ) {
-    let HttpOptions { listener, root_key_hash, monitor_key_hash, audit } = options;
+    let HttpOptions { listener, allowed_hosts, root_key_hash, monitor_key_hash, audit } = options;
     let tasks = TaskTracker::new();
     let stopping = CancellationToken::new();
     let env = node.env.clone();
@@ -83,6 +86,7 @@ pub async fn serve(
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         node,
         models,
+        allowed_hosts,
         root_key_hash,
         monitor_key_hash,
         audit,

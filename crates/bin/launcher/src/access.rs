@@ -28,6 +28,11 @@ pub struct Access {
     /// anything
     #[arg(long, env = "TIDELINE_INSECURE")]
     pub insecure: bool,
+    /// Without API keys: the other names under which the node is reached, such as a proxy's. Its own
+    /// name, `localhost` and IP addresses are always allowed
+    #[arg(long, env = "TIDELINE_ALLOWED_HOSTS", value_name = "NAMES", value_delimiter = ',')]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_hosts: Vec<String>,
 }
 
 impl Access {
@@ -40,6 +45,11 @@ impl Access {
             tls_key: self.tls_key.or(other.tls_key),
             audit: self.audit.or(other.audit),
             insecure: self.insecure || other.insecure,
+            allowed_hosts: if self.allowed_hosts.is_empty() {
+                other.allowed_hosts
+            } else {
+                self.allowed_hosts
+            },
         }
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use tideline_launcher::Access;
 use tideline_model::Digest;
-use tideline_server::{AuditLog, HttpOptions, Listener};
+use tideline_server::{AllowedHosts, AuditLog, HttpOptions, Listener};
 
 /// Binds `listen` and applies the access settings. If those name no folder for the audit log, it
 /// goes in `home`.
@@ -38,7 +38,8 @@ pub async fn open(listen: &str, access: Access, home: &Path) -> Result<HttpOptio
 
     let audit = access.audit.or_else(|| has_keys.then(|| home.join("audit")));
     let audit = audit.map(|at| AuditLog::open(&at).with_context(|| format!("can't open {}", at.display())));
-    Ok(HttpOptions { listener, root_key_hash, monitor_key_hash, audit: audit.transpose()? })
+    let allowed_hosts = AllowedHosts { own: vec![listen.to_owned()], configured: access.allowed_hosts };
+    Ok(HttpOptions { listener, allowed_hosts, root_key_hash, monitor_key_hash, audit: audit.transpose()? })
 }
 
 /// Parses the hash of a key. The error doesn't quote the value, in case someone gave the secret

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use tideline_api::{Secret, USER_HEADER};
 use tideline_model::{AccessFilter, AccessRole, Error, ErrorCode, Grant, Result};
@@ -39,14 +40,15 @@ impl Caller {
 
     /// Finds the caller by the request's bearer token. It trusts this node's copy of the cluster
     /// state, which may not know yet that the key is revoked. [`Self::confirm`] rules that out.
-    pub(super) async fn identify(app: &App, headers: &HeaderMap) -> Result<Self> {
+    pub(super) async fn identify(app: &App, request: &mut Request) -> Result<Self> {
         let cluster_state = app.node.log.cluster_state();
         if app.root_key_hash.is_none() && !cluster_state.has_had_api_keys() {
+            app.allowed_hosts.check(request.uri(), request.headers())?;
             return Ok(Self::Anyone);
         }
         // Only hashes are compared, so the time that a comparison takes reveals nothing about a
         // secret.
-        let hash = bearer(headers).ok_or_else(key_needed)?.hash();
+        let hash = bearer(request.headers()).ok_or_else(key_needed)?.hash();
         if app.root_key_hash == Some(hash) {
             return Ok(Self::Root);
         }

@@ -7,6 +7,7 @@
 //! key is checked again before the response is sent. By then the local state is as new as the
 //! search's own read.
 
+mod browsers;
 mod caller;
 mod permissions;
 
@@ -24,6 +25,7 @@ use tideline_scheduler::{Phase, RequestContext, timed};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ObjectBuilder, Required, Type};
 
+pub use browsers::AllowedHosts;
 pub use caller::Caller;
 use caller::{MAX_USER_BYTES, user_in};
 use permissions::{Permission, is_search, required_permission};
@@ -76,7 +78,7 @@ pub async fn authorize(
     if permission == Permission::Nothing {
         return next.run(request).await;
     }
-    let caller = match Caller::identify(&app, request.headers()).await {
+    let caller = match Caller::identify(&app, &mut request).await {
         Ok(caller) => caller,
         Err(error) => return refuse(request, error).await,
     };

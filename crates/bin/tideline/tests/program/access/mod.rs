@@ -3,6 +3,7 @@
 
 mod access_filter;
 mod audit;
+mod browsers;
 mod commands;
 mod http2;
 mod old_snapshots;
