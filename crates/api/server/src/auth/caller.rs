@@ -97,7 +97,10 @@ impl Caller {
                 matches!(self, Self::Monitor) || grant.sees_everything(),
                 "the monitor key, or a key for all collections with no filter",
             ),
-            Permission::ClusterAdmin => (*grant == EVERYTHING, "an admin key for all collections"),
+            Permission::ClusterAdmin => (
+                grant.role == AccessRole::Admin && grant.sees_everything(),
+                "an admin key for all collections",
+            ),
         };
         if is_met { Ok(()) } else { Err(Error::new(ErrorCode::Forbidden, format!("this takes {needed}"))) }
     }

@@ -85,3 +85,12 @@ async fn a_request_that_was_held_open_does_not_outlast_its_key() {
     assert!(response.contains("401 Unauthorized"), "{response}");
     assert!(client.keys().await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn an_admin_of_all_collections_revokes_keys_whatever_its_weight() {
+    let secure = SecureCluster::start(1).await;
+    let admin = secure.key("heavy", json!({"role": "admin", "weight": 4})).await;
+    let writer = secure.key("writer", json!({"role": "write", "weight": 4})).await;
+    assert_eq!(secure.send(&writer, "DELETE /v1/keys/heavy", json!({})).await.status, 403);
+    secure.ok(&admin, "DELETE /v1/keys/writer", json!({})).await;
+}
