@@ -28,6 +28,7 @@ use tokio_util::task::TaskTracker;
 
 pub use crate::audit::AuditLog;
 pub use crate::auth::AllowedHosts;
+use crate::auth::KeyHistory;
 use crate::body::BodyMemory;
 pub use crate::listener::Listener;
 use crate::metrics::Metrics;
@@ -43,6 +44,7 @@ struct App {
     node: Arc<Node>,
     models: EmbeddingModels,
     allowed_hosts: AllowedHosts,
+    key_history: KeyHistory,
     root_key_hash: Option<Digest>,
     monitor_key_hash: Option<Digest>,
     audit: Option<AuditLog>,
@@ -84,6 +86,7 @@ pub async fn serve(
     let app = Arc::new(App {
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
+        key_history: KeyHistory::load(&node).await,
         node,
         models,
         allowed_hosts,
@@ -98,6 +101,7 @@ pub async fn serve(
     });
     tokio::select! {
         never = listener.serve(routes::router(app.clone()), &tasks, &stopping, &env.failures) => never,
+        never = app.key_history.keep_up(&app.node) => never,
         () = stop => drop(listener),
     }
     tracing::info!("stopping once the running requests have ended");

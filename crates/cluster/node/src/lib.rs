@@ -62,6 +62,8 @@ pub struct Node {
     pub searcher: Arc<Searcher>,
     pub engine: Engine,
     pub signer: Arc<ReceiptSigner>,
+    /// Holds the few files that must survive the loss of the node's data.
+    pub bootstrap_disk: Arc<dyn Disk>,
 }
 
 impl Node {
@@ -78,7 +80,7 @@ impl Node {
             settings: settings.log,
         };
         let log = Log::start(env.clone(), network.clone(), log_config);
-        let signer = ReceiptSigner::start(env.clone(), bootstrap_disk, log.clone(), network.me());
+        let signer = ReceiptSigner::start(env.clone(), bootstrap_disk.clone(), log.clone(), network.me());
         let replication = Replication::start(env.clone(), network.clone(), log.clone(), settings.replication);
         let searcher = Searcher::start(
             env.clone(),
@@ -88,7 +90,7 @@ impl Node {
             engine.clone(),
             settings.search,
         );
-        Arc::new(Node { env, log, replication, searcher, engine, signer })
+        Arc::new(Node { env, log, replication, searcher, engine, signer, bootstrap_disk })
     }
 
     /// Whether every replica on this node is serving, and the node votes if it is a voter.

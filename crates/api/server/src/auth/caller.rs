@@ -40,12 +40,16 @@ impl Caller {
 
     /// Finds the caller by the request's bearer token. It trusts this node's copy of the cluster
     /// state, which may not know yet that the key is revoked. [`Self::confirm`] rules that out.
-    pub(super) async fn identify(app: &App, request: &mut Request) -> Result<Self> {
-        let cluster_state = app.node.log.cluster_state();
-        if app.root_key_hash.is_none() && !cluster_state.has_had_api_keys() {
+    pub(super) async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Self> {
+        let is_open = || app.root_key_hash.is_none() && !app.node.log.cluster_state().has_had_api_keys();
+        if is_open() {
+            app.key_history.catch_up_for(&app.node, route).await?;
+        }
+        if is_open() {
             app.allowed_hosts.check(request.uri(), request.headers())?;
             return Ok(Self::Anyone);
         }
+        let cluster_state = app.node.log.cluster_state();
         // Only hashes are compared, so the time that a comparison takes reveals nothing about a
         // secret.
         let hash = bearer(request.headers()).ok_or_else(key_needed)?.hash();

@@ -9,6 +9,7 @@
 
 mod browsers;
 mod caller;
+mod keyless;
 mod permissions;
 
 use std::net::SocketAddr;
@@ -28,6 +29,7 @@ use utoipa::openapi::{ObjectBuilder, Required, Type};
 pub use browsers::AllowedHosts;
 pub use caller::Caller;
 use caller::{MAX_USER_BYTES, user_in};
+pub use keyless::KeyHistory;
 use permissions::{Permission, is_search, required_permission};
 
 use crate::App;
@@ -78,7 +80,7 @@ pub async fn authorize(
     if permission == Permission::Nothing {
         return next.run(request).await;
     }
-    let caller = match Caller::identify(&app, &mut request).await {
+    let caller = match Caller::identify(&app, route.as_str(), &mut request).await {
         Ok(caller) => caller,
         Err(error) => return refuse(request, error).await,
     };

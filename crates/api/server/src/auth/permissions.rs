@@ -51,3 +51,9 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         _ => Permission::ClusterAdmin,
     }
 }
+
+/// Whether an operator needs the route to see or mend a cluster that has no quorum.
+pub fn needs_no_quorum(route: &str) -> bool {
+    required_permission("GET", route) == Permission::Overview
+        || matches!(route, "/v1/cluster/force-recovery" | "/v1/whoami")
+}

@@ -13,6 +13,7 @@ mod relatives;
 mod reports;
 mod revocation;
 mod scopes;
+mod starting;
 mod table;
 mod users;
 

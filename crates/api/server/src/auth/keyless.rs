@@ -1,0 +1,65 @@
+//! Decides whether a node that has no root key may let callers in without a key.
+//!
+//! It may only if the cluster has never had keys. A node that has just started can't tell, because its copy of
+//! the cluster state is empty or old, so its callers wait until it has read the log. The routes that must work
+//! without a quorum can't wait. They go by the file `had-api-keys` on the node's bootstrap disk, which is
+//! written as soon as the node learns of a key.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tideline_model::{Error, Result};
+use tideline_node::Node;
+
+use super::permissions::{is_search, needs_no_quorum};
+
+const MARK: &str = "had-api-keys";
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// What a node knows of whether its cluster has had API keys, besides its cluster state.
+pub struct KeyHistory {
+    /// Whether the node had the mark when it started. A mark that can't be read counts too.
+    is_marked: bool,
+    has_read_log: AtomicBool,
+}
+
+impl KeyHistory {
+    pub async fn load(node: &Node) -> Self {
+        let disk = node.bootstrap_disk.clone();
+        let mark = node.env.blocking(move || disk.read(MARK)).await;
+        Self { is_marked: !matches!(mark, Ok(None)), has_read_log: AtomicBool::new(false) }
+    }
+
+    /// Returns once the node's cluster state can be trusted to say whether `route` needs a key. A search need not
+    /// wait, because it reads the log itself and its caller is checked again afterwards.
+    pub(super) async fn catch_up_for(&self, node: &Node, route: &str) -> Result<()> {
+        let is_known = self.has_read_log.load(Ordering::Acquire);
+        if is_known || is_search(route) || needs_no_quorum(route) && !self.is_marked {
+            return Ok(());
+        }
+        self.read_log(node).await
+    }
+
+    async fn read_log(&self, node: &Node) -> Result<()> {
+        node.log.read_index().await?;
+        self.has_read_log.store(true, Ordering::Release);
+        Ok(())
+    }
+
+    /// Reads the log once, and then writes the mark when the cluster has a key.
+    pub async fn keep_up(&self, node: &Node) -> ! {
+        while self.read_log(node).await.is_err() {
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        _ = node.log.changes().wait_for(|cluster_state| cluster_state.has_had_api_keys()).await;
+        while !self.is_marked {
+            let disk = node.bootstrap_disk.clone();
+            match node.env.blocking(move || disk.replace(MARK, &[])).await {
+                Ok(()) => break,
+                Err(error) => node.env.failures.report("mark_api_keys", &Error::disk(MARK, &error)),
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        std::future::pending().await
+    }
+}

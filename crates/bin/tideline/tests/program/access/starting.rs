@@ -1,0 +1,67 @@
+//! Checks who may use a node that has started but has not yet heard from the log.
+
+use std::fs;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::json;
+
+use super::SecureCluster;
+use crate::support::{cluster_of, eventually};
+
+const FORCE_RECOVERY: &str = "POST /v1/cluster/force-recovery";
+
+/// Restarts the third node while the other two are paused, and waits until it listens.
+async fn restart_alone(secure: &mut SecureCluster) {
+    secure.cluster.kill(2);
+    secure.cluster.pause(0);
+    secure.cluster.pause(1);
+    secure.cluster.restart(2).unwrap();
+    let url = format!("{}/livez", secure.cluster.nodes()[2].url);
+    eventually("the node to listen", || async { secure.http.get(&url).send().await.ok() }).await;
+}
+
+#[tokio::test]
+async fn a_node_without_its_root_key_is_closed_even_before_it_has_heard_from_the_log() {
+    let mut secure = SecureCluster::start(3).await;
+    secure.key("ada", json!({"role": "read"})).await;
+    secure.ok(&secure.root, "PUT /v1/collections/cases/holds/x", json!({})).await;
+    let home = secure.folder.path().join("n3");
+    eventually("the mark", || async { home.join("marks/had-api-keys").exists().then_some(()) }).await;
+    let config = fs::read_to_string(home.join("node.toml")).unwrap();
+    let kept: String = config.split_inclusive('\n').filter(|line| !line.contains("_key_hash")).collect();
+    fs::write(home.join("node.toml"), kept).unwrap();
+    restart_alone(&mut secure).await;
+
+    let requests = [
+        "GET /v1/collections/cases/documents/a",
+        "POST /v1/collections/cases/search",
+        "DELETE /v1/collections/cases/holds/x",
+        "GET /v1/cluster",
+        FORCE_RECOVERY,
+    ];
+    let body = json!({});
+    let knocks = join_all(requests.map(|request| secure.send_to(2, "", request, &body)));
+    let wake = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        secure.cluster.resume(0);
+        secure.cluster.resume(1);
+    };
+    for (raw, request) in tokio::join!(knocks, wake).0.iter().zip(requests) {
+        assert!([401, 503].contains(&raw.status), "{request}: {}", raw.body);
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_that_never_had_keys_can_be_seen_and_recovered_without_a_quorum() {
+    let (_folder, mut cluster) = cluster_of(3).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.restart(0).unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for request in ["GET /v1/cluster", "GET /metrics", FORCE_RECOVERY] {
+        let (method, path) = request.split_once(' ').unwrap();
+        let url = format!("{}{path}", cluster.nodes()[0].url);
+        let send = || async { http.request(method.parse().unwrap(), &url).send().await.ok() };
+        assert_eq!(eventually("the node to listen", send).await.status(), 200, "{request}");
+    }
+}
