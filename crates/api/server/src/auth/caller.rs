@@ -10,7 +10,8 @@ use tideline_model::{AccessFilter, AccessRole, Error, ErrorCode, Grant, Result};
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState};
 
-use super::permissions::Permission;
+use super::deadline::{KeyWait, read_log_for_search};
+use super::permissions::{Permission, is_search};
 use crate::App;
 
 pub(super) const MAX_USER_BYTES: usize = 256;
@@ -41,6 +42,7 @@ impl Caller {
     /// Finds the caller by the request's bearer token. It trusts this node's copy of the cluster
     /// state, which may not know yet that the key is revoked. [`Self::confirm`] rules that out.
     pub(super) async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Self> {
+        request.extensions_mut().insert(KeyWait::default());
         let is_open = || app.root_key_hash.is_none() && !app.node.log.cluster_state().has_had_api_keys();
         if is_open() {
             app.key_history.catch_up_for(&app.node, route).await?;
@@ -61,6 +63,8 @@ impl Caller {
         }
         let cluster_state = if cluster_state.api_key(hash).is_some() {
             cluster_state
+        } else if is_search(route) {
+            read_log_for_search(app, request).await?
         } else {
             app.node.log.read_index().await?
         };

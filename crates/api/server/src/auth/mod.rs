@@ -9,6 +9,7 @@
 
 mod browsers;
 mod caller;
+mod deadline;
 mod keyless;
 mod permissions;
 
@@ -29,6 +30,7 @@ use utoipa::openapi::{ObjectBuilder, Required, Type};
 pub use browsers::AllowedHosts;
 pub use caller::Caller;
 use caller::{MAX_USER_BYTES, user_in};
+pub use deadline::KeyWait;
 pub use keyless::KeyHistory;
 use permissions::{Permission, is_search, required_permission};
 

@@ -19,7 +19,11 @@ pub enum Permission {
 /// Whether the route is read-only and brings the cluster state up to date itself. The key of such a
 /// request is confirmed after the handler, not before.
 pub fn is_search(route: &str) -> bool {
-    matches!(route.strip_prefix("/v1/collections/{name}/"), Some("search" | "explain" | "terms" | "embed"))
+    route == "/v1/rerun"
+        || matches!(
+            route.strip_prefix("/v1/collections/{name}/"),
+            Some("search" | "explain" | "terms" | "embed")
+        )
 }
 
 /// The permission that a route requires. A route that is not listed requires a cluster admin, so

@@ -6,6 +6,7 @@ use axum::extract::State;
 use tideline_api::{EmbedRequest, EmbedResponse, TextRole, Vector, parse};
 use tideline_model::Result;
 use tideline_scheduler::{Phase, timed};
+use tideline_state::ClusterState;
 
 use super::Shared;
 use crate::App;
@@ -26,20 +27,22 @@ pub async fn embed(
     body: Body,
 ) -> HandlerResult {
     let (EmbedRequest { texts, role }, _share) = app.other_bodies.read(body, parse).await?;
-    let (model, vectors) = embed_for(&app, &caller, &name, &texts, role).await?;
+    let cluster_state = app.node.log.read_index().await?;
+    let (model, vectors) = embed_for(&app, &caller, &cluster_state, &name, &texts, role).await?;
     Ok(json(&EmbedResponse { model, vectors: vectors.into_iter().map(Vector::Packed).collect() }))
 }
 
 /// Embeds texts for a collection. Returns the name of its model, and one vector for each text.
+/// `cluster_state` must come from a read of the log.
 pub async fn embed_for(
     app: &App,
     caller: &Caller,
+    cluster_state: &ClusterState,
     collection: &str,
     texts: &[String],
     role: TextRole,
 ) -> Result<(String, Vec<Vec<f32>>)> {
-    let cluster_state = app.node.log.read_index().await?;
-    caller.is_valid_in(&cluster_state)?;
+    caller.is_valid_in(cluster_state)?;
     let schema = &cluster_state.collection(collection)?.schema;
     let vectors = timed(Phase::Embed, app.models.embed(schema, texts, role)).await?;
     Ok((schema.model.clone().unwrap_or_default(), vectors))

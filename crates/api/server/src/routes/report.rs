@@ -13,7 +13,7 @@ use tideline_search::Options;
 
 use super::Shared;
 use crate::App;
-use crate::auth::Caller;
+use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
 use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
 
@@ -26,10 +26,11 @@ use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
 pub async fn explain(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(waited): Extension<KeyWait>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    report(&app, caller, &name, ReceiptKind::Explain, body).await
+    report(&app, caller, waited, &name, ReceiptKind::Explain, body).await
 }
 
 /// Report on a list of search terms
@@ -41,13 +42,21 @@ pub async fn explain(
 pub async fn terms(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(waited): Extension<KeyWait>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    report(&app, caller, &name, ReceiptKind::Terms, body).await
+    report(&app, caller, waited, &name, ReceiptKind::Terms, body).await
 }
 
-async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: Body) -> HandlerResult {
+async fn report(
+    app: &App,
+    caller: Caller,
+    waited: KeyWait,
+    name: &str,
+    kind: ReceiptKind,
+    body: Body,
+) -> HandlerResult {
     let asked_at = SystemTime::now();
     let access_filter = caller.forced_filter().cloned();
     let read = move |json: &[u8]| {
@@ -58,10 +67,11 @@ async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: 
     let body = app.shed_search(body).await?;
     let ((timeout, report, request), _share) = app.other_bodies.read(body, read).await?;
     caller.grant().check_scope(report.scope.as_ref())?;
-    let timeout = timeout.unwrap_or(Options::default().timeout);
-    let options = Options { timeout, grant: caller.confinement(), ..Options::default() };
+    let deadline = waited.deadline(timeout);
+    let options =
+        Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
-    let key = app.node.signer.key().await?;
+    let key = deadline.cover(app.node.signer.key()).await?;
     let findings = request.findings(&report, reported.figures);
     let mut receipt = Receipt::for_report(name, &request, reported.snapshot, reported.chain, asked_at);
     receipt.asked_by = caller.name().map(str::to_owned);

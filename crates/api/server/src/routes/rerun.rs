@@ -17,7 +17,7 @@ use tideline_state::Collection;
 
 use super::Shared;
 use crate::App;
-use crate::auth::Caller;
+use crate::auth::{Caller, KeyWait};
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 use crate::responses::answer_bytes;
 
@@ -33,7 +33,12 @@ enum OriginalRequest {
 /// or the same figures. If that is not possible, it fails.
 #[utoipa::path(post, path = "/v1/rerun", request_body = RerunRequest,
     responses((status = 200, body = RerunResponse)))]
-pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, body: Body) -> HandlerResult {
+pub async fn rerun(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Extension(waited): Extension<KeyWait>,
+    body: Body,
+) -> HandlerResult {
     let body = app.shed_search(body).await?;
     let read = |json: &[u8]| {
         let request = parse::<RerunRequest>(json)?;
@@ -46,15 +51,16 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     };
     let ((signer, asked, RerunRequest { receipt, timeout_ms }), _share) =
         app.other_bodies.read(body, read).await?;
-    let cluster_state = app.node.log.read_index().await?;
+    let deadline = waited.deadline(check_timeout(timeout_ms)?);
+    let cluster_state = deadline.cover(app.node.log.read_index()).await?;
     caller.is_valid_in(&cluster_state)?;
     caller.may(AccessRole::Read, &receipt.collection, &cluster_state)?;
     check_confinement(&caller, &asked)?;
     if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
-    let timeout = check_timeout(timeout_ms)?.unwrap_or(Options::default().timeout);
-    let options = Options { timeout, grant: caller.confinement(), ..Options::default() };
+    let options =
+        Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
     match asked {
         OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, options).await,
         OriginalRequest::Report(asked) => {

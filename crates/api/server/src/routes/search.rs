@@ -1,18 +1,20 @@
 //! The routes that run and cancel a search.
 
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Done, Receipt, SearchOptions, SearchRequest, SearchResponse, TextRole, Vector, parse};
+use tideline_api::{
+    Done, Receipt, SearchOptions, SearchRequest, SearchResponse, TextRole, Vector, check_timeout, parse,
+};
 use tideline_model::{Error, ErrorCode, Result, Search};
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
 
 use super::Shared;
 use super::embed::embed_for;
-use crate::auth::Caller;
+use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
 use crate::observe::milliseconds_by_phase;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
@@ -50,6 +52,7 @@ impl SearchParts {
 pub async fn search(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(waited): Extension<KeyWait>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
@@ -65,15 +68,21 @@ pub async fn search(
         Ok((read, json.len()))
     };
     let ((read, request_bytes), _share) = app.other_bodies.read(body, read).await?;
-    let SearchParts { request, is_watched, search, asked } = match read {
-        ParsedSearch::Ready(parts) => *parts,
+    let (deadline, SearchParts { request, is_watched, search, asked }) = match read {
+        ParsedSearch::Ready(parts) => (waited.deadline(parts.asked.timeout), *parts),
         ParsedSearch::BySentence(sentence, request) => {
-            let (_, mut vectors) = embed_for(&app, &caller, &name, &[sentence], TextRole::Query).await?;
-            SearchParts::of(SearchRequest { vector: vectors.pop().map(Vector::Packed), ..*request })?
+            let deadline = waited.deadline(check_timeout(request.timeout_ms)?);
+            let cluster_state = deadline.cover(app.node.log.read_index()).await?;
+            // The model has a timeout of its own, so the wait for it doesn't count.
+            let began = Instant::now();
+            let (_, mut vectors) =
+                embed_for(&app, &caller, &cluster_state, &name, &[sentence], TextRole::Query).await?;
+            let request = SearchRequest { vector: vectors.pop().map(Vector::Packed), ..*request };
+            (deadline.postponed_by(began.elapsed()), SearchParts::of(request)?)
         }
     };
     caller.grant().check_scope(search.scope.as_ref())?;
-    let timeout = asked.timeout.unwrap_or(Options::default().timeout);
+    let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let include = search.include;
     let options = Options { timeout, request_id, is_watched, grant: caller.confinement() };
@@ -82,7 +91,7 @@ pub async fn search(
     if asked.profile {
         answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
     }
-    let key = app.node.signer.key().await?;
+    let key = deadline.cover(app.node.signer.key()).await?;
     let collection = name.clone();
     let snapshot = answer.snapshot;
     let bytes = answer_bytes(&answer, request_bytes);

@@ -65,3 +65,36 @@ async fn a_cluster_that_never_had_keys_can_be_seen_and_recovered_without_a_quoru
         assert_eq!(eventually("the node to listen", send).await.status(), 200, "{request}");
     }
 }
+
+/// A wait for the log ends as `no_quorum` after some seconds, so `incomplete` shows that the deadline came first.
+#[tokio::test]
+async fn a_deadline_covers_the_wait_for_the_log() {
+    let mut secure = SecureCluster::start(3).await;
+    let key = secure.key("ada", json!({"role": "read"})).await;
+    let receipt = secure.ok(&key, "POST /v1/collections/cases/search", json!({})).await["receipt"].clone();
+    restart_alone(&mut secure).await;
+    let requests = [
+        ("POST /v1/collections/cases/search", json!({"timeout_ms": 50})),
+        ("POST /v1/collections/cases/search", json!({"sentence": "a memo", "timeout_ms": 50})),
+        ("POST /v1/collections/cases/terms", json!({"terms": ["memo"], "timeout_ms": 50})),
+        ("POST /v1/rerun", json!({"receipt": receipt, "timeout_ms": 50})),
+    ];
+    for (request, body) in &requests {
+        for key in [&key, &secure.root] {
+            let raw = secure.send_to(2, key, request, body).await;
+            assert_eq!(raw.body["error"]["code"], "incomplete", "{request} {body}");
+        }
+    }
+
+    // Bodies that were looked into, in whole or in part, are still understood once the log answers.
+    let bodies = [0, 100_000].map(|length| json!({"text": "memo".to_owned() + &" ".repeat(length)}));
+    let searches = join_all(bodies.iter().map(|body| secure.send_to(2, &key, requests[0].0, body)));
+    let wake = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        secure.cluster.resume(0);
+        secure.cluster.resume(1);
+    };
+    for raw in tokio::join!(searches, wake).0 {
+        assert!(raw.status == 200 || raw.body["error"]["retryable"] == true, "{}", raw.body);
+    }
+}

@@ -1,0 +1,119 @@
+//! Makes a search's `timeout_ms` cover its waits for the log.
+//!
+//! A node that doesn't know a key must read the log before it can let the request in, but the deadline is in
+//! the body. So if the log is slow, the node looks into the body meanwhile. Its sender may be a stranger, so
+//! only a few small bodies are held at a time. Any other waits for as long as a read of the log can take.
+
+use std::future::pending;
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::Request;
+use futures::{Stream, StreamExt, stream};
+use serde::Deserialize;
+use tideline_model::{Error, ErrorCode, Result};
+use tideline_search::Options;
+use tideline_state::ClusterState;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use crate::App;
+
+/// A healthy log answers sooner than this, and then no body is looked at.
+const LOOK_AFTER: Duration = Duration::from_millis(20);
+const MAX_LOOKED_AT_BYTES: usize = 64 << 10;
+static LOOKS: Semaphore = Semaphore::const_new(64);
+
+/// How long a request waited for its key to be found.
+#[derive(Clone, Copy, Default)]
+pub struct KeyWait(Duration);
+
+/// When a search, a report or a rerun must have ended.
+#[derive(Clone, Copy)]
+pub struct Deadline(Instant);
+
+impl KeyWait {
+    /// The deadline of a request that has asked for this `timeout`, or for none.
+    pub fn deadline(self, timeout: Option<Duration>) -> Deadline {
+        Deadline(Instant::now() + timeout.unwrap_or(Options::default().timeout).saturating_sub(self.0))
+    }
+}
+
+impl Deadline {
+    pub fn time_left(self) -> Duration {
+        self.0.saturating_duration_since(Instant::now())
+    }
+
+    pub fn postponed_by(self, time: Duration) -> Self {
+        Self(self.0 + time)
+    }
+
+    /// Runs something that waits for the log, or fails with `incomplete` at the deadline.
+    pub async fn cover<T>(self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout_at(self.0, wait).await.unwrap_or_else(|_| Err(too_late()))
+    }
+}
+
+/// Reads the log for a search whose key is unknown, and leaves the request's body as it was.
+pub(super) async fn read_log_for_search(app: &App, request: &mut Request) -> Result<Arc<ClusterState>> {
+    let began = Instant::now();
+    let mut rest = take(request.body_mut()).into_data_stream().fuse();
+    let mut seen = Seen::default();
+    let deadline = async {
+        sleep(LOOK_AFTER).await;
+        let Ok(_place) = LOOKS.try_acquire() else { return pending().await };
+        match seen.timeout_in(&mut rest).await {
+            Some(timeout) => sleep_until(began + timeout).await,
+            None => pending().await,
+        }
+    };
+    let outcome = tokio::select! {
+        biased;
+        cluster_state = app.node.log.read_index() => cluster_state,
+        () = deadline => Err(too_late()),
+    };
+    let start = [Ok(Bytes::from(seen.bytes))].into_iter().chain(seen.left_over);
+    *request.body_mut() = Body::from_stream(stream::iter(start).chain(rest));
+    request.extensions_mut().insert(KeyWait(began.elapsed()));
+    outcome
+}
+
+/// What has been taken from a body.
+#[derive(Default)]
+struct Seen {
+    bytes: Vec<u8>,
+    /// The chunk that didn't fit, or the error that came in its place.
+    left_over: Option<Result<Bytes, axum::Error>>,
+}
+
+impl Seen {
+    /// The body's `timeout_ms`, if the body is small and has one.
+    async fn timeout_in(
+        &mut self,
+        chunks: &mut (impl Stream<Item = Result<Bytes, axum::Error>> + Unpin),
+    ) -> Option<Duration> {
+        #[derive(Deserialize)]
+        struct Timed {
+            timeout_ms: u32,
+        }
+        while let Some(chunk) = chunks.next().await {
+            match chunk {
+                Ok(chunk) if self.bytes.len() + chunk.len() <= MAX_LOOKED_AT_BYTES => {
+                    self.bytes.extend(chunk)
+                }
+                other => {
+                    self.left_over = Some(other);
+                    return None;
+                }
+            }
+        }
+        let Timed { timeout_ms } = serde_json::from_slice(&self.bytes).ok()?;
+        tideline_api::check_timeout(Some(timeout_ms)).ok()?
+    }
+}
+
+fn too_late() -> Error {
+    Error::new(ErrorCode::Incomplete, "the search ran past its deadline while waiting for the log")
+}
