@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tideline_model::{
-    Change, DocId, Error, ErrorCode, Patch, Presence, Result, ValidatedAccessFilter, Write,
+    Change, DocId, Error, ErrorCode, Patch, Presence, Result, Snapshot, ValidatedAccessFilter, Version, Write,
 };
 use tideline_replication::Checked;
 use tideline_state::ClusterState;
@@ -29,6 +30,13 @@ pub(crate) struct Preconditions<'a> {
     /// The patches that change an attribute which the access filter tests, and so could move a document
     /// outside the filter.
     moving: BTreeMap<DocId, Patch>,
+    last_check: Mutex<Option<PassedCheck>>,
+}
+
+/// A check at whose snapshot every document passed the access filter, apart from those that didn't exist.
+struct PassedCheck {
+    at: Snapshot,
+    absent: Vec<DocId>,
 }
 
 impl<'a> Preconditions<'a> {
@@ -48,6 +56,7 @@ impl<'a> Preconditions<'a> {
             ids: required,
             access_filter,
             moving: BTreeMap::new(),
+            last_check: Mutex::default(),
         };
         let Some(access_filter) = &this.access_filter else { return Ok(this) };
         let tested = access_filter.attributes();
@@ -77,6 +86,9 @@ impl<'a> Preconditions<'a> {
         if self.access_filter.is_none() && self.are_all_here(&cluster_state)? {
             return Ok(None);
         }
+        if let Some(checked) = self.check_changes_only(&cluster_state).await? {
+            return Ok(Some(checked));
+        }
         let filter = self.access_filter.as_ref().map(ValidatedAccessFilter::filter);
         let (at, presence) =
             self.node.searcher.presence(&cluster_state, self.collection, &self.ids, filter).await?;
@@ -91,6 +103,39 @@ impl<'a> Preconditions<'a> {
             return Err(outside("the current version of", &self.ids[index]));
         }
         self.require_patched_within(access_filter).await?;
+        if self.moving.is_empty() && self.ids.len() > MAX_LOCAL_LOOK_UPS {
+            let absent = self.ids.iter().zip(presence).filter(|(_, it)| *it == Presence::Absent);
+            *self.last_check.lock() =
+                Some(PassedCheck { at, absent: absent.map(|(id, _)| id.clone()).collect() });
+        }
+        Ok(Some(Checked { at, attributes: access_filter.attributes() }))
+    }
+
+    /// Repeats a check by looking only at what has changed since. Returns `None` if that doesn't show that the
+    /// check would pass.
+    ///
+    /// To the log, a large write seems to overlap every other. Looking all its documents up again would take so
+    /// long that another write would always come in between.
+    async fn check_changes_only(&self, cluster_state: &ClusterState) -> Result<Option<Checked>> {
+        let last_check = self.last_check.lock().take();
+        let Some((PassedCheck { at, absent }, access_filter)) = last_check.zip(self.access_filter.as_ref())
+        else {
+            return Ok(None);
+        };
+        // A purged document leaves nothing to judge, and its id may have been given to a hidden one since.
+        let is_purged = cluster_state.collection(self.collection)?.shards.iter().any(|it| it.last_purge > at);
+        if is_purged || cluster_state.version() < Version::V4 {
+            return Ok(None);
+        }
+        let (searcher, filter) = (&self.node.searcher, access_filter.filter());
+        let (is_any_hidden, (at, presence)) = futures::try_join!(
+            searcher.hides_any_of(cluster_state, self.collection, at, filter),
+            searcher.presence(cluster_state, self.collection, &absent, Some(filter)),
+        )?;
+        if is_any_hidden || presence.contains(&Presence::Fails) {
+            return Ok(None);
+        }
+        *self.last_check.lock() = Some(PassedCheck { at, absent });
         Ok(Some(Checked { at, attributes: access_filter.attributes() }))
     }
 

@@ -1,6 +1,8 @@
 //! What a node checks before it commits a patch, and how it turns a patch by filter into patches by id.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tideline_model::{
     AccessFilter, AttributeKind, Change, Digest, Document, Edit, ErrorCode, Filter, Operation, Patch,
@@ -8,6 +10,7 @@ use tideline_model::{
 };
 use tideline_node::{Node, WriteTarget};
 use tideline_state::CollectionSpec;
+use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 
@@ -152,4 +155,58 @@ async fn a_patch_by_filter_sets_a_limited_number_of_values_in_all() {
     assert_eq!(patch_m1(&node, ANYONE, setting("tags", longest), None).await, Err(ErrorCode::TooLarge));
     let (_, count) = patch_m1(&node, ANYONE, setting("note", keyword("x")), None).await.unwrap();
     assert_eq!(count, 513);
+}
+
+/// Patches the 2,000 documents of `m1` with a key for that matter, over links so slow that looking them all up
+/// takes far longer than the gap between two writes to `m2`. `rival` runs before each of those, with its number.
+async fn tag_beside_a_load(rival: impl AsyncFn(&Node, u32)) -> (Arc<Node>, Cluster, Result<u64, ErrorCode>) {
+    let (cluster, node) = node_with_mail().await;
+    let many = Vec::from_iter((2..2000).map(|number| upsert(&format!("m1-{number}"), "m1")));
+    let listed_at = write(&node, ANYONE, many).await.unwrap();
+    let mut free_at = BTreeMap::new();
+    cluster.tamper(move |packet| {
+        let micros = 1000 + 20 * packet.after(Duration::ZERO)[0].1.len() as u64;
+        let link = free_at.entry((packet.from, packet.to)).or_insert_with(Instant::now);
+        *link = Instant::now().max(*link) + Duration::from_micros(micros);
+        packet.after(*link - Instant::now())
+    });
+    let load = async {
+        for batch in 0.. {
+            tokio::time::sleep(Duration::from_millis(60)).await;
+            rival(&node, batch).await;
+            let new = Vec::from_iter((0..10).map(|number| upsert(&format!("m2-{batch}-{number}"), "m2")));
+            write(&node, ANYONE, new).await.unwrap();
+        }
+    };
+    let access_filter = AccessFilter::new(in_matter("m1")).unwrap();
+    let confined = WriteTarget { access_filter: Some(&access_filter), ..ANYONE };
+    let outcome = tokio::select! {
+        biased;
+        outcome = patch_m1(&node, confined, setting("note", keyword("x")), Some(listed_at)) => outcome,
+        () = load => unreachable!("the load never ends"),
+    };
+    (node, cluster, outcome.map(|(_, count)| count))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_with_a_filter_tags_in_bulk_while_another_matter_is_loaded() {
+    assert_eq!(tag_beside_a_load(async |_, _| {}).await.2, Ok(2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_check_misses_no_document_that_was_hidden_since_the_first() {
+    for (moment, purges) in (0..20).step_by(2).flat_map(|moment| [(moment, false), (moment, true)]) {
+        let hide = async |node: &Node, batch| {
+            if batch == moment {
+                if purges {
+                    node.purge(MAIL, ["a".into()].into()).await.unwrap();
+                }
+                write(node, ANYONE, [upsert("a", "m2")]).await.unwrap();
+            }
+        };
+        let (node, _cluster, _) = tag_beside_a_load(hide).await;
+        let (_, found) = node.searcher.attributes(MAIL, &["a".into()]).await.unwrap();
+        let is_hidden = |it: &&Document| it.attributes["matter"] == keyword("m2");
+        assert!(found.iter().filter(is_hidden).all(|it| !it.attributes.contains_key("note")), "{moment}");
+    }
 }
