@@ -441,3 +441,39 @@ def test_the_cluster_page_shows_no_health_that_it_does_not_know(visit, own_clust
     own_cluster.stop(0)
     expect(page.locator("#cluster-error")).to_contain_text("doesn't answer")
     expect(page.locator("#tiles")).to_be_hidden()
+
+
+def test_an_export_warns_of_a_marked_document_that_no_longer_passes_the_search(visit, cluster, mail):
+    mail.add_attributes({"privileged": "boolean"})
+    mail.write(patch=[{"id": id, "add": {"tags": ["hot"]}} for id in ("M00", "M01")])
+    page = visit(cluster, mail)
+    search(page, tags="hot")
+    mail.write(patch=[{"id": id, "set": {"privileged": True}, "unset": ["tags"]} for id in ("M00", "M02")])
+    page.click("#export")
+    page.wait_for_selector("#export-formats:not([inert])")
+    assert "1 document marked privileged" in page.inner_text("#export-warnings")
+
+
+def test_an_export_warns_of_a_field_that_was_added_after_the_page_was_opened(visit, cluster, mail):
+    page = visit(cluster, mail)
+    mail.add_attributes({"privileged": "boolean"})
+    mail.write(patch=[{"id": "M00", "set": {"privileged": True}}])
+    search(page, family="M00;M03")
+    page.click("#export")
+    page.wait_for_selector("#export-formats:not([inert])")
+    assert "1 document marked privileged" in page.inner_text("#export-warnings")
+    page.get_by_role("button", name="Withhold them").click()
+    expect(page.locator("#export-dialog h2").first).to_have_text("Export 3 documents")
+
+
+def test_nothing_is_exported_if_a_document_is_marked_while_the_dialog_is_open(visit, cluster, mail):
+    mail.add_attributes({"privileged": "boolean"})
+    page, downloads = visit(cluster, mail), []
+    page.on("download", lambda download: downloads.append(download))
+    page.click("#export")
+    page.wait_for_selector("#export-formats:not([inert])")
+    mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
+    page.click("#export-dat")
+    settled(page)
+    assert "M07 is now marked privileged" in page.inner_text("#search-error")
+    assert not downloads

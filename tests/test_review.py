@@ -187,3 +187,25 @@ def test_families_go_with_a_boolean_search_and_not_with_a_ranking(cluster, coded
 def test_a_lowercase_operator_among_words_gets_a_hint(cluster, coded):
     _, notes = cluster.spawn("search", coded.name, "bid and not rigged").communicate()
     assert "write AND or add --syntax dtsearch" in notes
+
+
+@pytest.mark.parametrize(
+    "flags, change",
+    [
+        ([], {"id": "c", "set": {"is_privileged": True}, "unset": ["tags"]}),
+        (["--withhold=tags=clawback"], {"id": "c", "set": {"tags": ["clawback"]}}),
+        (
+            ["--families=family", "--withhold-families=tags=clawback"],
+            {"id": "d", "add": {"tags": ["clawback"]}},
+        ),
+    ],
+)
+def test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot(cluster, coded, flags, change):
+    flags = [*flags, "--where=tags=secret", "--where=family=c", f"--snapshot={coded.describe()['snapshot']}"]
+    coded.add_attributes({"is_privileged": "boolean"})
+    coded.write(patch=[change | {"id": "e"}])
+    assert exported(cluster, coded, *flags) == "cd"
+    coded.write(patch=[change])
+    assert "because c has come under" in cluster.refuse("export", coded.name, *flags, "-o", "late.dat")
+    assert not list(Path().glob("late*"))
+    assert exported(cluster, coded, *flags, "--ignore-later-marks") == "cd"

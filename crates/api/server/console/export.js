@@ -1,11 +1,12 @@
 // The export dialog, and the files that it saves. An export reads one snapshot, and saves nothing unless every match
 // has arrived.
 
-import { pageAfter, post, toJson } from "./api.js";
+import { call, collectionPath, pageAfter, post, toJson } from "./api.js";
 import { button, byId, download, element, number, plural } from "./dom.js";
-import { caption, valueOf } from "./layout.js";
+import { caption, layoutOf, valueOf } from "./layout.js";
 
 const PAGE = 1000;
+const PAGE_OF_IDS = 50_000;
 // The file is built in the tab's memory.
 const MAX_HITS = 200_000;
 const FORMATS = { dat: loadFile, csv: (hits, content) => csv(rowsOf(hits, content)), jsonl: hitLines };
@@ -15,12 +16,13 @@ export function askToExport(result, { run, onWithhold }) {
   const dialog = byId("export-dialog");
   dialog.querySelector("h2").textContent = result.total === undefined ? "Export" : `Export ${plural(result.total, "document")}`;
   offerFields(result.layout);
+  const warned = warnOfPrivilege(result, onWithhold);
   for (const format of Object.keys(FORMATS)) {
     byId(`export-${format}`).disabled = Boolean(result.isFirstSyntax);
     byId(`export-${format}`).onclick = () => {
       dialog.close();
       const names = [...byId("export-fields").querySelectorAll(":checked")].map(({ value }) => value);
-      run((signal) => exportAll(result, format, { names, hasText: byId("export-text").checked }, signal));
+      run(async (signal) => exportAll(result, format, { names, hasText: byId("export-text").checked }, await warned, signal));
     };
   }
   byId("save-receipt").onclick = () => {
@@ -29,7 +31,6 @@ export function askToExport(result, { run, onWithhold }) {
   };
   dialog.querySelector(".cancel").onclick = () => dialog.close();
   dialog.showModal();
-  warnOfPrivilege(result, onWithhold);
 }
 
 // The reviewers' own coding is work product, so it is exported only if the user ticks it.
@@ -44,24 +45,61 @@ function offerFields(layout) {
   byId("export-none").onclick = () => tickAll(false);
 }
 
-// Nothing can be exported until the check has ended. It reads the newest snapshot as well as the result's, because a
-// reviewer may have marked a document since the search.
-async function warnOfPrivilege({ collection, layout, request, isRerun }, onWithhold) {
-  const { text, vector, filter, scope, snapshot } = request;
+// Nothing can be exported until the check has ended. Returns the marks that it took into account.
+async function warnOfPrivilege(result, onWithhold) {
   const box = element("div");
   byId("export-warnings").replaceChildren(box);
   byId("export-formats").inert = true;
-  for (const name of layout.privilegeFlags) {
-    const marked = { and: [...(filter ? [filter] : []), { eq: { [name]: true } }] };
-    const countAt = (at) => post(collection, "search", { text, vector, filter: marked, scope, snapshot: at, k: 1, count: true });
-    try {
-      const count = Math.max(...(await Promise.all([snapshot, undefined].map(countAt))).map((answer) => answer.count));
-      if (count > 0) box.append(warning(`This search finds ${plural(count, "document")} marked ${name}.`, isRerun ? [] : remedies(name, layout, onWithhold)));
-    } catch (error) {
-      box.append(warning(`Documents marked ${name} could not be looked for: ${error.message}`, []));
+  const warned = new Map();
+  try {
+    for (const [name, ids] of await presentMarks(result)) {
+      const count = await countMarked(result, name, [...ids]);
+      if (count > 0) box.append(warning(`This search finds ${plural(count, "document")} marked ${name}.`, result.isRerun ? [] : remedies(name, result.layout, onWithhold)));
+      warned.set(name, ids);
     }
+  } catch (error) {
+    box.append(warning(`Documents marked as privileged could not be looked for: ${error.message}`, []));
   }
   if (box.isConnected) byId("export-formats").inert = false;
+  return warned;
+}
+
+// For each field of privilege, the ids that are marked in it now. The schema is read again, because a colleague may have
+// added such a field since the page was opened.
+async function presentMarks({ collection, request: { scope } }, signal) {
+  const marks = new Map();
+  for (const name of layoutOf(await call(collectionPath(collection), undefined, signal)).privilegeFlags) {
+    const request = { filter: { eq: { [name]: true } }, scope, k: PAGE_OF_IDS };
+    const ids = new Set();
+    let page;
+    do {
+      page = await pageAfter(collection, { ...request, snapshot: page?.snapshot }, page?.hits.at(-1), signal);
+      page.hits.forEach(({ id }) => ids.add(id));
+    } while (page.hits.length === PAGE_OF_IDS);
+    marks.set(name, ids);
+  }
+  return marks;
+}
+
+// How many of the result's documents were marked at its snapshot, or are among `ids`. The search is not simply run again
+// at the newest snapshot, because a document that has been marked since may no longer pass it.
+async function countMarked({ collection, request: { text, vector, filter, scope, snapshot } }, name, ids) {
+  const count = async (...conditions) => {
+    const narrowed = { and: [...(filter ? [filter] : []), ...conditions] };
+    return (await post(collection, "search", { text, vector, filter: narrowed, scope, snapshot, k: 1, count: true })).count;
+  };
+  const marked = { eq: { [name]: true } };
+  let sum = await count(marked);
+  for (let at = 0; at < ids.length; at += PAGE_OF_IDS) sum += await count({ not: marked }, { in: { _id: ids.slice(at, at + PAGE_OF_IDS) } });
+  return sum;
+}
+
+// The dialog may have stood open for long, and an export takes time too.
+async function refuseNewMarks(result, hits, warned, signal) {
+  for (const [name, ids] of await presentMarks(result, signal)) {
+    const hit = hits.find(({ id }) => ids.has(id) && !warned.get(name)?.has(id));
+    if (hit) throw new Error(`Nothing was exported, because ${hit.id} is now marked ${name}. Export again to choose what to do with it.`);
+  }
 }
 
 const warning = (text, buttons) => element("div", { className: "warning", role: "alert" }, text, element("div", { className: "row" }, ...buttons));
@@ -75,10 +113,11 @@ function remedies(name, { family }, onWithhold) {
   return [remedy("Withhold them", "withhold"), ...(family ? [remedy("Withhold their whole families", "withhold_families")] : [])];
 }
 
-async function exportAll(result, format, content, signal) {
+async function exportAll(result, format, content, warned, signal) {
   const label = byId("export").textContent;
   const showProgress = (share) => (byId("export").textContent = `${Math.round(100 * share)}%`);
   const { hits, receipts } = await fetchAll(result, content, showProgress, signal).finally(() => (byId("export").textContent = label));
+  await refuseNewMarks(result, hits, warned, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, content));
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));

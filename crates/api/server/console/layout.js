@@ -26,7 +26,7 @@ export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) 
   return {
     name, kinds, scope, model, date, title, family, tags, flags, columns, ofKind,
     // The command line has the same rule, in `is_privilege`.
-    privilegeFlags: flags.filter((it) => /privileg/i.test(it)),
+    privilegeFlags: ofKind("boolean").filter((it) => /privileg/i.test(it)),
     heading: distinct([sender, ...recipients, date, custodian]),
     openFacets,
     filters: distinct([...openFacets, ...flags, ...recipients, ...ofKind("keyword", "keywords", "integer", "date", "boolean")]),

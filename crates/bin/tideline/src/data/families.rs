@@ -28,15 +28,22 @@ impl Families {
     /// The filter for what `found` passes, with its relatives, less what is withheld.
     pub fn apply(&self, found: Option<FilterBody>, schema: &Schema) -> Result<Option<FilterBody>> {
         let mut parts = Vec::from_iter(found.map(|found| self.with_relatives(found)));
+        parts.extend(self.withheld(schema)?.into_iter().map(|(_, filter)| FilterBody::Not(Box::new(filter))));
+        Ok(all_of(parts))
+    }
+
+    /// Each flag that withholds, as it was written, and the filter for the documents that it leaves out.
+    pub fn withheld(&self, schema: &Schema) -> Result<Vec<(String, FilterBody)>> {
+        let mut withheld = Vec::new();
         for text in &self.withhold {
-            let withheld = condition(text, schema).with_context(|| format!("--withhold {text}"))?;
-            parts.push(FilterBody::Not(Box::new(withheld)));
+            let flag = format!("--withhold {text}");
+            withheld.push((flag.clone(), condition(text, schema).context(flag)?));
         }
         for text in &self.withhold_families {
-            let member = condition(text, schema).with_context(|| format!("--withhold-families {text}"))?;
-            parts.push(FilterBody::Not(Box::new(self.with_relatives(member))));
+            let flag = format!("--withhold-families {text}");
+            withheld.push((flag.clone(), self.with_relatives(condition(text, schema).context(flag)?)));
         }
-        Ok(all_of(parts))
+        Ok(withheld)
     }
 
     pub fn is_used(&self) -> bool {

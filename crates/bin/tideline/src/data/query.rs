@@ -69,7 +69,7 @@ pub struct QueryArguments {
     #[command(flatten)]
     pub scope: FilterArguments,
     #[command(flatten)]
-    families: Families,
+    pub families: Families,
 }
 
 /// The search that the flags ask for.

@@ -1,8 +1,10 @@
 //! `tideline export`, which reads all hits of a search page by page and writes them to a file. The
 //! file gets its final name only once it holds as many hits as the search counted.
 
+mod later_marks;
 mod relatives;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -11,8 +13,9 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 use tideline_api::{Fusion, Included, RrfBody, SearchRequest, SearchResponse};
 use tideline_files::{Columns, Writer};
-use tideline_model::{AttributeKind, ErrorCode, Schema};
+use tideline_model::{AttributeKind, ErrorCode, Schema, Snapshot};
 
+use self::later_marks::Exported;
 use super::Remote;
 use super::condition::unknown_attribute;
 use super::query::{PreparedSearch, QueryArguments};
@@ -34,6 +37,10 @@ pub struct Arguments {
     /// With --families: also export relatives that are marked as privileged, or that a --where excludes
     #[arg(long, requires = "by")]
     all_relatives: bool,
+    /// Also export documents that have been marked as privileged, or have come under a --withhold, since the
+    /// snapshot that is exported
+    #[arg(long)]
+    ignore_later_marks: bool,
     /// Export only the best N hits
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     limit: Option<u64>,
@@ -85,12 +92,23 @@ impl Content {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { collection, query, output, content, all_relatives, limit, page_size, json, connection } =
-        arguments;
+    let Arguments {
+        collection,
+        query,
+        output,
+        content,
+        all_relatives,
+        ignore_later_marks,
+        limit,
+        page_size,
+        json,
+        connection,
+    } = arguments;
     let remote = Remote::open(&connection, &collection).await?;
     let attributes = content.attributes(&remote.schema)?;
     let unwanted =
         if all_relatives { Vec::new() } else { relatives::unwanted(&query.scope.conditions, &remote.schema) };
+    let withheld = query.families.withheld(&remote.schema)?;
     let PreparedSearch { mut request, before_families } = query.prepare(&remote).await?;
     let relatives = match before_families {
         Some(found) => relatives::check(&remote, &mut request, found, &unwanted).await?,
@@ -100,20 +118,28 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let columns = Columns { attributes, text: !content.no_text, is_ranked };
     request.include =
         [Included::Attributes].into_iter().chain(columns.text.then_some(Included::Text)).collect();
+    let scope = request.scope.clone();
     let pages = Pages { page_size: page_size.min(largest_k(&request)), remote, request };
 
     let receipts_path = output.with_added_extension("receipts.jsonl");
     let draft = draft_of(&output)?;
     let mut receipts = draft_of(&receipts_path)?;
     let mut writer = Writer::new(draft.reopen()?, &output, columns)?;
+    let mut ids = BTreeSet::new();
     let keep = |page: &SearchResponse| {
+        ids.extend(page.hits.iter().map(|hit| hit.id.clone()));
         writer.append(&page.hits)?;
         Ok(writeln!(receipts, "{}", serde_json::to_string(&page.receipt)?)?)
     };
-    let Summary { snapshot, count, hits } = tokio::select! {
-        summary = pages.read(limit.unwrap_or(u64::MAX), keep) => summary?,
-        () = tideline_cli::stop_signal()? => anyhow::bail!("interrupted; nothing was exported"),
-    };
+    let Summary { snapshot, count, hits } =
+        unless_stopped(pages.read(limit.unwrap_or(u64::MAX), keep)).await?;
+    if !ignore_later_marks {
+        let exported = Exported { ids, scope, snapshot: Snapshot(snapshot) };
+        let check = async {
+            later_marks::check(&Remote::open(&connection, &collection).await?, &exported, withheld).await
+        };
+        unless_stopped(check).await?;
+    }
     writer.finish()?;
     receipts.as_file().sync_all()?;
     receipts.persist(&receipts_path)?;
@@ -129,6 +155,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     println!("The receipts are in {}", receipts_path.display());
     Ok(())
+}
+
+async fn unless_stopped<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        outcome = work => outcome,
+        () = tideline_cli::stop_signal()? => anyhow::bail!("interrupted; nothing was exported"),
+    }
 }
 
 /// Creates a temporary file beside `path`. Only its owner can read it, and it is deleted unless it

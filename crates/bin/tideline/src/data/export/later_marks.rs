@@ -1,0 +1,75 @@
+//! Checks that no exported document has been marked since the snapshot that the export read.
+//!
+//! An export reads one snapshot, so what it withholds is judged by that snapshot too. But reviewers go on working,
+//! and a mark that they make afterwards is their last word.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use tideline_api::{Attribute, FilterBody, SearchRequest};
+use tideline_model::{DocId, Search, Snapshot};
+
+use super::relatives::unwanted;
+use crate::data::Remote;
+use crate::data::condition::condition;
+
+/// What an export has written.
+pub struct Exported {
+    pub ids: BTreeSet<DocId>,
+    pub scope: Option<Attribute>,
+    pub snapshot: Snapshot,
+}
+
+/// Fails if an exported document now meets one of the `withheld` conditions or is marked as privileged, and
+/// didn't at the export's snapshot. `remote` must have a fresh schema, since the field may be new too.
+pub async fn check(
+    remote: &Remote,
+    exported: &Exported,
+    mut withheld: Vec<(String, FilterBody)>,
+) -> Result<()> {
+    for text in unwanted(&[], &remote.schema) {
+        let filter = condition(&text, &remote.schema)?;
+        withheld.push((text, filter));
+    }
+    for (text, filter) in withheld {
+        let now = meeting(remote, exported, &filter, None).await?;
+        if now.is_empty() {
+            continue;
+        }
+        let then = meeting(remote, exported, &filter, Some(exported.snapshot)).await?;
+        if let Some(id) = now.difference(&then).next() {
+            bail!(
+                "nothing was exported, because {id} has come under {text} since snapshot {} ({} in all).\n\
+                 Export the newest snapshot, or add --ignore-later-marks to export this one as it was",
+                exported.snapshot,
+                now.difference(&then).count()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The exported documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out,
+/// because a document that has been marked may have been recoded too.
+async fn meeting(
+    remote: &Remote,
+    exported: &Exported,
+    filter: &FilterBody,
+    snapshot: Option<Snapshot>,
+) -> Result<BTreeSet<DocId>> {
+    let mut request = SearchRequest {
+        filter: Some(filter.clone()),
+        scope: exported.scope.clone(),
+        snapshot,
+        k: Some(Search::MAX_K / 10),
+        ..Default::default()
+    };
+    let mut ids = BTreeSet::new();
+    loop {
+        let page = remote.search(&request).await?;
+        let Some(last) = page.hits.last() else { return Ok(ids) };
+        request.snapshot = Some(page.snapshot);
+        request.after = Some(last.after());
+        ids.extend(page.hits.into_iter().map(|hit| hit.id).filter(|id| exported.ids.contains(id)));
+    }
+}
