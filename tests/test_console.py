@@ -477,3 +477,24 @@ def test_nothing_is_exported_if_a_document_is_marked_while_the_dialog_is_open(vi
     settled(page)
     assert "M07 is now marked privileged" in page.inner_text("#search-error")
     assert not downloads
+
+
+@pytest.mark.parametrize("row, slow", [(0, "**/documents?id=M00.1"), (49, "**/search")])
+def test_a_tag_typed_before_the_next_document_has_loaded_goes_to_that_document(
+    visit, cluster, mail, row, slow
+):
+    order = ids(mail)
+    mail.write(patch=[{"id": id, "add": {"tags": ["privileged"]}} for id in order[row : row + 1]])
+    page, held = visit(cluster, mail), []
+    page.locator(".hit").nth(row).click()
+    page.wait_for_selector("#coding:not([inert]) [aria-pressed=true]")
+    page.route(slow, lambda route: held.append(route))
+    page.keyboard.type("jtweek 1")
+    while not held:
+        page.wait_for_timeout(10)
+    page.unroute(slow)
+    page.wait_for_selector("#coding:not([inert]) [aria-pressed=false]")
+    page.keyboard.type("2\n")
+    expect(page.locator("#notice")).to_be_visible()
+    assert ids(mail, filter={"eq": {"tags": "week 12"}}) == [order[row + 1]]
+    assert ids(mail, filter={"eq": {"tags": "privileged"}}) == [order[row]]

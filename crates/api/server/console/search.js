@@ -10,7 +10,7 @@ import { caption, layoutOf } from "./layout.js";
 import { plan } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
-import { askForField, askToTagAll, pressTagKey } from "./tagging.js";
+import { askForField, askToTagAll, beginTypingTag, pressTagKey } from "./tagging.js";
 import { hideViewer, scrollText, showDocument, stepMark } from "./viewer.js";
 
 // These fields of a query are set by clicks, and have no control in the form.
@@ -32,6 +32,8 @@ let query = new URLSearchParams();
 let shown = null;
 // Cancels the requests for facets and expansions, which are sent after the hits have arrived.
 let counting = new AbortController();
+// While a step waits for the next page, this holds the keys that are pressed. They are meant for the next document.
+let typedAhead = null;
 
 export async function loadCollections(signal) {
   const { collections } = await call("v1/collections", undefined, signal);
@@ -244,8 +246,25 @@ function select(at, takesFocus = true) {
 async function step(by) {
   const result = shown;
   const at = result.selected + by;
-  if (at === result.hits.length && !byId("more").hidden) await showMore();
-  if (result === shown && result.hits[at]) select(at);
+  const keys = [];
+  if (at === result.hits.length && !byId("more").hidden) {
+    typedAhead = keys;
+    await showMore();
+    if (typedAhead === keys) typedAhead = null;
+  }
+  if (result !== shown || !result.hits[at]) return;
+  select(at);
+  keys.forEach(pressAgain);
+}
+
+// The browser types nothing for an event that a script has made, so that is done here.
+function pressAgain({ key, shiftKey }) {
+  const target = document.activeElement;
+  if (!typedAhead && target.matches("#coding input")) {
+    if (key === "Backspace") target.value = [...target.value].slice(0, -1).join("");
+    else if ([...key].length === 1) target.value += key;
+  }
+  target.dispatchEvent(new KeyboardEvent("keydown", { key, shiftKey, bubbles: true }));
 }
 
 function onSimilar(id) {
@@ -287,7 +306,7 @@ function tagAll() {
   });
 }
 
-const KEYS = { j: () => step(1), k: () => step(-1), n: () => stepMark(1), p: () => stepMark(-1), t: () => byId("coding").querySelector("input")?.focus() };
+const KEYS = { j: () => step(1), k: () => step(-1), n: () => stepMark(1), p: () => stepMark(-1), t: beginTypingTag };
 
 function onKey(event) {
   const { key, target } = event;
@@ -301,6 +320,11 @@ function onKey(event) {
     // A search box would otherwise be emptied.
     event.preventDefault();
     target.blur();
+    return;
+  }
+  if (typedAhead && !/^(Tab|F\d+)$/.test(key)) {
+    event.preventDefault();
+    typedAhead.push(event);
     return;
   }
   const arrow = byId("hits").contains(target) && { ArrowDown: KEYS.j, ArrowUp: KEYS.k }[key];

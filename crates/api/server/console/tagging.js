@@ -14,6 +14,8 @@ const offers = new Map();
 let lastPatch = Promise.resolve();
 // What a number key does to the document in the viewer.
 let toggleNumbered = null;
+// The boxes for new tags of the document in the viewer. They outlast the panel's redrawing, so that no typing is lost.
+let tagBoxes = [];
 
 async function offeredTags({ collection, request: { scope } }, name) {
   const key = toJson([collection, scope, name]);
@@ -32,8 +34,7 @@ export function showCoding(result, hit, onCoded, signal) {
   const panel = byId("coding");
   const refresh = async (now) => {
     const lists = await Promise.all(layout.tags.map((name) => offeredTags(result, name)));
-    const patch = (change) => save(async () => change);
-    if (!signal.aborted) fillPanel([...layout.tags.map((name, at) => tagRow(name, lists[at], now, patch)), flagRow(layout.flags, now, patch)]);
+    if (!signal.aborted) fillPanel(() => [...tagBoxes.map((box, at) => tagRow(box, lists[at], now, patch)), flagRow(layout.flags, now, patch)]);
   };
   const save = (decide) => {
     const write = async () => {
@@ -49,18 +50,22 @@ export function showCoding(result, hit, onCoded, signal) {
       showError(byId("search-error"), { message: `The change to ${hit.id} was not confirmed: ${message}`, code });
     });
   };
+  const patch = (change) => save(async () => change);
+  tagBoxes = layout.tags.map((name) => tagBox(name, patch));
   toggleNumbered = (key) => save(() => numberedToggle(result, hit, key));
   // Until this document has loaded, the panel still shows the previous one, so it must ignore clicks.
   panel.inert = true;
   lastPatch
     .then(() => fetchDocument(collection, hit.id, undefined, signal))
     .then(refresh)
-    .catch((error) => signal.aborted || fillPanel([hint(`This document can't be coded now: ${error.message}`)]));
+    .catch((error) => signal.aborted || fillPanel(() => [hint(`This document can't be coded now: ${error.message}`), ...tagBoxes.filter(isFocused).map(bareRow)]));
 }
 
-function fillPanel(rows) {
+// Making the rows moves the boxes for new tags, which takes the focus from them, so that is looked at first.
+function fillPanel(makeRows) {
   const panel = byId("coding");
   const focused = panel.contains(document.activeElement) && document.activeElement.name;
+  const rows = makeRows();
   panel.replaceChildren(...rows);
   panel.inert = false;
   const numbered = [...rows[0].querySelectorAll("[aria-pressed]")].slice(0, NUMBERED_TAGS);
@@ -71,6 +76,17 @@ function fillPanel(rows) {
 // A number key doesn't go through the panel, because reviewers type faster than that loads.
 export const pressTagKey = (key) => toggleNumbered(key);
 
+// Nor does typing wait for the panel, or the tag's letters would act as shortcuts.
+export function beginTypingTag() {
+  const [box] = tagBoxes;
+  if (box && !box.isConnected) fillPanel(() => [bareRow(box)]);
+  box?.focus();
+}
+
+const isFocused = (box) => box === document.activeElement;
+
+const bareRow = (box) => element("div", { className: "row" }, element("b", {}, caption(box.name)), box);
+
 async function numberedToggle(result, hit, key) {
   const [name] = result.layout.tags;
   const tag = name && [...(await offeredTags(result, name))][key - 1];
@@ -79,20 +95,25 @@ async function numberedToggle(result, hit, key) {
   return { [held.includes(tag) ? "remove" : "add"]: { [name]: [tag] } };
 }
 
-function tagRow(name, offered, now, patch) {
+function tagRow(box, offered, now, patch) {
+  const { name } = box;
   const held = valueOf(now, name) ?? [];
   for (const tag of held) offered.add(tag);
   const toggle = (tag) => {
     const isHeld = held.includes(tag);
     return button(tag, () => patch({ [isHeld ? "remove" : "add"]: { [name]: [tag] } }), { ariaPressed: String(isHeld), name: toJson([name, tag]) });
   };
+  return element("div", { className: "row" }, element("b", {}, caption(name)), ...[...offered].map(toggle), box);
+}
+
+function tagBox(name, patch) {
   const onkeydown = ({ key, target, isComposing }) => {
     if (key !== "Enter" || isComposing || !target.value.trim()) return;
     patch({ add: { [name]: [target.value.trim()] } });
+    target.value = "";
     target.blur();
   };
-  const input = element("input", { name, placeholder: "New tag", ariaLabel: `New tag in ${name}`, autocomplete: "off", onkeydown });
-  return element("div", { className: "row" }, element("b", {}, caption(name)), ...[...offered].map(toggle), input);
+  return element("input", { name, placeholder: "New tag", ariaLabel: `New tag in ${name}`, autocomplete: "off", onkeydown });
 }
 
 function flagRow(names, now, patch) {
