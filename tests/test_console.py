@@ -498,3 +498,20 @@ def test_a_tag_typed_before_the_next_document_has_loaded_goes_to_that_document(
     expect(page.locator("#notice")).to_be_visible()
     assert ids(mail, filter={"eq": {"tags": "week 12"}}) == [order[row + 1]]
     assert ids(mail, filter={"eq": {"tags": "privileged"}}) == [order[row]]
+
+
+def test_every_failed_save_is_named_until_it_is_dismissed(visit, cluster, mail):
+    mail.write(patch=[{"id": "M29", "add": {"tags": ["hot"]}}])
+    page = visit(cluster, mail)
+    page.locator(".hit").first.click()
+    page.keyboard.type("1")
+    expect(page.locator("#notice")).to_contain_text("Saved.")
+    page.route("**/write", lambda route: route.abort())
+    page.keyboard.type("j1j1")
+    failures = page.get_by_text("was not confirmed")
+    expect(failures.last).to_contain_text("M01 ")
+    assert "M00.1 " in failures.first.inner_text()
+    assert not page.is_visible("#notice")
+    search(page, words="price")
+    failures.first.get_by_role("button").click()
+    expect(failures).to_have_count(1)

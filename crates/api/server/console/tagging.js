@@ -1,7 +1,7 @@
 // Coding one document, or a whole result. Both are patches, so a colleague's tags on the same document survive.
 
 import { collectionPath, fetchDocument, post, send, toJson } from "./api.js";
-import { button, byId, element, hint, openDialog, plural, showError } from "./dom.js";
+import { button, byId, element, hint, openDialog, plural } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
 import { unranked } from "./query.js";
 
@@ -45,10 +45,7 @@ export function showCoding(result, hit, onCoded, signal) {
       onCoded(hit, now.attributes);
       await refresh(now);
     };
-    // The reviewer may have moved on to the next document, so a failure is shown above the table.
-    lastPatch = lastPatch.then(write).catch(({ message, code }) => {
-      showError(byId("search-error"), { message: `The change to ${hit.id} was not confirmed: ${message}`, code });
-    });
+    lastPatch = lastPatch.then(write).catch((error) => showFailedSave(hit.id, error));
   };
   const patch = (change) => save(async () => change);
   tagBoxes = layout.tags.map((name) => tagBox(name, patch));
@@ -59,6 +56,14 @@ export function showCoding(result, hit, onCoded, signal) {
     .then(() => fetchDocument(collection, hit.id, undefined, signal))
     .then(refresh)
     .catch((error) => signal.aborted || fillPanel(() => [hint(`This document can't be coded now: ${error.message}`), ...tagBoxes.filter(isFocused).map(bareRow)]));
+}
+
+// The reviewer may have moved on, even to another search, so each failure stays above the table until it is dismissed.
+function showFailedSave(id, { message, code = "" }) {
+  const failure = element("p", { className: "error" }, `The change to ${id} was not confirmed: ${message}`, element("code", {}, code));
+  failure.append(button("Dismiss", () => failure.remove(), { className: "quiet" }));
+  byId("failed-saves").append(failure);
+  byId("notice").hidden = true;
 }
 
 // Making the rows moves the boxes for new tags, which takes the focus from them, so that is looked at first.
