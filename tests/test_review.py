@@ -209,3 +209,14 @@ def test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot(cluste
     assert "because c has come under" in cluster.refuse("export", coded.name, *flags, "-o", "late.dat")
     assert not list(Path().glob("late*"))
     assert exported(cluster, coded, *flags, "--ignore-later-marks") == "cd"
+
+
+def test_a_condition_that_could_be_misread_is_refused_unless_its_value_is_quoted(cluster, coded):
+    for condition in ["tags==secret", "tags<>x", "tags=sec*", "tags!=*", "tags=~s", "tags=a;secret", "tags="]:
+        for flag in ["--withhold", "--where"]:
+            refusal = cluster.refuse("export", coded.name, flag, condition, "-o", "out.jsonl")
+            assert "To mean these very characters" in refusal
+    coded.write(patch=[{"id": "a", "set": {"tags": ["=a;*"]}}, {"id": "b", "set": {"tags": ['"q"']}}])
+    assert exported(cluster, coded, '--withhold=tags="=a;*"') == "bcde"
+    assert exported(cluster, coded, "--withhold=tags='secret'") == "ab"
+    assert exported(cluster, coded, '--where=tags=""q""') == "b"

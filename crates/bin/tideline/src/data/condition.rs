@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use tideline_api::{Attribute, Bounds, FilterBody, UniqueMap, nearest};
 use tideline_model::{AttributeKind, Filter, Schema};
 
@@ -16,7 +16,7 @@ pub(super) fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
     let operator = OPERATORS.into_iter().find(|operator| rest.starts_with(operator));
     let operator = operator.context("expected NAME=VALUE, or one of != < <= > >= ~")?;
     let name = name.trim();
-    let value = rest[operator.len()..].trim();
+    let value = unquoted(name, operator, rest[operator.len()..].trim())?;
     if operator == "~" {
         return Ok(FilterBody::Like(entry(name, value.to_owned())));
     }
@@ -31,6 +31,27 @@ pub(super) fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
         _ => bounds.lt = Some(value),
     }
     Ok(FilterBody::Range(entry(name, bounds)))
+}
+
+/// The value that follows `operator`. One in quotes is taken as it stands. Any other is refused if it was
+/// probably meant in another way, since a `--withhold` that matches nothing fails silently.
+fn unquoted<'a>(name: &str, operator: &str, value: &'a str) -> Result<&'a str> {
+    let within = |quote| value.strip_prefix(quote)?.strip_suffix(quote);
+    if let Some(exact) = within('"').or_else(|| within('\'')) {
+        return Ok(exact);
+    }
+    let hint = format!("To mean these very characters, write '{name}{operator}\"{value}\"'");
+    ensure!(!value.is_empty(), "the value is missing. {hint}");
+    ensure!(
+        !value.starts_with(['!', '=', '<', '>', '~']),
+        "that is no operator; use one of = != < <= > >= ~. {hint}"
+    );
+    ensure!(
+        !(matches!(operator, "=" | "!=") && value.contains('*')),
+        "`*` is a wildcard only after ~, as in '{name}~{value}'. {hint}"
+    );
+    ensure!(!value.contains(';'), "a condition takes one value, and `;` doesn't separate several. {hint}");
+    Ok(value)
 }
 
 /// Joins filters with `and`. Returns `None` if there are none.
