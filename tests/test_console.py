@@ -515,3 +515,14 @@ def test_every_failed_save_is_named_until_it_is_dismissed(visit, cluster, mail):
     search(page, words="price")
     failures.first.get_by_role("button").click()
     expect(failures).to_have_count(1)
+
+
+def test_an_export_that_is_sorted_by_an_omitted_field_does_not_hold_its_values(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.goto(f"{cluster.urls[0]}/#search?collection={mail.name}&sort=reviewed")
+    expect(page.locator("#search-link")).to_have_attribute("href", re.compile("sort=reviewed"))
+    settled(page)
+    page.click("#export")
+    with page.expect_download(lambda download: "receipts" not in download.suggested_filename) as download:
+        page.click("#export-jsonl")
+    assert '"sort"' not in Path(download.value.path()).read_text()

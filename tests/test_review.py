@@ -220,3 +220,12 @@ def test_a_condition_that_could_be_misread_is_refused_unless_its_value_is_quoted
     assert exported(cluster, coded, '--withhold=tags="=a;*"') == "bcde"
     assert exported(cluster, coded, "--withhold=tags='secret'") == "ab"
     assert exported(cluster, coded, '--where=tags=""q""') == "b"
+
+
+def test_an_export_that_is_sorted_by_an_omitted_attribute_does_not_hold_its_values(cluster, coded):
+    flags = ["--sort=family", "--descending", "--page-size=2"]
+    assert exported(cluster, coded, *flags) == "ecdab"
+    assert '"sort"' in Path("out.jsonl").read_text()
+    for omission in ["--omit=family", "--attributes=tags"]:
+        assert exported(cluster, coded, *flags, omission) == "ecdab"
+        assert '"sort"' not in Path("out.jsonl").read_text()

@@ -119,7 +119,7 @@ async function exportAll(result, format, content, warned, signal) {
   const { hits, receipts } = await fetchAll(result, content, showProgress, signal).finally(() => (byId("export").textContent = label));
   await refuseNewMarks(result, hits, warned, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
-  download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, content));
+  download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy: result.request.sort?.by }));
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
 }
 
@@ -149,9 +149,11 @@ export const saveReceipt = (name, receipt) => download(`${name}.receipt.json`, "
 
 const jsonLines = (items) => items.map((item) => `${toJson(item)}\n`);
 
-function hitLines(hits, { names }) {
+// A hit's `sort` is the value of an attribute, so it is left out if that is.
+function hitLines(hits, { names, sortedBy }) {
+  const hidesSort = sortedBy !== undefined && !names.includes(sortedBy);
   const chosen = (hit) => Object.fromEntries(Object.entries(hit.attributes).filter(([name]) => names.includes(name)));
-  return jsonLines(hits.map((hit) => ({ ...hit, attributes: chosen(hit) })));
+  return jsonLines(hits.map((hit) => ({ ...hit, sort: hidesSort ? undefined : hit.sort, attributes: chosen(hit) })));
 }
 
 // A heading, and then the id, the attributes and the text of each hit.

@@ -118,6 +118,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let columns = Columns { attributes, text: !content.no_text, is_ranked };
     request.include =
         [Included::Attributes].into_iter().chain(columns.text.then_some(Included::Text)).collect();
+    let sorted_by = request.sort.as_ref().and_then(|sort| sort.by.as_ref());
+    let hides_sort = sorted_by.is_some_and(|by| columns.attributes.iter().all(|(name, _)| name != by));
     let scope = request.scope.clone();
     let pages = Pages { page_size: page_size.min(largest_k(&request)), remote, request };
 
@@ -126,7 +128,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let mut receipts = draft_of(&receipts_path)?;
     let mut writer = Writer::new(draft.reopen()?, &output, columns)?;
     let mut ids = BTreeSet::new();
-    let keep = |page: &SearchResponse| {
+    let keep = |page: &mut SearchResponse| {
+        // A hit's `sort` is the value of an attribute, so it is left out if that is.
+        if hides_sort {
+            page.hits.iter_mut().for_each(|hit| hit.sort = None);
+        }
         ids.extend(page.hits.iter().map(|hit| hit.id.clone()));
         writer.append(&page.hits)?;
         Ok(writeln!(receipts, "{}", serde_json::to_string(&page.receipt)?)?)
@@ -197,7 +203,7 @@ impl Pages {
     async fn read(
         mut self,
         limit: u64,
-        mut keep: impl FnMut(&SearchResponse) -> Result<()>,
+        mut keep: impl FnMut(&mut SearchResponse) -> Result<()>,
     ) -> Result<Summary> {
         let mut page = self.next(limit).await?;
         let snapshot = page.snapshot;
@@ -208,12 +214,13 @@ impl Pages {
         let mut hits = 0;
         let bar = progress_bar(wanted);
         loop {
-            keep(&page)?;
+            let after = page.hits.last().map(|last| last.after());
+            keep(&mut page)?;
             hits += page.hits.len() as u64;
             bar.set_position(hits);
             bar.set_message(format!("{hits} hits"));
-            let Some(last) = page.hits.pop().filter(|_| hits < wanted) else { break };
-            self.request.after = Some(last.after());
+            let Some(after) = after.filter(|_| hits < wanted) else { break };
+            self.request.after = Some(after);
             page = self.next(limit - hits).await?;
         }
         bar.finish_and_clear();
