@@ -85,6 +85,15 @@ def test_gaps_in_a_frame_are_absent_attributes(empty):
     assert len(empty.search(text="nothing").to_pandas()) == len(empty.search(text="nothing").to_arrow()) == 0
 
 
+def test_a_named_index_is_uploaded_like_a_column(empty):
+    frame = pd.DataFrame({"id": ["a"], "privileged": [True], "custodian": ["lay"]})
+    for index in ["privileged", ["custodian", "id"]]:
+        empty.upload(frame.set_index(index))
+        assert empty.document("a").attributes == {"privileged": True, "custodian": "lay"}
+    with pytest.raises(tideline.InvalidRequest, match="row"):
+        empty.upload(frame.rename_axis("row"))
+
+
 def test_a_matrix_of_the_wrong_length_is_refused_before_any_write(empty):
     records, vectors = corpus(20)
     with pytest.raises(ValueError, match="20 documents, but 19 vectors"):

@@ -67,8 +67,9 @@ def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[
 
 def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
     if hasattr(documents, "iloc"):
-        if "id" in documents.index.names and "id" not in documents.columns:
-            documents = documents.reset_index("id")
+        # A named index was a column once, and dropping it could silently lose a mark such as `privileged`.
+        if named := [it for it in documents.index.names if it is not None and it not in documents.columns]:
+            documents = documents.reset_index(named)
         for start in range(0, len(documents), ROWS_AT_A_TIME):
             yield from documents.iloc[start : start + ROWS_AT_A_TIME].to_dict("records")
     elif hasattr(documents, "to_batches"):
