@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{AccessFilter, Error, Filter, Match, Related, Result, Syntax, Value};
+use tideline_model::{AccessFilter, Error, Filter, Like, Match, Related, Result, Syntax, Value};
 use utoipa::ToSchema;
 
 use crate::Attribute;
@@ -118,6 +118,16 @@ impl FilterBody {
         }
     }
 
+    /// Whether a `like` in it has a character that the second syntax took for a wildcard.
+    pub(crate) fn has_lookalikes(&self) -> bool {
+        match self {
+            Self::Like(UniqueMap(patterns)) => patterns.values().any(|pattern| Like::has_lookalikes(pattern)),
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_lookalikes),
+            Self::Not(inner) | Self::Related(RelatedBody { to: inner, .. }) => inner.has_lookalikes(),
+            Self::Eq(_) | Self::In(_) | Self::Range(_) | Self::Exists(_) | Self::Match(_) => false,
+        }
+    }
+
     /// The filter that runs when a key with an access filter asks for `asked`. The access filter is
     /// also added inside each `related`, since otherwise a hidden document could reveal itself by
     /// bringing in its visible relatives.
@@ -180,7 +190,7 @@ impl FilterBody {
             Self::Exists(attribute) => Filter::Exists(attribute),
             Self::Like(entry) => {
                 let (attribute, pattern) = only(entry, path, "like")?;
-                Filter::Like { attribute, pattern }
+                Filter::like(attribute, pattern)
             }
             Self::And(parts) => Filter::And(each(parts, "and")?),
             Self::Or(parts) => Filter::Or(each(parts, "or")?),
@@ -220,7 +230,10 @@ impl From<&Filter> for FilterBody {
                 Self::Related(RelatedBody { by: related.by.clone(), to: Box::new((&related.to).into()) })
             }
             Filter::Exists(attribute) => Self::Exists(attribute.clone()),
-            Filter::Like { attribute, pattern } => Self::Like(entry(attribute, pattern.clone())),
+            Filter::Like { attribute, pattern } => {
+                Self::Like(entry(attribute, Like::without_lookalikes(pattern)))
+            }
+            Filter::LikeAsWritten { attribute, pattern } => Self::Like(entry(attribute, pattern.clone())),
             Filter::And(parts) => Self::And(parts.iter().map(Self::from).collect()),
             Filter::Or(parts) => Self::Or(parts.iter().map(Self::from).collect()),
             Filter::Not(part) => Self::Not(Box::new(part.as_ref().into())),

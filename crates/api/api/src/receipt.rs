@@ -10,8 +10,8 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Answer, Details, Digest, Error, RankKey, Report, Result, Search, Snapshot, StatedStatistics, Syntax,
-    score,
+    Answer, Details, Digest, Error, Filter, RankKey, Report, Result, Search, Snapshot, StatedStatistics,
+    Subject, Syntax, score,
 };
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
@@ -23,6 +23,9 @@ use crate::{FilterBody, Findings, ReportRequest, SearchRequest, parse};
 const VERSION: u32 = 1;
 /// The version of the `match` syntax in which new searches are read.
 const SYNTAX: u32 = 2;
+/// The same syntax, except that a `like` takes only `*` and `?` themselves for wildcards. A receipt
+/// names it only if that makes a difference, so that earlier programs can read all the others.
+const SYNTAX_AS_WRITTEN: u32 = 3;
 
 /// A node's signed statement that this request had this answer at this snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -98,7 +101,11 @@ impl Receipt {
         Self {
             // Version 0.1 refuses fields that it doesn't know. Leaving this one out where it isn't
             // needed lets that version read such receipts.
-            syntax: request.filter.as_ref().is_some_and(FilterBody::has_match).then_some(SYNTAX),
+            syntax: match &request.filter {
+                Some(filter) if filter.has_lookalikes() => Some(SYNTAX_AS_WRITTEN),
+                Some(filter) if filter.has_match() => Some(SYNTAX),
+                _ => None,
+            },
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
             count: answer.count,
@@ -118,6 +125,11 @@ impl Receipt {
     ) -> Self {
         Self {
             kind: Some(request.kind()),
+            syntax: Some(if request.filters().any(FilterBody::has_lookalikes) {
+                SYNTAX_AS_WRITTEN
+            } else {
+                SYNTAX
+            }),
             ..Self::of_request(collection, request, snapshot, chain, asked_at)
         }
     }
@@ -136,7 +148,6 @@ impl Receipt {
             snapshot,
             chain: chain.to_string(),
             scoring: score::VERSION,
-            syntax: Some(SYNTAX),
             asked_at: humantime::format_rfc3339_millis(asked_at).to_string(),
             ..Self::default()
         }
@@ -154,7 +165,7 @@ impl Receipt {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
         match (self.version, self.scoring, self.syntax) {
-            (VERSION, score::VERSION, None | Some(SYNTAX)) => Ok(signer),
+            (VERSION, score::VERSION, None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
         }
     }
@@ -166,7 +177,8 @@ impl Receipt {
         }
         let syntax = if self.syntax.is_some() { Syntax::Tideline } else { Syntax::Tideline1 };
         let request = parse::<SearchRequest>(self.request.as_bytes()).and_then(|it| it.into_parts_as(syntax));
-        let (search, _) = request.map_err(|error| error.within("receipt.request"))?;
+        let (mut search, _) = request.map_err(|error| error.within("receipt.request"))?;
+        self.keep_meaning_of(&mut search.filter);
         Ok(Search { snapshot: Some(self.snapshot), ..search })
     }
 
@@ -176,8 +188,18 @@ impl Receipt {
         let kind = self.kind.ok_or_else(|| Error::invalid("receipt: it is for a search, not a report"))?;
         let in_request = |error: Error| error.within("receipt.request");
         let request = ReportRequest::parse(kind, self.request.as_bytes()).map_err(in_request)?;
-        let report = request.report().map_err(in_request)?;
+        let mut report = request.report().map_err(in_request)?;
+        self.keep_meaning_of(&mut report.within);
+        if let Subject::Terms(terms) = &mut report.subject {
+            self.keep_meaning_of(&mut terms.filter);
+        }
         Ok((request, Report { snapshot: Some(self.snapshot), ..report }))
+    }
+
+    fn keep_meaning_of(&self, filter: &mut Option<Filter>) {
+        if self.syntax != Some(SYNTAX_AS_WRITTEN) {
+            filter.iter_mut().for_each(Filter::read_lookalikes_as_wildcards);
+        }
     }
 
     pub fn is_for_findings(&self, findings: &Findings) -> bool {

@@ -180,6 +180,14 @@ impl ReportRequest {
         Ok(self)
     }
 
+    pub(crate) fn filters(&self) -> impl Iterator<Item = &FilterBody> {
+        let (within, filter) = match self {
+            Self::Explain(asked) => (&asked.within, &None),
+            Self::Terms(asked) => (&asked.within, &asked.filter),
+        };
+        within.iter().chain(filter)
+    }
+
     /// Converts the request into a report, which is not validated yet.
     pub fn report(&self) -> Result<Report> {
         let (Self::Explain(ExplainRequest { within, scope, snapshot, .. })

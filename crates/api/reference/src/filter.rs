@@ -20,6 +20,10 @@ pub fn passes(filter: &Filter, document: &Analyzed) -> bool {
         }
         Filter::Exists(attribute) => values(attribute).next().is_some(),
         Filter::Like { attribute, pattern } => {
+            let pattern = analyzer::fold_case(pattern);
+            values(attribute).any(|value| matches!(value, Value::Keyword(word) if is_like(&pattern, &word)))
+        }
+        Filter::LikeAsWritten { attribute, pattern } => {
             values(attribute).any(|value| matches!(value, Value::Keyword(word) if is_like(pattern, &word)))
         }
         Filter::And(parts) => parts.iter().all(|part| passes(part, document)),
@@ -42,15 +46,26 @@ pub(crate) fn values(document: &Document, attribute: &str) -> Vec<Value> {
     document.attributes.get(attribute).map_or(Vec::new(), Value::members)
 }
 
+/// The pattern's folded characters, each with whether it was written as a wildcard.
+fn folded_pattern(pattern: &str) -> Vec<(char, bool)> {
+    let mut wildcards = pattern.chars().filter(|c| matches!(c, '*' | '?'));
+    let mut folded = Vec::new();
+    for text in pattern.split(['*', '?']) {
+        folded.extend(analyzer::fold_case(text).chars().map(|c| (c, false)));
+        folded.extend(wildcards.next().map(|c| (c, true)));
+    }
+    folded
+}
+
 fn is_like(pattern: &str, keyword: &str) -> bool {
     let keyword: Vec<char> = analyzer::fold_case(keyword).chars().collect();
     // After each character of the pattern, this holds the length of every prefix of the keyword
     // that the pattern has matched so far.
     let mut lengths = vec![0];
-    for wanted in analyzer::fold_case(pattern).chars() {
-        let fits_next = |&length: &usize| keyword.get(length).is_some_and(|&c| wanted == '?' || wanted == c);
+    for (wanted, is_wildcard) in folded_pattern(pattern) {
+        let fits_next = |&length: &usize| keyword.get(length).is_some_and(|&c| is_wildcard || wanted == c);
         lengths = match (wanted, lengths.first()) {
-            ('*', Some(&shortest)) => (shortest..=keyword.len()).collect(),
+            ('*', Some(&shortest)) if is_wildcard => (shortest..=keyword.len()).collect(),
             _ => lengths.into_iter().filter(fits_next).map(|length| length + 1).collect(),
         };
     }

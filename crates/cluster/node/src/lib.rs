@@ -181,6 +181,7 @@ impl Node {
     }
 
     pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {
+        self.searcher.require_version_for(key.grant.access_filter.as_ref().map(|it| it.filter())).await?;
         self.commit(Command::CreateKey(key)).await.map(drop)
     }
 

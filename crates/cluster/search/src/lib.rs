@@ -36,8 +36,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tideline_consensus::Log;
 use tideline_model::{
-    Answer, DocId, Document, Error, ErrorCode, Grant, NodeId, Report, ReportResult, Result, Search, ShardId,
-    Snapshot,
+    Answer, DocId, Document, Error, ErrorCode, Filter, Grant, NodeId, Report, ReportResult, Result, Search,
+    ShardId, Snapshot, Subject, Version,
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -231,6 +231,7 @@ impl Searcher {
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
+            self.require_version_for(search.filter.as_ref()).await?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.check_snapshot(grant.as_ref()).await?;
             coordinator.salvage = salvage;
@@ -273,12 +274,24 @@ impl Searcher {
         let work = async {
             // A report takes seconds by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;
+            self.require_version_for(report.within.as_ref()).await?;
+            if let Subject::Terms(terms) = &report.subject {
+                self.require_version_for(terms.filter.as_ref()).await?;
+            }
             let mut coordinator = Coordinator::begin(self, &trace, collection, report.snapshot).await?;
             coordinator.check_snapshot(grant.as_ref()).await?;
             coordinator.salvage = salvage;
             coordinator.report(report).await
         };
         self.supervise(&trace, options, work).await
+    }
+
+    /// Fails with `conflict` if some node of the cluster is too old to read the filter.
+    pub async fn require_version_for(&self, filter: Option<&Filter>) -> Result<()> {
+        if !filter.is_some_and(Filter::has_like_as_written) {
+            return Ok(());
+        }
+        self.log.require_version(Version::V4, "a `like` with characters such as ＊ and ？").await
     }
 
     /// The document as it was at `snapshot` or is now, and the snapshot that was read.

@@ -162,6 +162,7 @@ impl Filter {
                 | Filter::Range { attribute, .. }
                 | Filter::Between { attribute, .. }
                 | Filter::Like { attribute, .. }
+                | Filter::LikeAsWritten { attribute, .. }
                 | Filter::Exists(attribute) => _ = attributes.insert(attribute.clone()),
                 Filter::And(parts) | Filter::Or(parts) => rest.extend(parts),
                 Filter::Not(part) => rest.push(part),
@@ -175,7 +176,7 @@ impl Filter {
 fn needs_index(filter: &Filter) -> bool {
     match filter {
         Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => false,
-        Filter::Exists(_) | Filter::Like { .. } => false,
+        Filter::Exists(_) | Filter::Like { .. } | Filter::LikeAsWritten { .. } => false,
         Filter::And(parts) | Filter::Or(parts) => parts.iter().any(needs_index),
         Filter::Not(part) => needs_index(part),
         Filter::Match(_) | Filter::Related(_) => true,
@@ -218,6 +219,9 @@ impl ValidatedAccessFilter<'_> {
         let any = |attribute: &str, fits: &dyn Fn(&Value) -> bool| {
             self.value(attribute, document).is_some_and(|value| value.members().iter().any(fits))
         };
+        let any_fits = |attribute: &str, like: Like| {
+            any(attribute, &|value| matches!(value, Value::Keyword(word) if like.fits(word)))
+        };
         match filter {
             Filter::In { attribute, values } => any(attribute, &|value| values.contains(value)),
             Filter::Range { attribute, min, max } => {
@@ -227,10 +231,8 @@ impl ValidatedAccessFilter<'_> {
                 any(attribute, &|value| (lower.as_ref(), upper.as_ref()).contains(value))
             }
             Filter::Exists(attribute) => any(attribute, &|_| true),
-            Filter::Like { attribute, pattern } => {
-                let like = Like::new(pattern);
-                any(attribute, &|value| matches!(value, Value::Keyword(word) if like.fits(word)))
-            }
+            Filter::Like { attribute, pattern } => any_fits(attribute, Like::new(pattern)),
+            Filter::LikeAsWritten { attribute, pattern } => any_fits(attribute, Like::as_written(pattern)),
             Filter::And(parts) => parts.iter().all(|part| self.passes(part, document)),
             Filter::Or(parts) => parts.iter().any(|part| self.passes(part, document)),
             Filter::Not(part) => !self.passes(part, document),

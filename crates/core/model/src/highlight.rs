@@ -87,7 +87,7 @@ impl Filter {
     fn wanted_phrases<'a>(&'a self, is_wanted: bool, found: &mut Vec<Vec<TokenTest<'a>>>) {
         match self {
             Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => {}
-            Filter::Exists(_) | Filter::Like { .. } => {}
+            Filter::Exists(_) | Filter::Like { .. } | Filter::LikeAsWritten { .. } => {}
             Filter::And(parts) | Filter::Or(parts) => {
                 parts.iter().for_each(|part| part.wanted_phrases(is_wanted, found))
             }

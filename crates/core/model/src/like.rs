@@ -2,9 +2,13 @@
 
 use crate::analyzer::fold_case;
 
+/// The characters that folding turns into `*`, `?` or both, such as the fullwidth `＊` and `？`.
+const LOOKALIKES: [char; 8] = ['⁇', '⁈', '⁉', '︖', '﹖', '﹡', '＊', '？'];
+
 /// A pattern in which `*` stands for any run of characters, even an empty one, and `?` for exactly
 /// one character.
 pub struct Like {
+    /// A `*` or `?` that stands for itself is held as `＊` or `？`, which no folded text has.
     folded: String,
 }
 
@@ -13,8 +17,30 @@ impl Like {
     /// times the keyword's, and keywords have no limit.
     pub const MAX_BYTES: usize = 1024;
 
+    /// The pattern of a [`Filter::Like`](crate::Filter::Like), in which a character that folds to a
+    /// wildcard is one too.
     pub fn new(pattern: &str) -> Self {
         Self { folded: fold_case(pattern).into_owned() }
+    }
+
+    /// A pattern in which only `*` and `?` themselves are wildcards.
+    pub fn as_written(pattern: &str) -> Self {
+        let fold = |piece: &str| {
+            let (text, wildcard) = piece.split_at(piece.trim_end_matches(['*', '?']).len());
+            fold_case(text).replace('*', "＊").replace('?', "？") + wildcard
+        };
+        Self { folded: pattern.split_inclusive(['*', '?']).map(fold).collect() }
+    }
+
+    /// Whether [`Self::new`] and [`Self::as_written`] read the pattern differently.
+    pub fn has_lookalikes(pattern: &str) -> bool {
+        pattern.contains(LOOKALIKES)
+    }
+
+    /// The pattern that means, as it is written, what this one means to [`Self::new`].
+    pub fn without_lookalikes(pattern: &str) -> String {
+        let plain = |pattern: String, c: char| pattern.replace(c, &fold_case(&c.to_string()));
+        LOOKALIKES.into_iter().fold(pattern.to_owned(), plain)
     }
 
     /// Whether the whole keyword matches. Each stretch between two `*` is matched at its first
@@ -44,7 +70,16 @@ fn strip_run<'a>(text: &'a str, run: &str) -> Option<&'a str> {
 }
 
 fn stands_for(wanted: char, given: char) -> bool {
-    wanted == given || wanted == '?'
+    wanted == '?' || literal(wanted) == given
+}
+
+/// The character of a folded keyword that a character of a pattern stands for, if it is no wildcard.
+fn literal(wanted: char) -> char {
+    match wanted {
+        '＊' => '*',
+        '？' => '?',
+        other => other,
+    }
 }
 
 #[cfg(test)]
@@ -58,5 +93,21 @@ mod tests {
         assert!(fits("STRASSE*", "Straße 7") && fits("caf?", "CAFE\u{301}"));
         assert!(fits("*", "") && fits("", "") && !fits("?", "") && !fits("", "a"));
         assert!(fits("a*b?*a", "abbba") && !fits("ab*ba", "aba") && !fits("a=", "a1"));
+    }
+
+    #[test]
+    fn a_character_that_only_folds_to_a_wildcard_stands_for_itself() {
+        let fits = |pattern, keyword| Like::as_written(pattern).fits(keyword);
+        assert!(
+            fits("値上げ？.doc", "値上げ？.DOC") && fits("a？", "a?") && !fits("値上げ？.doc", "値上げ2.doc")
+        );
+        assert!(fits("*＊x＊?", "a＊X*b") && !fits("＊x＊", "axb") && fits("⁉", "!?") && !fits("⁉", "!a"));
+        assert!(Like::new("＊x？").fits("aaxb") && Like::without_lookalikes("＊X⁉") == "*X!?");
+    }
+
+    #[test]
+    fn every_character_that_folds_to_a_wildcard_is_known() {
+        let folds_to_one = |c: &char| fold_case(&c.to_string()).contains(['*', '?']);
+        assert_eq!(Vec::from_iter(('\u{80}'..=char::MAX).filter(folds_to_one)), LOOKALIKES);
     }
 }

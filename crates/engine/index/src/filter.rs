@@ -48,6 +48,9 @@ impl AttributeFilter<'_> {
             Filter::Like { attribute, pattern } => {
                 self.like(attribute, &Like::new(pattern), within, pace).await
             }
+            Filter::LikeAsWritten { attribute, pattern } => {
+                self.like(attribute, &Like::as_written(pattern), within, pace).await
+            }
             Filter::And(_) | Filter::Or(_) | Filter::Not(_) | Filter::Match(_) | Filter::Related(_) => {
                 unreachable!("the selection takes these apart")
             }

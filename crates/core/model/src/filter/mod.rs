@@ -2,13 +2,14 @@
 
 mod related;
 
+use std::mem::take;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::related::Related;
 use crate::nesting::nested;
-use crate::{Match, Value};
+use crate::{Like, Match, Value};
 
 /// Which documents a search may return. A filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,6 +46,12 @@ pub enum Filter {
         pattern: String,
     },
     Related(Box<Related>),
+    /// A `Like` whose pattern has characters that only look like wildcards, and which stand for
+    /// themselves. It needs version 4. In `Like` they are wildcards, as old receipts and keys expect.
+    LikeAsWritten {
+        attribute: String,
+        pattern: String,
+    },
 }
 
 impl Filter {
@@ -53,4 +60,37 @@ impl Filter {
     pub const ID: &str = "";
     /// The name by which clients refer to the document's id.
     pub const ID_SPELLING: &str = "_id";
+
+    /// The filter for a pattern in which only `*` and `?` are wildcards. It is a plain `Like` where
+    /// that means the same, so that every version of the program can run it.
+    pub fn like(attribute: String, pattern: String) -> Self {
+        match Like::has_lookalikes(&pattern) {
+            true => Self::LikeAsWritten { attribute, pattern },
+            false => Self::Like { attribute, pattern },
+        }
+    }
+
+    pub fn has_like_as_written(&self) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_like_as_written),
+            Self::Not(part) => part.has_like_as_written(),
+            Self::Related(related) => related.to.has_like_as_written(),
+            other => matches!(other, Self::LikeAsWritten { .. }),
+        }
+    }
+
+    /// Gives every pattern the meaning that it has in a receipt from before `LikeAsWritten`.
+    pub fn read_lookalikes_as_wildcards(&mut self) {
+        match self {
+            Self::And(parts) | Self::Or(parts) => {
+                parts.iter_mut().for_each(Self::read_lookalikes_as_wildcards)
+            }
+            Self::Not(part) => part.read_lookalikes_as_wildcards(),
+            Self::Related(related) => related.to.read_lookalikes_as_wildcards(),
+            Self::LikeAsWritten { attribute, pattern } => {
+                *self = Self::Like { attribute: take(attribute), pattern: take(pattern) }
+            }
+            _ => {}
+        }
+    }
 }

@@ -54,7 +54,12 @@ impl FilterValidator<'_> {
                 self.schema.kind_of(&attribute).map_err(here)?;
                 Filter::Exists(attribute)
             }
-            Filter::Like { attribute, pattern } => self.like(attribute, pattern).map_err(here)?,
+            Filter::Like { attribute, pattern } => {
+                Filter::Like { attribute: self.like(attribute, &pattern).map_err(here)?, pattern }
+            }
+            Filter::LikeAsWritten { attribute, pattern } => {
+                Filter::LikeAsWritten { attribute: self.like(attribute, &pattern).map_err(here)?, pattern }
+            }
             Filter::And(parts) => Filter::And(self.each(parts, "and", depth)?),
             Filter::Or(parts) => Filter::Or(self.each(parts, "or", depth)?),
             Filter::Not(part) => {
@@ -172,12 +177,11 @@ impl FilterValidator<'_> {
         Ok(Filter::Between { attribute, lower, upper })
     }
 
-    fn like(&self, name: String, pattern: String) -> Result<Filter> {
+    /// Returns the attribute that the pattern is to be tested on.
+    fn like(&self, name: String, pattern: &str) -> Result<String> {
         within_limits("a pattern's length in bytes", pattern.len(), 0, Like::MAX_BYTES)?;
         match self.subject(&name)? {
-            (attribute, AttributeKind::Keyword | AttributeKind::Keywords) => {
-                Ok(Filter::Like { attribute, pattern })
-            }
+            (attribute, AttributeKind::Keyword | AttributeKind::Keywords) => Ok(attribute),
             (_, kind) => Err(unfit(&name, kind, "`like` can't test")),
         }
     }

@@ -3,6 +3,7 @@
 mod attributes;
 mod backups;
 mod fixtures;
+mod lookalikes;
 mod patches;
 mod purges;
 mod reruns;
