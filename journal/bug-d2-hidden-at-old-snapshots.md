@@ -13,7 +13,8 @@ and seals are for admins, who have no filter. A fetch also no longer tells a key
 Refusing every old snapshot would have been simpler, but then any tag would have ended such a key's paging. So the shards
 look at just the documents that were replaced since, or patched in an attribute that the filter tests (`index/src/hidden.rs`).
 
-**Tests.** `crates/bin/tideline/tests/program/access/old_snapshots.rs`.
+**Tests.** `crates/bin/tideline/tests/program/access/old_snapshots.rs`, and `crates/engine/index/tests/shard/hidden.rs`,
+which compares the shards' part with a walk through every write.
 
 **Cost.** Only confined keys pay, and only when they name a snapshot that is not the newest.
 - One more round, to the shards whose changes the log can't rule out. Its work grows with those changes. A fetch or a patch

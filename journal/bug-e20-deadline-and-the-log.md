@@ -12,4 +12,4 @@ A rerun now confirms its key as a search does, by its own read of the log, and s
 **Test.** `a_deadline_covers_the_wait_for_the_log`.
 
 **Cost.** Strangers can make a node hold 64 bodies of 64 KiB while its log is slow. A search with an unknown key whose body is
-larger, or that finds those places taken, still waits until the read of the log fails.
+larger, or that finds those places taken, has no known deadline. It is refused as `no_quorum` as soon as the node isn't ready.

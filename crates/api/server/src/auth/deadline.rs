@@ -2,9 +2,8 @@
 //!
 //! A node that doesn't know a key must read the log before it can let the request in, but the deadline is in
 //! the body. So if the log is slow, the node looks into the body meanwhile. Its sender may be a stranger, so
-//! only a few small bodies are held at a time. Any other waits for as long as a read of the log can take.
+//! only a few small bodies are held at a time. Any other is refused at once if the node isn't ready.
 
-use std::future::pending;
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,21 +62,31 @@ pub(super) async fn read_log_for_search(app: &App, request: &mut Request) -> Res
     let mut seen = Seen::default();
     let deadline = async {
         sleep(LOOK_AFTER).await;
-        let Ok(_place) = LOOKS.try_acquire() else { return pending().await };
-        match seen.timeout_in(&mut rest).await {
-            Some(timeout) => sleep_until(began + timeout).await,
-            None => pending().await,
+        match LOOKS.try_acquire() {
+            Ok(_place) if seen.take_whole(&mut rest).await => {
+                sleep_until(began + seen.timeout().unwrap_or(Options::default().timeout)).await;
+                too_late()
+            }
+            _ => until_unready(app).await,
         }
     };
     let outcome = tokio::select! {
         biased;
         cluster_state = app.node.log.read_index() => cluster_state,
-        () = deadline => Err(too_late()),
+        error = deadline => Err(error),
     };
     let start = [Ok(Bytes::from(seen.bytes))].into_iter().chain(seen.left_over);
     *request.body_mut() = Body::from_stream(stream::iter(start).chain(rest));
     request.extensions_mut().insert(KeyWait(began.elapsed()));
     outcome
+}
+
+/// Stands in for a deadline that can't be known. A node that is ready gets the log's answer soon.
+async fn until_unready(app: &App) -> Error {
+    while app.node.log.is_ready() {
+        sleep(LOOK_AFTER).await;
+    }
+    Error::new(ErrorCode::NoQuorum, "this node can't check the API key until it has heard from the log")
 }
 
 /// What has been taken from a body.
@@ -89,15 +98,11 @@ struct Seen {
 }
 
 impl Seen {
-    /// The body's `timeout_ms`, if the body is small and has one.
-    async fn timeout_in(
+    /// Takes the body if it is small, and returns whether it got all of it.
+    async fn take_whole(
         &mut self,
         chunks: &mut (impl Stream<Item = Result<Bytes, axum::Error>> + Unpin),
-    ) -> Option<Duration> {
-        #[derive(Deserialize)]
-        struct Timed {
-            timeout_ms: u32,
-        }
+    ) -> bool {
         while let Some(chunk) = chunks.next().await {
             match chunk {
                 Ok(chunk) if self.bytes.len() + chunk.len() <= MAX_LOOKED_AT_BYTES => {
@@ -105,9 +110,17 @@ impl Seen {
                 }
                 other => {
                     self.left_over = Some(other);
-                    return None;
+                    return false;
                 }
             }
+        }
+        true
+    }
+
+    fn timeout(&self) -> Option<Duration> {
+        #[derive(Deserialize)]
+        struct Timed {
+            timeout_ms: u32,
         }
         let Timed { timeout_ms } = serde_json::from_slice(&self.bytes).ok()?;
         tideline_api::check_timeout(Some(timeout_ms)).ok()?

@@ -4,6 +4,7 @@ mod bases;
 mod copies;
 mod crashes;
 mod damage;
+mod hidden;
 mod overlaps;
 mod patches;
 mod purges;

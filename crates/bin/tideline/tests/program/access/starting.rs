@@ -86,15 +86,18 @@ async fn a_deadline_covers_the_wait_for_the_log() {
         }
     }
 
-    // Bodies that were looked into, in whole or in part, are still understood once the log answers.
-    let bodies = [0, 100_000].map(|length| json!({"text": "memo".to_owned() + &" ".repeat(length)}));
-    let searches = join_all(bodies.iter().map(|body| secure.send_to(2, &key, requests[0].0, body)));
+    let large = json!({"text": " ".repeat(100_000), "timeout_ms": 50});
+    let refusal = secure.send_to(2, &key, requests[0].0, &large).await.body;
+    assert!(refusal.to_string().contains("can't check the API key"), "{refusal}");
+
+    // A body that was looked into is still understood once the log answers.
+    let body = json!({"text": "memo"});
+    let search = secure.send_to(2, &key, requests[0].0, &body);
     let wake = async {
         tokio::time::sleep(Duration::from_millis(200)).await;
         secure.cluster.resume(0);
         secure.cluster.resume(1);
     };
-    for raw in tokio::join!(searches, wake).0 {
-        assert!(raw.status == 200 || raw.body["error"]["retryable"] == true, "{}", raw.body);
-    }
+    let (raw, ()) = tokio::join!(search, wake);
+    assert!(raw.status == 200 || raw.body["error"]["retryable"] == true, "{}", raw.body);
 }
