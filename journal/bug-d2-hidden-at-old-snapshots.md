@@ -21,5 +21,6 @@ which compares the shards' part with a walk through every write.
   also reads the log once more. The round needs those shards to have applied their newest write.
 - Hiding one document ends all of that key's pagings, exports and reruns of the snapshots that showed it.
 - The refusal tells that something was hidden, and by which write.
-- The round is a new task, which a program from before version 4 drops. In a mixed cluster the request waits for an upgraded
-  replica, or fails as `shard_unavailable`. Letting it through unchecked would have kept the hole open for as long as one old node is listed.
+- The round is a new task, which a program from before version 4 drops. In a mixed cluster the request moves on to an upgraded
+  replica, which took 0.4 s, or fails as `incomplete` after 3.4 s if a shard has none.
+  Letting it through unchecked would have kept the hole open for as long as one old node is listed.

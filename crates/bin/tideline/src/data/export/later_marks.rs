@@ -7,11 +7,13 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use tideline_api::{Attribute, FilterBody, SearchRequest};
-use tideline_model::{DocId, Search, Snapshot};
+use tideline_model::{DocId, ErrorCode, Snapshot};
 
 use super::relatives::unwanted;
 use crate::data::Remote;
 use crate::data::condition::condition;
+
+const PAGE_SIZE: u32 = 10_000;
 
 /// What an export has written.
 pub struct Exported {
@@ -61,12 +63,18 @@ async fn meeting(
         filter: Some(filter.clone()),
         scope: exported.scope.clone(),
         snapshot,
-        k: Some(Search::MAX_K / 10),
+        k: Some(PAGE_SIZE),
         ..Default::default()
     };
     let mut ids = BTreeSet::new();
     loop {
-        let page = remote.search(&request).await?;
+        let page = match remote.search(&request).await {
+            Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && request.k > Some(1) => {
+                request.k = request.k.map(|k| k / 2);
+                continue;
+            }
+            outcome => outcome?,
+        };
         let Some(last) = page.hits.last() else { return Ok(ids) };
         request.snapshot = Some(page.snapshot);
         request.after = Some(last.after());
