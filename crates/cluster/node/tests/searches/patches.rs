@@ -1,5 +1,6 @@
 //! What a node checks before it commits a patch, and how it turns a patch by filter into patches by id.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -195,7 +196,11 @@ async fn a_key_with_a_filter_tags_in_bulk_while_another_matter_is_loaded() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repeated_check_misses_no_document_that_was_hidden_since_the_first() {
-    for (moment, purges) in (0..20).step_by(2).flat_map(|moment| [(moment, false), (moment, true)]) {
+    // The checks come last, so the document is hidden before each of the last few writes in turn.
+    let last = Cell::new(0);
+    _ = tag_beside_a_load(async |_, batch| last.set(batch)).await;
+    let moments = last.get().saturating_sub(4)..=last.get();
+    for (moment, purges) in moments.flat_map(|moment| [(moment, false), (moment, true)]) {
         let hide = async |node: &Node, batch| {
             if batch == moment {
                 if purges {
