@@ -52,14 +52,18 @@ impl KeyHistory {
             tokio::time::sleep(RETRY_AFTER).await;
         }
         _ = node.log.changes().wait_for(|cluster_state| cluster_state.has_had_api_keys()).await;
-        while !self.is_marked {
-            let disk = node.bootstrap_disk.clone();
-            match node.env.blocking(move || disk.replace(MARK, &[])).await {
-                Ok(()) => break,
-                Err(error) => node.env.failures.report("mark_api_keys", &Error::disk(MARK, &error)),
-            }
-            tokio::time::sleep(RETRY_AFTER).await;
+        if !self.is_marked {
+            write_mark(node).await;
         }
         std::future::pending().await
+    }
+}
+
+async fn write_mark(node: &Node) {
+    loop {
+        let disk = node.bootstrap_disk.clone();
+        let Err(error) = node.env.blocking(move || disk.replace(MARK, &[])).await else { return };
+        node.env.failures.report("mark_api_keys", &Error::disk(MARK, &error));
+        tokio::time::sleep(RETRY_AFTER).await;
     }
 }
