@@ -64,8 +64,9 @@ pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// The limit on the body of a restore. It is larger because an archived write can't be split, and
-/// can be longer than the request that it came from.
-pub const MAX_RESTORE_BYTES: usize = 4 * MAX_BODY_BYTES;
+/// can be longer than the request that it came from. It grows most, about eightfold, if it has
+/// only short ids and a purge then adds a digest to each.
+pub const MAX_RESTORE_BYTES: usize = 16 * MAX_BODY_BYTES;
 
 /// The header that names the person behind a shared key, for the audit log and for fair scheduling.
 /// It grants no permission.

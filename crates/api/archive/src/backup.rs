@@ -3,19 +3,24 @@
 //! New files are written first and the manifest next, and only then is anything deleted. A backup
 //! that is interrupted therefore leaves the previous one intact.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
-use tideline_api::Seal;
+use futures::TryStreamExt;
+use tideline_api::{HistoryBody, Seal};
 use tideline_client::Client;
-use tideline_model::Snapshot;
+use tideline_model::{Change, DocId, Snapshot, Write};
 
-use crate::format::{ArchiveManifest, ChainHead, RUN_SUFFIX, Run, RunWriter, VERSION, head_of};
+use crate::folder::drafted;
+use crate::format::{ArchiveManifest, ChainHead, MANIFEST, RUN_SUFFIX, Run, RunWriter, VERSION, head_of};
+use crate::restore::note_erasures;
+use crate::store::Claim;
 use crate::{Archive, with_retries};
 
-/// How many times a backup starts over with a newer seal, because a purge happened while it was
-/// copying.
-const MAX_SEALS: usize = 16;
+/// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
+/// came after its seal.
+const MAX_SEALS: usize = 64;
 
 /// What one backup added to its archive.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,7 +29,7 @@ pub struct BackupSummary {
     pub files: u64,
     pub bytes: u64,
     /// How many existing files were written again, because a purge changed them or because they
-    /// were missing.
+    /// were missing or damaged.
     pub replaced: u64,
 }
 
@@ -32,58 +37,142 @@ struct Backup<'a> {
     client: &'a Client,
     archive: &'a Archive,
     collection: &'a str,
-    /// The numbers of the earlier writes whose content was erased by the purges copied so far.
-    purged: BTreeSet<Snapshot>,
+    notes: PurgeNotes,
     copied: BackupSummary,
 }
 
-/// Brings the archive up to date with a collection. Only one backup of a collection may write to an
-/// archive at a time.
+/// What the writes that have been copied so far say about purges.
+#[derive(Default)]
+struct PurgeNotes {
+    /// The number of the last purge of each id.
+    purges: BTreeMap<DocId, Snapshot>,
+    /// The numbers of the earlier writes whose content those purges erase.
+    purged: BTreeSet<Snapshot>,
+    /// The ids whose content came erased, and whose purge has not come yet.
+    unexplained: BTreeSet<DocId>,
+}
+
+/// Brings the archive up to date with a collection. Of two backups of a collection that write to an
+/// archive at once, one fails.
 pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Result<BackupSummary> {
-    let before = archive.manifest(collection).await?;
-    let mut backup =
-        Backup { client, archive, collection, purged: BTreeSet::new(), copied: BackupSummary::default() };
-    let mut runs = before.as_ref().map(|manifest| manifest.runs.clone()).unwrap_or_default();
-    for _ in 0..MAX_SEALS {
-        let seal = with_retries(|| client.seal(collection)).await?;
-        let is_sequel =
-            |old: &ArchiveManifest| old.seal.created == seal.created && old.seal.through <= seal.through;
-        ensure!(before.as_ref().is_none_or(is_sequel), backup.other_history());
-        runs = backup.extend(runs, &seal).await?;
-        // If a purge came after the seal, the archive might lack content without holding the purge
-        // that explains it. In that case, go round again.
-        if with_retries(|| client.collection(collection)).await?.last_purge <= seal.last_write {
-            ensure!(
-                archive.manifest(collection).await? == before,
-                "another backup is writing to this archive"
-            );
-            return backup.finish(ArchiveManifest { version: VERSION, seal, runs }).await;
+    // A misspelt name must not leave a folder in the archive.
+    with_retries(|| client.collection(collection)).await?;
+    let claim = archive.claim(collection).await?;
+    let mut backup = Backup {
+        client,
+        archive,
+        collection,
+        notes: PurgeNotes::default(),
+        copied: BackupSummary::default(),
+    };
+    let seal = with_retries(|| client.seal(collection)).await?;
+    if let Some(old) = &claim.manifest {
+        backup.require_sequel(old, &seal).await?;
+    }
+    let files_before = archive.files(collection).await?;
+    match backup.write_runs(claim.manifest.as_ref(), seal).await {
+        Ok(manifest) => backup.finish(manifest, &claim).await,
+        Err(error) => {
+            // If this fails too, the next backup deletes the files.
+            _ = backup.take_back(&claim, &files_before).await;
+            Err(error)
         }
     }
-    bail!("purges of {collection} kept overtaking the backup")
 }
 
 impl Backup<'_> {
-    async fn extend(&mut self, old: Vec<Run>, seal: &Seal) -> Result<Vec<Run>> {
-        self.purged.clear();
-        let head = head_of(&old)?;
-        let new = self.copy(head, seal.last_write, &seal.chain).await?;
-        let purged = self.purged.clone();
-        let files = self.archive.files(self.collection).await?;
-        let mut runs = Vec::new();
-        for run in old {
-            let head = head_of(&runs)?;
-            let first_purged = purged.range(Snapshot(head.number.0 + 1)..).next();
-            if first_purged.is_some_and(|&number| number <= run.last_write)
-                || files.get(&run.file_name()) != Some(&run.bytes)
-            {
-                runs.extend(self.copy(head, run.last_write, &run.chain).await?);
-                self.copied.replaced += 1;
-            } else {
-                runs.push(run);
+    /// Fails unless the cluster's history continues the archive's. That shows only at the end of
+    /// the hash chain, and nothing of another history may be stored even for a moment. So the new
+    /// writes are read once just for this.
+    async fn require_sequel(&self, old: &ArchiveManifest, seal: &Seal) -> Result<()> {
+        ensure!(old.seal.created == seal.created && old.seal.through <= seal.through, self.other_history());
+        let mut head = head_of(&old.runs)?;
+        let mut after = head.number;
+        while after < seal.last_write {
+            let page = self.page(after, seal.last_write).await?;
+            after = page.through;
+            for write in page.writes {
+                let (number, write) = write.into_parts()?;
+                head = head.then(number, &write)?;
             }
         }
-        Ok([runs, new].concat())
+        ensure!(head.chain.to_string() == seal.chain, self.other_history());
+        Ok(())
+    }
+
+    /// Writes every file that the new manifest needs, and returns that manifest.
+    async fn write_runs(&mut self, old: Option<&ArchiveManifest>, seal: Seal) -> Result<ArchiveManifest> {
+        let runs = match old {
+            Some(old) => self.mend(old).await?,
+            None => Vec::new(),
+        };
+        let manifest = self.extend(runs, seal).await?;
+        Ok(ArchiveManifest { runs: self.erase(&manifest).await?, ..manifest })
+    }
+
+    /// Returns the archive's runs, after fetching again those that are missing or damaged.
+    async fn mend(&mut self, old: &ArchiveManifest) -> Result<Vec<Run>> {
+        let soundness = self.archive.check_runs(self.collection, &old.runs).await;
+        let mut runs = Vec::new();
+        for (place, (run, is_sound)) in old.runs.iter().zip(soundness).enumerate() {
+            if !is_sound {
+                runs.extend(self.copy(head_of(&runs)?, run.last_write, &run.chain).await?);
+                self.copied.replaced += 1;
+                continue;
+            }
+            if !self.notes.unexplained.is_empty() {
+                for (_, write) in self.read(old, place).await? {
+                    note_erasures(&write, &mut self.notes.unexplained);
+                }
+            }
+            runs.push(run.clone());
+        }
+        Ok(runs)
+    }
+
+    /// Adds the writes up to the seal. If a later purge has already erased some of their content,
+    /// the archive needs that purge too, so this goes on to a newer seal. Each such round copies
+    /// only what was written during the one before.
+    async fn extend(&mut self, mut runs: Vec<Run>, mut seal: Seal) -> Result<ArchiveManifest> {
+        for _ in 0..MAX_SEALS {
+            runs.extend(self.copy(head_of(&runs)?, seal.last_write, &seal.chain).await?);
+            let Some(id) = self.notes.unexplained.first() else {
+                return Ok(ArchiveManifest { version: VERSION, seal, runs });
+            };
+            let newer = with_retries(|| self.client.seal(self.collection)).await?;
+            ensure!(newer.created == seal.created, "{} was replaced during the backup", self.collection);
+            ensure!(
+                newer.chain != seal.chain,
+                "the cluster lacks the content of {id}, and no purge explains it: purge that id"
+            );
+            seal = newer;
+        }
+        bail!("purges of {} kept overtaking the backup", self.collection)
+    }
+
+    /// Returns the manifest's runs, after rewriting those that hold what its purges erase. The
+    /// cluster is not asked for them, since it would also leave out what still newer purges erase.
+    async fn erase(&mut self, manifest: &ArchiveManifest) -> Result<Vec<Run>> {
+        let cluster_by = manifest.schema().cluster_by;
+        let mut runs = Vec::new();
+        for (place, run) in manifest.runs.iter().enumerate() {
+            let head = head_of(&runs)?;
+            let is_touched = self.notes.touch(head.number, run.last_write);
+            let writes = if is_touched { self.read(manifest, place).await? } else { Vec::new() };
+            if !writes.iter().any(|(at, write)| self.notes.erase_from(at.number, write)) {
+                runs.push(run.clone());
+                continue;
+            }
+            let mut writer = RunWriter::after(head);
+            for (ChainHead { number, .. }, write) in writes {
+                let write = self.notes.erased(number, write, cluster_by.as_deref());
+                runs.extend(self.store(writer.push((number, write).into())?).await?);
+            }
+            runs.extend(self.store(writer.end_run()?).await?);
+            ensure!(head_of(&runs)?.chain.to_string() == run.chain, "an erasure changed the hash chain");
+            self.copied.replaced += 1;
+        }
+        Ok(runs)
     }
 
     /// Copies the writes after `head` and up to `through` into new files. It fails unless they lead
@@ -93,18 +182,27 @@ impl Backup<'_> {
         let mut after = head.number;
         let mut runs = Vec::new();
         while after < through {
-            let page = with_retries(|| self.client.history(self.collection, after, through)).await?;
-            ensure!(page.through > after, "the node gave an empty page of history");
+            let page = self.page(after, through).await?;
             after = page.through;
-            self.purged.extend(page.purged);
+            self.notes.add(&page);
             for write in page.writes {
                 runs.extend(self.store(writer.push(write)?).await?);
             }
         }
         runs.extend(self.store(writer.end_run()?).await?);
         let reached = if runs.is_empty() { head } else { head_of(&runs)? };
-        ensure!(reached.chain.to_string() == chain, self.other_history());
+        ensure!(reached.chain.to_string() == chain, "{} was replaced during the backup", self.collection);
         Ok(runs)
+    }
+
+    async fn page(&self, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {
+        let page = with_retries(|| self.client.history(self.collection, after, through)).await?;
+        ensure!(page.through > after, "the node gave an empty page of history");
+        Ok(page)
+    }
+
+    async fn read(&self, manifest: &ArchiveManifest, place: usize) -> Result<Vec<(ChainHead, Write)>> {
+        Ok(pin!(self.archive.runs(manifest, place..place + 1)).try_next().await?.unwrap_or_default())
     }
 
     async fn store(&mut self, ended: Option<(Run, Vec<u8>)>) -> Result<Option<Run>> {
@@ -114,20 +212,80 @@ impl Backup<'_> {
         self.archive.put_run(self.collection, ended).await.map(Some)
     }
 
-    async fn finish(self, manifest: ArchiveManifest) -> Result<BackupSummary> {
-        self.archive.put_manifest(&manifest).await?;
-        let listed: BTreeSet<String> = manifest.runs.iter().map(Run::file_name).collect();
-        for name in self.archive.files(self.collection).await?.into_keys() {
-            if name.ends_with(RUN_SUFFIX) && !listed.contains(&name) {
+    /// Replaces the manifest, and deletes the files that it doesn't need. They are listed first, so
+    /// that those of a backup which begins just afterwards are safe even without a lock.
+    async fn finish(self, manifest: ArchiveManifest, claim: &Claim) -> Result<BackupSummary> {
+        let files = self.archive.files(self.collection).await?;
+        let is_there = |run: &Run| files.get(&run.file_name()) == Some(&run.bytes);
+        let is_unchanged = self.archive.manifest(self.collection).await? == claim.manifest;
+        ensure!(
+            is_unchanged && manifest.runs.iter().all(is_there),
+            "another backup is writing to this archive"
+        );
+        self.archive.put_manifest(&manifest, claim).await?;
+        self.delete_unlisted(files.into_keys(), &manifest.runs).await?;
+        Ok(BackupSummary { last_write: manifest.seal.last_write, ..self.copied })
+    }
+
+    /// Deletes the files that a failed backup has added. Without a lock they are left to the next
+    /// backup, because one that runs now may have written the same files.
+    async fn take_back(&self, claim: &Claim, files_before: &BTreeMap<String, u64>) -> Result<()> {
+        if claim.lock.is_none() {
+            return Ok(());
+        }
+        let files = self.archive.files(self.collection).await?.into_keys();
+        let runs = claim.manifest.as_ref().map_or(&[][..], |manifest| &manifest.runs);
+        self.delete_unlisted(files.filter(|name| !files_before.contains_key(name)), runs).await
+    }
+
+    /// Deletes those of `names` that are drafts, or are files of runs other than `runs`.
+    async fn delete_unlisted(&self, names: impl Iterator<Item = String>, runs: &[Run]) -> Result<()> {
+        let listed: BTreeSet<String> = runs.iter().map(Run::file_name).collect();
+        for name in names.filter(|name| !listed.contains(name)) {
+            let is_draft = drafted(&name).is_some_and(|name| name == MANIFEST || name.ends_with(RUN_SUFFIX));
+            if is_draft || name.ends_with(RUN_SUFFIX) {
                 self.archive.delete(self.collection, &name).await?;
             }
         }
-        Ok(BackupSummary { last_write: manifest.seal.last_write, ..self.copied })
+        Ok(())
     }
 
     fn other_history(&self) -> String {
         let location = &self.archive.location;
         let collection = self.collection;
         format!("{location} holds another history of {collection} than the cluster, and was left as it was")
+    }
+}
+
+impl PurgeNotes {
+    fn add(&mut self, page: &HistoryBody) {
+        self.purged.extend(&page.purged);
+        for write in &page.writes {
+            self.unexplained.extend(write.erased.iter().chain(&write.erased_patch).map(|it| it.id.clone()));
+            for id in &write.purge {
+                self.unexplained.remove(id);
+                self.purges.insert(id.clone(), write.number);
+            }
+        }
+    }
+
+    /// Whether the purges concern a write after `after` and up to `through`.
+    fn touch(&self, after: Snapshot, through: Snapshot) -> bool {
+        self.purged.range(Snapshot(after.0 + 1)..).next().is_some_and(|&number| number <= through)
+    }
+
+    /// Whether the write still has content that the purges erase.
+    fn erase_from(&self, number: Snapshot, write: &Write) -> bool {
+        write.changes.iter().any(|change| self.erase(number, change))
+    }
+
+    fn erased(&self, number: Snapshot, write: Write, cluster_by: Option<&str>) -> Write {
+        let erased = |change| if self.erase(number, &change) { change.erased(cluster_by) } else { change };
+        Write { changes: write.changes.into_iter().map(erased).collect() }
+    }
+
+    fn erase(&self, number: Snapshot, change: &Change) -> bool {
+        matches!(change, Change::Upsert(_) | Change::Patch(_))
+            && self.purges.get(change.id()).is_some_and(|&purge| purge > number)
     }
 }

@@ -24,6 +24,8 @@ const ZSTD_LEVEL: i32 = 3;
 /// fetched again as a whole after a purge. A single write is never split, even if it is larger.
 const RUN_BYTES: usize = 8 << 20;
 const RUN_WRITES: usize = 2048;
+/// No longer run is written or read. It leaves room for the rest of the request that restores it.
+const MAX_RUN_BYTES: usize = MAX_RESTORE_BYTES - 1024;
 
 /// The table of contents of an archive.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,7 +57,7 @@ pub struct ChainHead {
 }
 
 impl ChainHead {
-    fn then(self, number: Snapshot, write: &Write) -> Result<Self> {
+    pub fn then(self, number: Snapshot, write: &Write) -> Result<Self> {
         ensure!(number > self.number, "write {number} comes after write {}", self.number);
         Ok(Self { number, chain: self.chain.then(number, write.digest()) })
     }
@@ -91,6 +93,10 @@ impl Run {
         format!("{:016}-{:.16}{RUN_SUFFIX}", self.last_write.0, self.digest)
     }
 
+    pub fn is_in(&self, file: &[u8]) -> bool {
+        Digest::of(file).to_string() == self.digest
+    }
+
     /// Decodes the run's file, and returns each write with the point after it. It fails unless the
     /// writes lead exactly from `head` to the end of this run.
     pub fn decode(
@@ -99,9 +105,10 @@ impl Run {
         mut head: ChainHead,
         schema: &Schema,
     ) -> Result<Vec<(ChainHead, Write)>> {
-        ensure!(Digest::of(file).to_string() == self.digest, "its checksum is not the one in the manifest");
+        ensure!(self.is_in(file), "its checksum is not the one in the manifest");
         let mut lines = String::new();
-        zstd::Decoder::new(file)?.take(MAX_RESTORE_BYTES as u64).read_to_string(&mut lines)?;
+        zstd::Decoder::new(file)?.take(MAX_RUN_BYTES as u64 + 1).read_to_string(&mut lines)?;
+        ensure!(lines.len() <= MAX_RUN_BYTES, "it is longer than any backup writes");
         let mut writes = Vec::new();
         for line in lines.lines() {
             let (number, write) = serde_json::from_str::<ArchivedWrite>(line)?.into_parts()?;
@@ -133,6 +140,7 @@ impl RunWriter {
     /// returned with its file.
     pub fn push(&mut self, write: ArchivedWrite) -> Result<Option<(Run, Vec<u8>)>> {
         let line = serde_json::to_vec(&write)?;
+        ensure!(line.len() < MAX_RUN_BYTES, "write {} is too large to be restored", write.number);
         let is_full = self.writes >= RUN_WRITES || self.lines.len() + line.len() > RUN_BYTES;
         let ended = if is_full { self.end_run()? } else { None };
         let (number, write) = write.into_parts()?;
@@ -157,5 +165,30 @@ impl RunWriter {
             Run { last_write: head.number, chain: head.chain.to_string(), changes, bytes, digest },
             file,
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_api::MAX_BODY_BYTES;
+
+    use super::*;
+
+    /// This is the write that grows most: the shortest ids of which there are enough to fill a
+    /// request, all purged, in a collection with `cluster_by`. Blanks stand in for its bulk.
+    #[test]
+    fn a_run_as_long_as_the_largest_purged_write_can_be_read() {
+        let erased = format!(r#"{{"id":"abc","content":"{}","scopes":[]}},"#, Digest::default());
+        let length = MAX_BODY_BYTES / r#"{"id":"abc"},"#.len() * erased.len();
+        let write = ArchivedWrite { number: Snapshot(7), delete: vec!["a".into()], ..Default::default() };
+        let mut writer = RunWriter::after(ChainHead::default());
+        writer.push(write).unwrap();
+        let (run, line) = writer.end_run().unwrap().unwrap();
+
+        let mut blanks = Vec::new();
+        zstd::stream::copy_encode(std::io::repeat(b' ').take(length as u64), &mut blanks, 1).unwrap();
+        let file = [blanks, line].concat();
+        let run = Run { digest: Digest::of(&file).to_string(), ..run };
+        assert_eq!(run.decode(&file, ChainHead::default(), &Schema::default()).unwrap().len(), 1);
     }
 }

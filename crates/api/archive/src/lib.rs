@@ -6,6 +6,7 @@
 //! `docs/guides/reruns.md` explains what each operation proves.
 
 mod backup;
+mod folder;
 mod format;
 mod replay;
 mod restore;

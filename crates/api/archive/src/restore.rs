@@ -46,7 +46,7 @@ pub async fn restore(
 }
 
 /// Tracks the ids whose content is erased and whose purge has not been seen yet.
-fn note_erasures(write: &Write, unexplained: &mut BTreeSet<DocId>) {
+pub(crate) fn note_erasures(write: &Write, unexplained: &mut BTreeSet<DocId>) {
     for change in &write.changes {
         match change {
             Change::Erased { id, .. } | Change::ErasedPatch { id, .. } => _ = unexplained.insert(id.clone()),

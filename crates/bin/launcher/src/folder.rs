@@ -126,7 +126,7 @@ impl ClusterFolder {
         let Security::KeysAndTls = security else {
             return Ok(Access { insecure: matches!(security, Security::Insecure), ..Access::default() });
         };
-        fs::create_dir_all(&self.path).with_context(|| format!("can't make {}", self.path.display()))?;
+        create_folder(&self.path)?;
         let hash_of_new =
             |name| write_new_secret(&self.path.join(name)).map(|key| Some(key.hash().to_string()));
         Ok(Access {
@@ -143,7 +143,7 @@ impl ClusterFolder {
         let index = self.nodes.len();
         let mut node = site.member(self.nodes.len());
         let folder = self.path.join(&node.name);
-        fs::create_dir_all(&folder).with_context(|| format!("can't make {}", folder.display()))?;
+        create_folder(&folder)?;
         if access.tls_certificate.is_some() {
             let https = self.authority.issue_for_https(&site.host)?;
             replace(
@@ -228,9 +228,22 @@ pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
         let mut file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, path)
+        fs::rename(draft, path)?;
+        sync_name(path)
     };
     write().with_context(|| format!("can't write {}", path.display()))
+}
+
+/// Makes a folder and its missing parents, so that they outlast a loss of power.
+fn create_folder(path: &Path) -> Result<()> {
+    let missing: Vec<&Path> = path.ancestors().take_while(|it| !it.exists()).collect();
+    let made = fs::create_dir_all(path).and_then(|()| missing.into_iter().try_for_each(sync_name));
+    made.with_context(|| format!("can't make {}", path.display()))
+}
+
+/// Syncs the folder that holds `path`. Until then a loss of power can undo a creation or a rename.
+pub fn sync_name(path: &Path) -> std::io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
 }
 
 #[cfg(test)]

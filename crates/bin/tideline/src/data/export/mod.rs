@@ -150,6 +150,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     receipts.as_file().sync_all()?;
     receipts.persist(&receipts_path)?;
     draft.persist(&output)?;
+    tideline_launcher::sync_name(&output)?;
 
     if json {
         let summary = json!({"snapshot": snapshot, "count": count, "hits": hits, "relatives": relatives, "receipts": receipts_path});

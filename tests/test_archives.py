@@ -1,0 +1,217 @@
+"""What backups leave in an archive when they are interrupted, refused or overtaken, and what restores bring back."""
+
+import fcntl
+import itertools
+import json
+import os
+import shutil
+import struct
+import subprocess
+import threading
+import uuid
+from pathlib import Path
+
+import pyarrow
+import pytest
+
+from support import PROGRAM, TIMEOUT_S, Cluster, Proxy
+
+
+class Case:
+    """A new collection, and the folder of its archive."""
+
+    def __init__(self, cluster, name=None, **settings):
+        self.cluster, self.name = cluster, name or uuid.uuid4().hex
+        self.folder = Path("archive", self.name)
+        if name is None:
+            self.ok("PUT", "", settings)
+
+    def send(self, method, route, body=None):
+        url = f"{self.cluster.urls[0]}/v1/collections/{self.name}{route}"
+        return self.cluster.http.request(method, url, json=body)
+
+    def ok(self, method, route, body=None):
+        response = self.send(method, route, body)
+        assert response.status_code == 200, response.text
+        return response.json()
+
+    def write(self, name, text="price", **more):
+        return self.ok("POST", "/write", {"upsert": [{"id": name, "text": text}], **more})["snapshot"]
+
+    def purge(self, *ids):
+        self.ok("POST", "/purge", {"ids": ids})
+
+    def found(self, snapshot=None):
+        """The ids of a snapshot, or the code of the refusal."""
+        answer = self.send("POST", "/search", {"k": 1000} | ({} if snapshot is None else {"snapshot": snapshot})).json()
+        return [hit["id"] for hit in answer["hits"]] if "hits" in answer else answer["error"]["code"]
+
+    def backup(self, archive="archive"):
+        return self.cluster.run("backup", self.name, "--archive", archive)
+
+    def backup_through(self, proxy):
+        words = [PROGRAM, "backup", self.name, "--archive", "archive", "--url", proxy.url]
+        return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    def drop_and_restore(self, archive="archive"):
+        self.ok("DELETE", "")
+        self.cluster.run("restore", self.name, "--archive", archive)
+
+    def runs(self):
+        return sorted(self.folder.glob("*.zst*"))
+
+    def archived_text(self):
+        return b"".join(pyarrow.input_stream(run, compression="zstd").read() for run in self.runs()).decode()
+
+
+@pytest.fixture
+def case(cluster):
+    return Case(cluster)
+
+
+def test_a_backup_deletes_the_draft_that_an_interrupted_one_left(case):
+    case.write("a", "secret")
+    case.backup()
+    [run] = case.runs()
+    shutil.copy(run, f"{run}#1")
+    case.purge("a")
+    case.backup()
+    assert "secret" not in case.archived_text()
+
+
+def test_a_backup_of_another_history_stores_nothing(case):
+    case.write("shared")
+    case.backup("early")
+    case.write("ours")
+    case.backup()
+    case.drop_and_restore("early")
+    case.write("theirs")
+    before = case.folder.stat().st_mtime_ns, case.runs()
+    assert "another history" in case.cluster.refuse("backup", case.name, "--archive", "archive")
+    assert (case.folder.stat().st_mtime_ns, case.runs()) == before
+
+
+def test_a_backup_ends_although_a_purge_follows_each_of_its_seals(case):
+    case.ok("POST", "/write", {"upsert": [{"id": f"d{n:02}", "text": f"secret{n:02}"} for n in range(99)]})
+    numbers = itertools.count()
+
+    def purge_after_seal(path, _, answer):
+        if path.endswith("/seal"):
+            case.purge(f"d{next(numbers):02}")
+        return answer
+
+    for _ in range(3):
+        with Proxy(case.cluster, purge_after_seal) as proxy:
+            done = case.backup_through(proxy)
+        assert done.returncode == 0, done.stderr
+    last_purged = next(numbers) - 1
+    assert f"secret{last_purged - 1:02}" not in case.archived_text()
+    case.drop_and_restore()
+    assert case.found() == [f"d{n:02}" for n in range(last_purged, 99)]
+
+
+def test_a_backup_that_fails_takes_its_files_back(case):
+    case.write("a")
+    seals = itertools.count()
+
+    def purge_and_then_refuse(path, _, answer):
+        if path.endswith("/seal"):
+            if next(seals):
+                return "forbidden"
+            case.purge("a")
+        return answer
+
+    with Proxy(case.cluster, purge_and_then_refuse) as proxy:
+        assert "staged" in case.backup_through(proxy).stderr
+    assert case.runs() == []
+
+
+def test_a_backup_replaces_a_damaged_file(case):
+    case.write("a")
+    case.write("b")
+    case.backup()
+    case.purge("b")
+    case.backup()
+    file = bytearray(case.runs()[0].read_bytes())
+    file[len(file) // 2] ^= 1
+    case.runs()[0].write_bytes(file)
+    assert "replacing 1" in case.backup()
+    case.drop_and_restore()
+    assert case.found() == ["a"]
+
+
+def test_a_backup_is_refused_while_another_writes_to_the_archive(case):
+    case.write("a")
+    rivals = []
+
+    def begin_another(path, _, answer):
+        if "/history" in path and not rivals:
+            rivals.append(case.cluster.spawn("backup", case.name, "--archive", "archive").communicate()[1])
+        return answer
+
+    with Proxy(case.cluster, begin_another) as proxy:
+        assert case.backup_through(proxy).returncode == 0
+    assert "another backup is writing" in rivals[0]
+
+
+def test_only_its_owner_can_read_an_archive(case):
+    case.write("a")
+    assert case.cluster.spawn("backup", case.name, "--archive", "archive", umask=0).wait(TIMEOUT_S) == 0
+    paths = [Path("archive"), *Path("archive").rglob("*")]
+    assert [path.stat().st_mode & 0o077 for path in paths] == [0] * 4
+
+
+def test_a_restore_of_everything_passes_over_lost_and_found(case):
+    case.write("a")
+    case.backup()
+    case.ok("DELETE", "")
+    # Root may enter the folder, so it also gets a file that nobody can read.
+    os.mkdir("archive/lost+found")
+    os.symlink("manifest.json", "archive/lost+found/manifest.json")
+    os.chmod("archive/lost+found", 0)
+    try:
+        case.cluster.run("restore", "--archive", "archive")
+    finally:
+        os.chmod("archive/lost+found", 0o700)
+    assert case.found() == ["a"]
+
+
+@pytest.fixture
+def lose_power():
+    """Mounts a new file system at `disk`, and gives a function that makes it forget whatever was not synced."""
+    if os.geteuid() != 0 or not shutil.which("mkfs.ext4"):
+        pytest.skip("a loss of power needs root and mkfs.ext4")
+    subprocess.run("truncate -s 600M image && mkfs.ext4 -q image && mkdir disk", shell=True, check=True)
+    mount = "mount -o loop,commit=600 image disk"
+    if subprocess.run(mount, shell=True).returncode:
+        pytest.skip("a loss of power needs a loop device")
+
+    def lose():
+        shut_down, without_flushing = 0x8004587D, struct.pack("I", 2)
+        disk = os.open("disk", os.O_RDONLY)
+        fcntl.ioctl(disk, shut_down, without_flushing)
+        os.close(disk)
+        subprocess.run(f"umount disk && {mount}", shell=True, check=True)
+
+    yield lose
+    subprocess.run("umount disk; rm image", shell=True)
+
+
+@pytest.mark.parametrize("command", ["backup", "export", "init"])
+def test_what_a_command_has_done_outlasts_a_loss_of_power(case, lose_power, command):
+    case.write("a", "secret")
+    if command == "backup":
+        case.folder = Path("disk/new/archive", case.name)
+        case.backup("disk/new/archive")
+        case.purge("a")
+        case.backup("disk/new/archive")
+        lose_power()
+        assert case.runs() and "secret" not in case.archived_text()
+    elif command == "export":
+        case.cluster.run("export", case.name, "-o", "disk/hits.csv")
+        lose_power()
+        assert "secret" in Path("disk/hits.csv").read_text()
+    else:
+        case.cluster.run("cluster", "init", "--folder", "disk/new/cluster", "a", "b", "c")
+        lose_power()
+        assert Path("disk/new/cluster/authority.key").read_text()
