@@ -1,20 +1,18 @@
-"""What backups leave in an archive when they are interrupted, refused or overtaken, and what restores bring back."""
+"""What backups leave in an archive, also when they are interrupted, refused or overtaken."""
 
 import fcntl
 import itertools
-import json
 import os
 import shutil
 import struct
 import subprocess
-import threading
 import uuid
 from pathlib import Path
 
 import pyarrow
 import pytest
 
-from support import PROGRAM, TIMEOUT_S, Cluster, Proxy
+from support import PROGRAM, TIMEOUT_S, Proxy
 
 
 class Case:
@@ -26,8 +24,8 @@ class Case:
         if name is None:
             self.ok("PUT", "", settings)
 
-    def send(self, method, route, body=None):
-        url = f"{self.cluster.urls[0]}/v1/collections/{self.name}{route}"
+    def send(self, method, route, body=None, node=0):
+        url = f"{self.cluster.urls[node]}/v1/collections/{self.name}{route}"
         return self.cluster.http.request(method, url, json=body)
 
     def ok(self, method, route, body=None):
@@ -43,7 +41,9 @@ class Case:
 
     def found(self, snapshot=None):
         """The ids of a snapshot, or the code of the refusal."""
-        answer = self.send("POST", "/search", {"k": 1000} | ({} if snapshot is None else {"snapshot": snapshot})).json()
+        answer = self.send(
+            "POST", "/search", {"k": 1000} | ({} if snapshot is None else {"snapshot": snapshot})
+        ).json()
         return [hit["id"] for hit in answer["hits"]] if "hits" in answer else answer["error"]["code"]
 
     def backup(self, archive="archive"):
@@ -178,7 +178,7 @@ def test_a_restore_of_everything_passes_over_lost_and_found(case):
 
 @pytest.fixture
 def lose_power():
-    """Mounts a new file system at `disk`, and gives a function that makes it forget whatever was not synced."""
+    """Mounts a file system at `disk`, and gives a function that makes it forget what was not synced."""
     if os.geteuid() != 0 or not shutil.which("mkfs.ext4"):
         pytest.skip("a loss of power needs root and mkfs.ext4")
     subprocess.run("truncate -s 600M image && mkfs.ext4 -q image && mkdir disk", shell=True, check=True)

@@ -56,6 +56,11 @@ pub struct Seal {
     /// The cluster's newest snapshot when the seal was made.
     #[schema(value_type = u64)]
     pub through: Snapshot,
+    /// The first and last of each range of snapshots whose writes the collection lacks, because it
+    /// was dropped and then made again or restored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub lost: Vec<(Snapshot, Snapshot)>,
     /// The hash chain of all the collection's writes.
     pub chain: String,
     pub holds: Vec<String>,
@@ -185,7 +190,11 @@ impl Seal {
         let schema = (dimensions, metric, attributes, cluster_by);
         let values =
             (collection, schema, created, last_write, through, chain, holds, signers, sealed_at, signer);
-        let values = serde_json::to_vec(&values).expect("plain data");
+        let values = match self.lost.is_empty() {
+            true => serde_json::to_vec(&values),
+            false => serde_json::to_vec(&(values, &self.lost)),
+        };
+        let values = values.expect("plain data");
         // The model is a separate, optional field, so that seals without one have the same digest
         // as before models existed.
         Digest::of_fields(

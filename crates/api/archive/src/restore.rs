@@ -1,15 +1,16 @@
 //! Restores a collection from an archive into a live cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
-use tideline_api::{BeginRestore, RestoreRequest};
-use tideline_client::{Client, CollectionBody};
-use tideline_model::{Change, DocId, Write};
+use tideline_api::{ArchivedWrite, BeginRestore, RestoreRequest};
+use tideline_client::{Client, CollectionBody, Failure};
+use tideline_model::{Change, DocId, ErrorCode, Write};
 
-use crate::{Archive, with_retries};
+use crate::format::ChainHead;
+use crate::{ATTEMPTS, Archive, with_retries};
 
 /// Restores the collection under its old name and with its old write numbers, on any number of
 /// shards. If it is interrupted, the collection stays closed, and calling this again resumes.
@@ -36,13 +37,32 @@ pub async fn restore(
         if let Some(id) = unexplained.first().filter(|_| chain == manifest.seal.chain) {
             bail!("the content of {id} is missing from the archive, and no purge explains it");
         }
-        let writes = writes.into_iter().map(|(head, write)| (head.number, write).into()).collect();
-        let request = RestoreRequest { writes, chain };
-        with_retries(|| client.restore(collection, &request)).await?;
+        send(client, collection, writes).await?;
     }
     let restored = with_retries(|| client.collection(collection)).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
     Ok(restored)
+}
+
+/// Sends a run's writes. If the node lacks the memory for so many at once, it sends them in halves.
+async fn send(client: &Client, collection: &str, writes: Vec<(ChainHead, Write)>) -> Result<()> {
+    let chains: BTreeMap<_, _> = writes.iter().map(|(head, _)| (head.number, head.chain)).collect();
+    let writes = writes.into_iter().map(|(head, write)| ArchivedWrite::from((head.number, write)));
+    let mut batches = vec![Vec::from_iter(writes)];
+    while let Some(writes) = batches.pop() {
+        let count = writes.len();
+        let mut request = RestoreRequest { chain: chains[&writes[count - 1].number].to_string(), writes };
+        let is_too_much = |failure: &Failure| count > 1 && failure.code() == Some(ErrorCode::MemoryFull);
+        let should_retry = |failures, failure: &Failure| failures < ATTEMPTS && !is_too_much(failure);
+        match tideline_client::retry(|_| client.restore(collection, &request), should_retry).await {
+            Err(failure) if is_too_much(&failure) => {
+                batches.push(request.writes.split_off(count / 2));
+                batches.push(request.writes);
+            }
+            outcome => outcome?,
+        }
+    }
+    Ok(())
 }
 
 /// Tracks the ids whose content is erased and whose purge has not been seen yet.

@@ -30,6 +30,8 @@ pub(crate) struct Preconditions<'a> {
     /// The patches that change an attribute which the access filter tests, and so could move a document
     /// outside the filter.
     moving: BTreeMap<DocId, Patch>,
+    /// The documents that a filter chose after this snapshot. They may have been deleted since, but not purged.
+    chosen: Option<(Snapshot, Vec<DocId>)>,
     last_check: Mutex<Option<PassedCheck>>,
 }
 
@@ -57,6 +59,7 @@ impl<'a> Preconditions<'a> {
             access_filter,
             moving: BTreeMap::new(),
             last_check: Mutex::default(),
+            chosen: None,
         };
         let Some(access_filter) = &this.access_filter else { return Ok(this) };
         let tested = access_filter.attributes();
@@ -77,12 +80,19 @@ impl<'a> Preconditions<'a> {
         Ok(this)
     }
 
+    /// Adds the condition that no document of the write has been purged after the snapshot `after`.
+    pub fn unless_purged(self, write: &Write, after: Option<Snapshot>) -> Self {
+        let ids = || write.changes.iter().map(|change| change.id().clone()).collect();
+        Self { chosen: after.map(|after| (after, ids())), ..self }
+    }
+
     /// Checks the documents at the newest snapshot of `cluster_state`, and returns what must still be true at
     /// the commit.
     ///
     /// Without an access filter nothing has to stay true, because a patch of a document that is deleted in
-    /// the meantime simply does nothing.
+    /// the meantime simply does nothing. A purge in the meantime gets the check repeated in any case.
     pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
+        self.require_chosen_unpurged(&cluster_state).await?;
         if self.access_filter.is_none() && self.are_all_here(&cluster_state)? {
             return Ok(None);
         }
@@ -137,6 +147,17 @@ impl<'a> Preconditions<'a> {
         }
         *self.last_check.lock() = Some(PassedCheck { at, absent });
         Ok(Some(Checked { at, attributes: access_filter.attributes() }))
+    }
+
+    /// The refusal is that of a purge during the choice, after which a retry chooses again.
+    async fn require_chosen_unpurged(&self, cluster_state: &ClusterState) -> Result<()> {
+        let Some((after, ids)) = &self.chosen else { return Ok(()) };
+        let purged =
+            self.node.replication.purged_after(cluster_state.collection(self.collection)?, *after).await?;
+        if purged.is_empty() || !ids.iter().any(|id| purged.contains(id)) {
+            return Ok(());
+        }
+        Err(Error::new(ErrorCode::ShardUnavailable, "a document that the filter chose has been purged since"))
     }
 
     /// Whether this node's own replicas show that all the documents exist. That saves a small patch its round

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{Change, DocId, Error, Result, Snapshot, Write};
+use tideline_signature::PublicKey;
 use tideline_state::{ClusterState, Collection, CollectionSpec, Command, Origin};
 use tokio::time::timeout;
 
@@ -51,7 +52,12 @@ impl Node {
 
     /// Creates the collection that an archive is restored into. If a restore of the same archive was
     /// interrupted, this returns its collection.
-    pub async fn begin_restore(&self, spec: CollectionSpec, origin: Origin) -> Result<Arc<Collection>> {
+    pub async fn begin_restore(
+        &self,
+        spec: CollectionSpec,
+        origin: Origin,
+        sealed_by: Option<PublicKey>,
+    ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;
         let seen = cluster_state.position();
@@ -59,6 +65,7 @@ impl Node {
             spec,
             seen,
             origin: origin.clone(),
+            sealed_by,
         })
         .await
     }

@@ -25,9 +25,9 @@ const MAX_PATCHED_ID_BYTES: usize = 128 << 20;
 /// hold each value in memory.
 const MAX_PATCHED_VALUES: u64 = 32 * MAX_PATCHED_DOCUMENTS;
 /// The memory that one patch takes on the coordinator, besides its id. It is held as a change, then among its
-/// shard's changes, and then in the encoded part.
+/// shard's changes, and then in the encoded part. Its id is also kept for the preconditions.
 const BYTES_PER_PATCH: usize = 384;
-const COPIES_OF_AN_ID: usize = 3;
+const COPIES_OF_AN_ID: usize = 4;
 /// A write of up to this many changes is hashed on the async thread, because that takes less time than
 /// handing it to another thread.
 const QUICK_CHANGES: usize = 16;
@@ -63,12 +63,12 @@ impl Node {
         let required: Vec<DocId> = write.patches().map(|patch| patch.id.clone()).collect();
         if required.is_empty() {
             return self
-                .commit_write(target, write, name.as_deref().map(IdempotencyKey::new), required)
+                .commit_write(target, write, name.as_deref().map(IdempotencyKey::new), required, None)
                 .await;
         }
         let (write, request) = self.salted(write).await;
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, request));
-        self.commit_write(target, write, key, required).await
+        self.commit_write(target, write, key, required, None).await
     }
 
     /// Patches every document that passes a filter, as one write. Returns the write's number, and how many
@@ -81,9 +81,9 @@ impl Node {
         let name = target.key();
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, patch.request));
         let number = match self.resolve(target, patch).await {
-            Ok((write, _memory)) => {
+            Ok((write, chosen_after, _memory)) => {
                 let count = write.changes.len() as u64;
-                let number = self.commit_write(target, write, key, Vec::new()).await?;
+                let number = self.commit_write(target, write, key, Vec::new(), Some(chosen_after)).await?;
                 if key.is_none() {
                     return Ok((number, count));
                 }
@@ -114,15 +114,20 @@ impl Node {
     }
 
     /// Builds a write with a salted patch for each document that the filter chooses. It also returns the
-    /// memory that was reserved for coordinating that write.
-    async fn resolve(&self, target: WriteTarget<'_>, patch: PatchByFilter) -> Result<(Write, Vec<Charge>)> {
+    /// collection's last write before the choice, and the memory that was reserved for coordinating the patches.
+    async fn resolve(
+        &self,
+        target: WriteTarget<'_>,
+        patch: PatchByFilter,
+    ) -> Result<(Write, Snapshot, Vec<Charge>)> {
         let collection = target.collection;
         if let Some(snapshot) = patch.listing.snapshot {
             // Otherwise the count, or the refusal of a hidden document, would tell what that document holds.
             let grant = Grant { access_filter: target.access_filter.cloned(), ..Grant::EVERYTHING };
             self.searcher.check_snapshot(collection, snapshot, &grant).await?;
         }
-        let edit = self.collection(collection).await?.schema.validate_edit(&patch.edit)?;
+        let before = self.collection(collection).await?;
+        let edit = before.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);
         let (ids, memory) = self.list(collection, patch.listing, most).await?;
@@ -134,7 +139,7 @@ impl Node {
             let changes = ids.into_iter().map(|id| Change::Patch(Patch::new(id, patch.edit.clone())));
             let mut write = Write { changes: changes.collect() };
             write.salt(seed);
-            Ok((write, memory))
+            Ok((write, before.last_write, memory))
         };
         self.env.compute_in(Lane::Long, patches).await
     }
@@ -187,15 +192,17 @@ impl Node {
     }
 
     /// Commits the write, provided that the documents in `required` exist and that the access filter allows it.
+    /// If a filter chose its documents, none may have been purged after the snapshot `chosen_after`.
     async fn commit_write(
         &self,
         target: WriteTarget<'_>,
         write: Write,
         key: Option<IdempotencyKey<'_>>,
         required: Vec<DocId>,
+        chosen_after: Option<Snapshot>,
     ) -> Result<Snapshot> {
         let WriteTarget { collection, access_filter, .. } = target;
-        if access_filter.is_none() && required.is_empty() {
+        if access_filter.is_none() && required.is_empty() && chosen_after.is_none() {
             return self.replication.write_if(collection, write, key, None).await;
         }
         let schema;
@@ -207,6 +214,7 @@ impl Node {
             None => None,
         };
         let preconditions = Preconditions::new(self, collection, &write, required, access_filter)?;
+        let preconditions = preconditions.unless_purged(&write, chosen_after);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         self.replication.write_if(collection, write, key, Some(&check)).await
     }

@@ -26,6 +26,7 @@ mod messages;
 mod parts;
 mod peers;
 mod prepared;
+mod purges;
 mod quorum;
 mod replica;
 mod restore;
@@ -117,6 +118,9 @@ struct WorkLimits {
     tight_checkpoints: Semaphore,
     merges: Semaphore,
     copies: Semaphore,
+    /// For the pages of history that this node puts together, and for those that it reads from its replicas.
+    history_pages: Semaphore,
+    history_reads: Semaphore,
 }
 
 impl Replication {
@@ -149,6 +153,8 @@ impl Replication {
                 tight_checkpoints: Semaphore::new(1),
                 merges: Semaphore::new(settings.cores.div_ceil(4)),
                 copies: Semaphore::new(settings::COPIES_AT_ONCE),
+                history_pages: Semaphore::new(1),
+                history_reads: Semaphore::new(history::shards_at_once(&settings)),
             },
             merges: AtomicU64::new(0),
             settings,
@@ -212,7 +218,10 @@ impl Replication {
             return false;
         };
         let applied = index.applied();
-        !shard.may_have_changed(IdBits::of([id]), Some(&BTreeSet::new()), applied)
+        // The writes of a restore don't say in the log which documents they change.
+        let restored = collection.origin.as_ref().map_or(Snapshot(0), |origin| origin.last_write);
+        shard.pending_after(applied).next().is_none_or(|next| next.link.number > restored)
+            && !shard.may_have_changed(IdBits::of([id]), Some(&BTreeSet::new()), applied)
             && index.view(applied).has(id)
     }
 

@@ -3,10 +3,11 @@
 //! Any request may be handled twice. Those of `Service::Replication` may come through a relay, so their
 //! handlers must not depend on who sent them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Schema, Snapshot};
+use tideline_model::{Digest, DocId, Schema, Snapshot};
 use tideline_scheduler::Account;
 use tideline_state::ShardRef;
 use tideline_transport::Service;
@@ -31,6 +32,25 @@ pub(crate) enum Request {
     Usage,
     /// The reply is a `Result<HistoryPage>`.
     History(HistoryRange),
+    /// The reply is a `Result<Vec<DocId>>`. This needs cluster version 4.
+    Purges(PurgeQuestion),
+}
+
+/// Asks about the purges of a shard that has applied the write `needs`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PurgeQuestion {
+    pub shard: ShardRef,
+    pub needs: Snapshot,
+    pub wanted: WantedIds,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum WantedIds {
+    PurgedAfter(Snapshot),
+    /// One id, if there is any besides these, whose content is erased although no purge explains that.
+    Unexplained {
+        besides: Arc<BTreeSet<DocId>>,
+    },
 }
 
 /// All the parts of one write that belong on one node.
@@ -68,7 +88,9 @@ impl Request {
     pub fn service(&self) -> Service {
         match self {
             Request::Store(_) | Request::Part(_) | Request::Status | Request::Usage => Service::Replication,
-            Request::Export { .. } | Request::Chunk { .. } | Request::History(_) => Service::Copy,
+            Request::Export { .. } | Request::Chunk { .. } | Request::History(_) | Request::Purges(_) => {
+                Service::Copy
+            }
         }
     }
 }

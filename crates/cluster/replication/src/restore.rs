@@ -1,14 +1,15 @@
 //! Restores the writes of an archive under their original numbers, many in each commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tideline_model::{Change, Digest, Error, ErrorCode, Result, ShardId, Snapshot, Write};
+use tideline_model::{Change, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Write};
 use tideline_scheduler::Lane;
-use tideline_state::{ChainLink, Collection, Command, IdempotencyHash, RestoreBatch};
+use tideline_state::{ChainLink, Collection, Command, IdempotencyHash, RestoreBatch, ShardState};
 
 use crate::Replication;
 use crate::group::Group;
+use crate::messages::WantedIds;
 use crate::parts::{Part, ShardChanges, Split, by_shard};
 
 /// Consecutive writes of an archive, divided among the shards of the new collection.
@@ -18,6 +19,14 @@ struct ArchivedWrites {
     purges: bool,
     /// For each shard, its own hash chain after these writes, and its changes from each of them.
     shards: BTreeMap<ShardId, (ChainLink, Vec<ShardChanges>)>,
+}
+
+/// What consecutive writes of an archive say about erased content.
+#[derive(Default)]
+struct Erasures {
+    /// The ids whose content is erased in one of them, and that no later one purges.
+    unexplained: BTreeSet<DocId>,
+    purged: BTreeMap<ShardId, BTreeSet<DocId>>,
 }
 
 impl Replication {
@@ -32,7 +41,8 @@ impl Replication {
         let collection = self.log.read_index().await?.collection(collection)?.clone();
         let not_restored =
             || Error::new(ErrorCode::Conflict, format!("{} is not being restored", collection.name));
-        let last_write = collection.origin.as_ref().ok_or_else(not_restored)?.last_write;
+        let origin = collection.origin.as_ref().ok_or_else(not_restored)?;
+        let last_write = origin.last_write;
         if writes.iter().any(|(number, _)| *number > last_write) {
             return Err(Error::invalid(format!("writes: the archive ends with write {last_write}")));
         }
@@ -43,14 +53,21 @@ impl Replication {
         let id = collection.id;
         let after = collection.chain;
         let salt = self.salt();
-        let divide =
-            move || Ok::<_, Error>(ArchivedWrites::new(&collection, writes)?.split(&collection, salt));
-        let (split, head, shard_heads) = self.env.compute_in(Lane::Long, divide).await?;
+        let is_last = chain == origin.chain;
+        let restored = collection.clone();
+        let divide = move || {
+            let erasures = is_last.then(|| Erasures::of(&writes, restored.shard_count()));
+            Ok::<_, Error>((erasures, ArchivedWrites::new(&restored, writes)?.split(&restored, salt)))
+        };
+        let (erasures, (split, head, shard_heads)) = self.env.compute_in(Lane::Long, divide).await?;
         if head.chain != chain {
             return Err(Error::new(
                 ErrorCode::Conflict,
                 "these writes do not continue the collection's hash chain",
             ));
+        }
+        if let Some(erasures) = erasures {
+            self.require_explained(&collection, erasures).await?;
         }
         let _permit = self.coordinating.try_acquire(split.bytes())?;
         let command =
@@ -58,6 +75,38 @@ impl Replication {
         self.store_and_commit(id, &split, IdempotencyHash::drawn(salt), command, None, Group::none())
             .await
             .map(drop)
+    }
+
+    /// Fails if the archive's last writes would open a collection that lacks content which nobody purged.
+    async fn require_explained(&self, collection: &Collection, mut last: Erasures) -> Result<()> {
+        if last.unexplained.is_empty() {
+            let wanted = |id, shard: &ShardState| {
+                let besides = Arc::new(last.purged.remove(&id).unwrap_or_default());
+                (shard.last_write() > Snapshot(0)).then_some(WantedIds::Unexplained { besides })
+            };
+            last.unexplained = self.ask_about_purges(collection, wanted).await?;
+        }
+        let Some(id) = last.unexplained.first() else { return Ok(()) };
+        Err(Error::invalid(format!("writes: the content of {id} is missing, and no purge explains it")))
+    }
+}
+
+impl Erasures {
+    fn of(writes: &[(Snapshot, Write)], shards: u32) -> Self {
+        let mut erasures = Self::default();
+        for change in writes.iter().flat_map(|(_, write)| &write.changes) {
+            match change {
+                Change::Erased { id, .. } | Change::ErasedPatch { id, .. } => {
+                    erasures.unexplained.insert(id.clone());
+                }
+                Change::Purge(id) => {
+                    erasures.unexplained.remove(id);
+                    erasures.purged.entry(id.shard(shards)).or_default().insert(id.clone());
+                }
+                Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => {}
+            }
+        }
+        erasures
     }
 }
 

@@ -36,6 +36,10 @@ impl Replication {
                 // The chunk is memory-mapped, so encoding it is what reads it from the disk.
                 self.env.blocking(move || encode(&chunk)).await
             }
+            Request::Purges(question) => {
+                let ids = self.read_purges(question, from).await;
+                self.env.compute_in(Lane::Long, move || encode(&ids)).await
+            }
             Request::History(range) => {
                 let answer = async {
                     let page = self.read_history(range, from).await;

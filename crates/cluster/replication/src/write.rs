@@ -30,7 +30,8 @@ const MAX_ROUNDS: usize = 4;
 const MAX_CHECKS: u64 = 16;
 
 /// Checks a write's preconditions against a cluster state that is no older than the request. If they must
-/// still hold at the commit, it returns what it looked at.
+/// still hold at the commit, it returns what it looked at. It is repeated in any case if one of the write's
+/// documents may have been purged since that state.
 pub type Check<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
 
 /// What a [`Check`] looked at: these attributes of the write's documents, at this snapshot. The commit is
@@ -93,11 +94,13 @@ impl Replication {
         let collection = cluster_state.collection(collection)?.clone();
         collection.require_whole()?;
         let id = collection.id;
+        let inherited_keys =
+            key.map_or_else(Vec::new, |key| cluster_state.inherited_keys(&collection, key.name));
         let salt = self.salt();
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.validate_write(write)?, salt));
         let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
-        let split = Split { fingerprint: key.and_then(|key| key.fingerprint), ..split };
+        let split = Split { fingerprint: key.and_then(|key| key.fingerprint), inherited_keys, ..split };
         let _permit = self.coordinating.try_acquire(split.bytes())?;
         let Some(key) = key.map(|key| IdempotencyHash::chosen(id, key.name)) else {
             return self
@@ -123,8 +126,11 @@ impl Replication {
 
     /// Returns the outcome of an earlier write with this key and fingerprint, or `None` if none was committed.
     pub async fn first_answer(&self, collection: &str, key: IdempotencyKey<'_>) -> Option<Result<Snapshot>> {
-        let id = self.log.cluster_state().collection(collection).ok()?.id;
-        let nothing = Split { fingerprint: key.fingerprint, ..Split::default() };
+        let cluster_state = self.log.cluster_state();
+        let collection = cluster_state.collection(collection).ok()?;
+        let id = collection.id;
+        let inherited_keys = cluster_state.inherited_keys(collection, key.name);
+        let nothing = Split { fingerprint: key.fingerprint, inherited_keys, ..Split::default() };
         self.look_up_outcome(id, &nothing, IdempotencyHash::chosen(id, key.name)).await
     }
 
@@ -170,9 +176,10 @@ impl Replication {
             // the write that overtook it.
             let cluster_state =
                 if checks == 1 { self.log.cluster_state() } else { self.log.read_index().await? };
+            let unpurged_at = Some(cluster_state.collection_by_id(commit.collection)?.last_write);
             let (checked_at, checked_attributes) =
                 check(cluster_state).await?.map(|it| (it.at, it.attributes)).unzip();
-            let checked = Commit { checked_at, checked_attributes, ..commit.clone() };
+            let checked = Commit { checked_at, checked_attributes, unpurged_at, ..commit.clone() };
             match group.commit(&self.log, command(checked)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
@@ -192,7 +199,9 @@ impl Replication {
         key: IdempotencyHash,
     ) -> Option<Result<Snapshot>> {
         let Split { digest, purges, fingerprint, .. } = *split;
-        let commit = Commit { collection, key, digest, purges, fingerprint, ..Commit::default() };
+        let inherited_keys = split.inherited_keys.clone();
+        let commit =
+            Commit { collection, key, inherited_keys, digest, purges, fingerprint, ..Commit::default() };
         match self.log.commit(Command::commit(commit)).await {
             Ok(Err(Refusal::Expired)) => None,
             Ok(outcome) => Some(outcome.map_err(Error::from)),
@@ -241,6 +250,7 @@ impl Replication {
         Ok(Commit {
             collection: id,
             key,
+            inherited_keys: split.inherited_keys.clone(),
             digest: split.digest,
             expires,
             max_pending: self.settings.max_pending,

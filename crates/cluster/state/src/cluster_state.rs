@@ -8,6 +8,7 @@ use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, V
 use tideline_signature::PublicKey;
 
 use crate::credentials::ApiKeys;
+use crate::lineage::Namesakes;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything
@@ -26,6 +27,8 @@ pub struct ClusterState {
     pub(crate) names: Arc<BTreeMap<String, CollectionId>>,
     /// The position at which a collection of each name was last dropped.
     pub(crate) dropped: Arc<BTreeMap<String, Snapshot>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) namesakes: Arc<BTreeMap<String, Namesakes>>,
     /// How far positions are ahead of Raft's log indices. A restore makes them skip past the numbers of the
     /// writes in its archive.
     pub(crate) skipped: u64,
@@ -153,17 +156,17 @@ impl ClusterState {
     pub fn snapshot_for(&self, collection: &Collection, asked: Option<Snapshot>) -> Result<Snapshot> {
         collection.require_whole()?;
         let Some(asked) = asked else { return Ok(collection.last_write) };
+        if self.lost_snapshots(collection).iter().any(|&(first, last)| (first..=last).contains(&asked)) {
+            let name = &collection.name;
+            let message = format!("snapshot {asked} is from before {name} was dropped and made again");
+            return Err(Error::new(ErrorCode::SnapshotPurged, message));
+        }
         if collection.origin.as_ref().is_some_and(|origin| (origin.created..=origin.through).contains(&asked))
         {
             return Ok(asked);
         }
         if asked > self.position {
             return Err(Error::invalid(format!("snapshot {asked} doesn't exist yet")));
-        }
-        let name = &collection.name;
-        if asked.0 < collection.id.0 && self.dropped.contains_key(&**name) {
-            let message = format!("snapshot {asked} is from before {name} was dropped and made again");
-            return Err(Error::new(ErrorCode::SnapshotPurged, message));
         }
         Ok(asked)
     }

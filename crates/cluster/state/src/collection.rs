@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Schema, ShardId, Snapshot};
 use tideline_signature::PublicKey;
 
-use crate::{ShardRef, ShardState};
+use crate::{Ancestor, ShardRef, ShardState, SnapshotRange};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +49,11 @@ pub struct Collection {
     /// Whether some of that archive's writes have yet to arrive. Until then the collection can be neither
     /// read nor written.
     pub is_restoring: bool,
+    /// [`crate::ClusterState::lost_snapshots`], if it was restored under version 4 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<Arc<Vec<SnapshotRange>>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<Ancestor>,
 }
 
 impl Collection {
@@ -92,4 +97,7 @@ pub struct Origin {
     /// The keys whose receipts the restored collection accepts, besides those of its new cluster.
     pub signers: BTreeSet<PublicKey>,
     pub holds: BTreeSet<String>,
+    /// The snapshots up to `through` that the archived collection had lost already.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<SnapshotRange>,
 }

@@ -140,6 +140,9 @@ pub enum Command {
         spec: CollectionSpec,
         seen: Snapshot,
         origin: Origin,
+        /// The key that signed the archive's seal, which tells whether the archive is of this cluster.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sealed_by: Option<PublicKey>,
     },
     /// Commits a write that purges documents. See [`Command::commit`].
     Purge(Commit),

@@ -15,6 +15,9 @@ pub struct Commit {
     pub collection: CollectionId,
     /// A second commit with the same key gets the outcome of the first.
     pub key: IdempotencyHash,
+    /// See [`crate::ClusterState::inherited_keys`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inherited_keys: Vec<(IdempotencyHash, Snapshot)>,
     /// The digest of the whole write, which extends the collection's hash chain.
     pub digest: Digest,
     /// The commit is refused once [`crate::ClusterState::has_expired`] holds for this, because the replicas
@@ -29,6 +32,10 @@ pub struct Commit {
     /// The attributes that the preconditions depend on, if they are known. A rival write that only patches
     /// other attributes then causes no refusal.
     pub checked_attributes: Option<BTreeSet<String>>,
+    /// The commit is refused if one of its documents may have been purged after this snapshot. A patch that
+    /// came after its document's purge would never be erased.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unpurged_at: Option<Snapshot>,
     /// If the write consists only of patches, the attributes that they change.
     pub patched: Option<AttributeBits>,
     /// What is remembered with the idempotency key, in place of `digest`, to recognise a retry. A write with

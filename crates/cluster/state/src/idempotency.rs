@@ -15,7 +15,7 @@ use crate::{ClusterState, Command, Commit, IdempotencyHash, Outcome};
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
 const TICKS_IN_GENERATION: u64 = 6;
 /// Keys are promised to last 24 hours. They are kept for 25, in case timers run fast.
-const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
+pub(crate) const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
 
 /// The idempotency keys of recent writes. Only voters hold this table.
 ///
@@ -60,7 +60,10 @@ impl IdempotencyTable {
 
     /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different write.
     fn recall(&self, commit: &Commit) -> Option<Outcome> {
-        let &(digest, number) = self.generations.iter().find_map(|each| each.writes.get(&commit.key))?;
+        let find = |key| self.generations.iter().find_map(|each| each.writes.get(key));
+        let mut inherited = commit.inherited_keys.iter();
+        let &(digest, number) = find(&commit.key)
+            .or_else(|| inherited.find_map(|(key, through)| find(key).filter(|write| write.1 <= *through)))?;
         if *digest != shorten(commit.fingerprint.unwrap_or(commit.digest)) {
             let message = format!("write {number} had this idempotency key and another body");
             return Some(Err(Error::new(ErrorCode::Conflict, message).into()));

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Snapshot, Version};
 use tideline_signature::PublicKey;
 
 use crate::placement::PlacementOrder;
@@ -94,6 +94,7 @@ impl ClusterState {
             chain: collection.chain,
             signers: self.signers.keys().chain(inherited).copied().collect(),
             holds: collection.holds.keys().cloned().collect(),
+            lost: if self.version >= Version::V4 { self.lost_snapshots(collection) } else { Vec::new() },
         }
     }
 
@@ -111,6 +112,7 @@ impl ClusterState {
         spec: &CollectionSpec,
         seen: Snapshot,
         origin: &Origin,
+        sealed_by: Option<&PublicKey>,
         order: PlacementOrder,
     ) -> Outcome {
         if let Ok(existing) = self.collection(&spec.name) {
@@ -121,6 +123,7 @@ impl ClusterState {
         }
         self.create_collection(at, spec, seen, order)?;
         self.skip_past(at, origin.through);
+        self.trace_lineage(at, origin, sealed_by);
         let collection = self.collection_mut(CollectionId(at.0));
         collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());
         collection.origin = Some(Arc::new(origin.clone()));

@@ -62,11 +62,11 @@ impl ClusterState {
                 Ok(self.set_move(at, *shard, None))
             }
             Command::Tick(count) => self.tick(at, *count),
-            Command::BeginRestore { spec, seen, origin } => {
-                self.begin_restore(at, spec, *seen, origin, PlacementOrder::Ring)
+            Command::BeginRestore { spec, seen, origin, sealed_by } => {
+                self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring)
             }
             Command::BeginRestoreInGroups { spec, seen, origin } => {
-                self.begin_restore(at, spec, *seen, origin, PlacementOrder::Groups)
+                self.begin_restore(at, spec, *seen, origin, None, PlacementOrder::Groups)
             }
             Command::Restore(restore) => self.restore(at, restore),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label),
@@ -185,6 +185,8 @@ impl ClusterState {
             holds: Arc::default(),
             origin: None,
             is_restoring: false,
+            lost: None,
+            ancestors: Vec::new(),
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));
@@ -229,6 +231,7 @@ impl ClusterState {
     fn drop_collection(&mut self, at: Snapshot, id: CollectionId) -> Outcome {
         let Some(collection) = self.collections.get(&id).cloned() else { return Ok(self.position) };
         collection.require_no_hold()?;
+        self.remember_namesake(at, &collection);
         self.collections.remove(&id);
         Arc::make_mut(&mut self.names).remove(&*collection.name);
         Arc::make_mut(&mut self.dropped).insert(collection.name.to_string(), at);
@@ -302,6 +305,10 @@ impl ClusterState {
         }
         let attributes = commit.checked_attributes.as_ref();
         if commit.checked_at.is_some_and(|since| shard.may_have_changed(part.ids, attributes, since)) {
+            return Err(Refusal::Overtaken(part.shard));
+        }
+        let unpurged_at = commit.unpurged_at.filter(|_| self.version >= Version::V4);
+        if unpurged_at.is_some_and(|since| shard.may_have_purged(part.ids, since)) {
             return Err(Refusal::Overtaken(part.shard));
         }
         Ok(())

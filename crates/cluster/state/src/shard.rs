@@ -164,6 +164,11 @@ impl ShardState {
             || self.pending_after(since).any(|pending| pending.ids.overlaps(ids) && matters(pending))
     }
 
+    /// Whether a write after `since` may have purged one of the documents `ids`.
+    pub(crate) fn may_have_purged(&self, ids: IdBits, since: Snapshot) -> bool {
+        self.last_purge > since && self.may_have_changed(ids, Some(&BTreeSet::new()), since)
+    }
+
     pub fn backlog_after(&self, number: Snapshot) -> Backlog {
         let add = |sum: Backlog, bytes| Backlog { writes: sum.writes + 1, bytes: sum.bytes + bytes };
         self.pending_after(number).map(|pending| pending.bytes).fold(Backlog::default(), add)

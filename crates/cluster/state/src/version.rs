@@ -14,6 +14,7 @@ impl Command {
     /// The cluster version that this command needs. A field that changes what an older command does counts too.
     pub fn since(&self) -> Version {
         match self {
+            Command::BeginRestore { origin, .. } if !origin.lost.is_empty() => Version::V4,
             Command::Commit(commit)
                 if commit.patched.is_some()
                     || commit.fingerprint.is_some()

@@ -65,8 +65,37 @@ pub(crate) fn purges_after(
     purges.filter(move |purge| purge.1 > after)
 }
 
-/// The versions that `snapshot` used to show and that have been purged since. With a `scope`, only
-/// those that may have been in it.
+/// The ordinals of the erased changes in `rows` that no later write purges. Only a restore can
+/// bring these, and one that is complete has them only if an earlier version of the program made it.
+pub(crate) fn unexplained<'a>(segments: &'a [Arc<Segment>], rows: &'a Rows) -> impl Iterator<Item = u32> {
+    let erased = rows.tombstones.iter().filter(|(_, tombstone)| **tombstone != Tombstone::Purge);
+    let ordinals = erased.map(|(&ordinal, _)| ordinal);
+    ordinals.filter(|&ordinal| !is_purged_after(segments, rows.id(ordinal), rows.number(ordinal)))
+}
+
+/// Whether the version of `id` that began with the write `first` is erased, or one of its patches
+/// up to `snapshot` is.
+pub(crate) fn is_erased(segments: &[Arc<Segment>], id: &str, first: Snapshot, snapshot: Snapshot) -> bool {
+    let may_be_erased = |rows: &Rows| rows.last_number >= first && !rows.tombstones.is_empty();
+    changes_among(segments, id, may_be_erased).any(|(number, place, ordinal)| {
+        (first..=snapshot).contains(&number)
+            && segments[place as usize].rows.tombstones.contains_key(&ordinal)
+    })
+}
+
+/// The versions that `snapshot` shows, and that lack content although no purge explains that.
+fn unexplained_at(segments: &[Arc<Segment>], snapshot: Snapshot) -> impl Iterator<Item = ChangeRef> {
+    let ids = segments.iter().flat_map(|segment| {
+        let ordinals = segment.unexplained.get_or_init(|| unexplained(segments, &segment.rows).collect());
+        ordinals.iter().map(|&ordinal| segment.rows.id(ordinal))
+    });
+    ids.filter_map(move |id| {
+        version_at(segments, id, snapshot).filter(|it| is_erased(segments, id, it.0, snapshot))
+    })
+}
+
+/// The versions that `snapshot` used to show and that have been purged or erased since. With a
+/// `scope`, only those that may have been in it.
 pub(crate) fn missing_at(
     segments: &[Arc<Segment>],
     snapshot: Snapshot,
@@ -74,7 +103,7 @@ pub(crate) fn missing_at(
 ) -> Result<Vec<ChangeRef>> {
     let mut missing = Vec::new();
     let purged = purges_after(segments, snapshot).filter_map(|(id, _)| version_at(segments, id, snapshot));
-    for version @ (_, place, ordinal) in purged {
+    for version @ (_, place, ordinal) in purged.chain(unexplained_at(segments, snapshot)) {
         if scope.map_or(Ok(true), |scope| segments[place as usize].rows.may_be_in(ordinal, scope))? {
             missing.push(version);
         }

@@ -295,10 +295,12 @@ impl View {
     /// version has been purged.
     pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
         let ViewState { segments, snapshot, .. } = &*self.0;
-        let Some((_, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot) else {
+        let Some((first, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot) else {
             return Ok(None);
         };
-        if purge::is_purged_after(segments, id.as_str(), *snapshot) {
+        if purge::is_purged_after(segments, id.as_str(), *snapshot)
+            || purge::is_erased(segments, id.as_str(), first, *snapshot)
+        {
             return Err(purge::refusal(*snapshot));
         }
         let segment = &segments[place as usize];
@@ -334,6 +336,18 @@ impl View {
             }
         }
         Ok(presence)
+    }
+
+    /// The ids that writes after `after` have purged, even beyond the view's snapshot.
+    pub fn purged_after(&self, after: Snapshot) -> impl Iterator<Item = DocId> {
+        purge::purges_after(&self.0.segments, after).map(|(id, _)| id.into())
+    }
+
+    /// The ids whose content is erased in some write, although no later write purges them.
+    pub fn unexplained_erasures(&self) -> impl Iterator<Item = DocId> {
+        let segments = &*self.0.segments;
+        let all_rows = segments.iter().map(|segment| &segment.rows);
+        all_rows.flat_map(|rows| purge::unexplained(segments, rows).map(|ordinal| rows.id(ordinal).into()))
     }
 
     /// How many changes the write with the snapshot's own number made to this shard.

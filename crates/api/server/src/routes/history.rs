@@ -23,10 +23,6 @@ use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, to_json};
 use crate::responses::document_bytes;
 
-/// The highest snapshot number that an archive may have. A restore raises the whole cluster's
-/// numbers above the archive's, and they must stay below 2^53 to be exact in JSON.
-const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
-
 /// Seal a collection
 ///
 /// Returns a signed statement of the collection's current settings and hash chain. Every backup
@@ -39,7 +35,8 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
     let cluster_state = app.node.log.cluster_state();
     let collection = cluster_state.collection(&name)?;
     collection.require_whole()?;
-    let Origin { created, last_write, through, chain, signers, holds } = cluster_state.origin_for(collection);
+    let Origin { created, last_write, through, chain, signers, holds, lost } =
+        cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
     let replicas = Some(collection.replicas);
     let seal = Seal {
@@ -48,6 +45,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
         created,
         last_write,
         through,
+        lost,
         chain: chain.to_string(),
         holds: holds.into_iter().collect(),
         signers: signers.iter().map(ToString::to_string).collect(),
@@ -110,9 +108,10 @@ pub async fn begin_restore(
         ))
         .into());
     }
+    let sealed_by = seal.check()?;
     let origin = origin_of(&seal)?;
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin).await?)))
+    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, Some(sealed_by)).await?)))
 }
 
 /// Restore writes
@@ -139,12 +138,35 @@ pub async fn restore(
 }
 
 fn origin_of(seal: &Seal) -> Result<Origin> {
-    seal.check()?;
     let &Seal { created, last_write, through, .. } = seal;
-    if ![created, last_write, through, MAX_RESTORED_SNAPSHOT].is_sorted() {
+    let is_in_order = |&(first, last): &(Snapshot, Snapshot)| {
+        [first, last, through].is_sorted() && !(first..=last).contains(&last_write)
+    };
+    if ![created, last_write, through, max_restored_snapshot()].is_sorted()
+        || !seal.lost.iter().all(is_in_order)
+    {
         return Err(Error::invalid("seal: its numbers are out of order or too large"));
     }
     let signers = seal.signers.iter().map(|key| key.parse()).collect::<Result<_>>()?;
     let holds = seal.holds.iter().cloned().collect();
-    Ok(Origin { created, last_write, through, chain: seal.chain.parse()?, signers, holds })
+    Ok(Origin {
+        created,
+        last_write,
+        through,
+        chain: seal.chain.parse()?,
+        signers,
+        holds,
+        lost: seal.lost.clone(),
+    })
+}
+
+/// The highest snapshot number that an archive may have. A restore raises the whole cluster's
+/// numbers above the archive's, and they must stay below 2^53 to be exact in JSON.
+///
+/// No fixed limit would do, because a cluster that had restored an archive at the limit would pass
+/// it, and its own backups could then never be restored. This one rises by a million a second,
+/// which is faster than any log, and reaches 2^53 in the year 2255.
+fn max_restored_snapshot() -> Snapshot {
+    let microseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+    Snapshot(microseconds.clamp(1 << 50, 1 << 53) as u64)
 }

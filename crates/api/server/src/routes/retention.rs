@@ -6,8 +6,10 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse};
 use tideline_model::Snapshot;
-use tideline_scheduler::Demand;
+use tideline_runtime::joined;
+use tideline_scheduler::{Demand, Phase, inherit, timed};
 use tideline_search::Lifetimes;
+use tracing::Instrument;
 
 use super::Shared;
 use crate::auth::Caller;
@@ -28,9 +30,16 @@ pub async fn purge(
     body: Body,
 ) -> HandlerResult {
     let read = |body| app.write_bodies.read(body, parse::<PurgeRequest>);
-    let ((request, _share), _permit) = app.admit_write(body, read).await?;
+    let ((request, share), permit) = app.admit_write(body, read).await?;
     caller.confirm(&app).await?;
-    let snapshot = app.node.purge(&name, request.ids.into_iter().collect()).await?;
+    let node = app.node.clone();
+    let collection = name.clone();
+    // Like any write, it has a task of its own, so that it goes on if its client hangs up.
+    let task = async move {
+        let _held = (share, permit);
+        node.purge(&collection, request.ids.into_iter().collect()).await
+    };
+    let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
 }
 

@@ -75,6 +75,21 @@ async fn a_write_goes_on_to_its_end_when_its_client_hangs_up() {
 }
 
 #[tokio::test]
+async fn a_purge_goes_on_to_its_end_when_its_client_hangs_up() {
+    let (_folder, cluster) = cluster_of(2).await;
+    let client = cluster.client(0);
+    let record = Record::create(&client, "cases", Adversary::new(2).schema(), 1, 2).await;
+    record.verify(&client, &Search::top(10, Ranking::Listing)).await;
+    cluster.pause(1);
+    let outcome = client.clone().with_timeout(Duration::from_secs(1)).purge("cases", &["a".into()]).await;
+    assert!(matches!(outcome, Err(Failure::NoAnswer(_))), "{outcome:?}");
+    cluster.resume(1);
+    let has_landed =
+        || async { (client.collection("cases").await.ok()?.last_purge > record.latest()).then_some(()) };
+    eventually("the purge to be committed", has_landed).await;
+}
+
+#[tokio::test]
 async fn a_retryable_refusal_says_when_to_come_back() {
     let (_folder, mut cluster) = cluster_of(2).await;
     cluster.kill(0);

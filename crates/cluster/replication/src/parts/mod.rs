@@ -14,8 +14,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_model::{Change, Digest, Error, PatchGroup, Result, ShardId, Write};
-use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, ShardRef};
+use tideline_model::{Change, Digest, Error, PatchGroup, Result, ShardId, Snapshot, Write};
+use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdempotencyHash, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
 pub use lease::Lease;
@@ -81,9 +81,10 @@ pub(crate) struct ShardChanges {
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
-    /// This and `fingerprint` are explained in [`tideline_state::Commit`].
+    /// This and the next two fields are explained in [`tideline_state::Commit`].
     pub patched: Option<AttributeBits>,
     pub fingerprint: Option<Digest>,
+    pub inherited_keys: Vec<(IdempotencyHash, Snapshot)>,
     /// The parts in the order of their shards, each with the digest of its changes and a summary of their ids.
     pub parts: Vec<(Part, (Digest, IdBits))>,
 }
@@ -101,7 +102,7 @@ impl Split {
             let part = Part::new(collection, shard, salt, vec![ShardChanges { restores: None, changes }]);
             parts.push((part, (Digest::of_set(digests), ids)));
         }
-        Self { digest: Digest::of_set(all_digests), purges, patched, fingerprint: None, parts }
+        Self { digest: Digest::of_set(all_digests), purges, patched, parts, ..Self::default() }
     }
 
     pub fn bytes(&self) -> u64 {

@@ -17,7 +17,7 @@ fn api_key(name: &str, secret: &str) -> Command {
 
 fn beginning(story: &Story, origin: Origin) -> Command {
     let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
-    Command::BeginRestore { spec, seen: story.state.position(), origin }
+    Command::BeginRestore { spec, seen: story.state.position(), origin, sealed_by: None }
 }
 
 /// The origin of an archive whose writes are numbered 101 to 103. The digest of each number stands in for the
@@ -26,7 +26,15 @@ fn origin() -> Origin {
     let signers = [signing_key(9)].into();
     let holds = BTreeSet::new();
     let ChainLink { number, chain } = link(103);
-    Origin { created: Snapshot(100), last_write: number, through: number, chain, signers, holds }
+    Origin {
+        created: Snapshot(100),
+        last_write: number,
+        through: number,
+        chain,
+        signers,
+        holds,
+        lost: Vec::new(),
+    }
 }
 
 fn link(number: u64) -> ChainLink {
@@ -96,7 +104,7 @@ fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
     let lost = story.write_on(&[1, 2]).unwrap();
     let seen = story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
     let spec = CollectionSpec { name: "cases".into(), ..CollectionSpec::default() };
-    story.log(&Command::BeginRestore { spec, seen, origin }).unwrap();
+    story.log(&Command::BeginRestore { spec, seen, origin, sealed_by: None }).unwrap();
     let find = |asked| story.state.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
     assert_eq!([archived, lost].map(find), [Ok(archived), Err(ErrorCode::SnapshotPurged)]);
 }

@@ -67,6 +67,8 @@ pub(crate) struct Segment {
     pub id_descents: Box<[u32]>,
     /// Built by the first view of the segment, because a segment doesn't know the schema.
     pub clusters: OnceLock<Option<Clusters>>,
+    /// The ordinals of the erased changes that no purge explained when the segment was first searched.
+    pub unexplained: OnceLock<Box<[u32]>>,
     /// The round in which no basis was found for this segment, so that
     /// [`crate::ShardStore::file_to_rotate`] doesn't try it again in the same round.
     pub basis_round: AtomicU64,
@@ -128,6 +130,7 @@ impl Segment {
             merge_bytes,
             id_descents,
             clusters: OnceLock::new(),
+            unexplained: OnceLock::new(),
             basis_round: AtomicU64::new(0),
             ids,
             vectors,

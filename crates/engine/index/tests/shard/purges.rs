@@ -153,3 +153,27 @@ fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
         }
     }
 }
+
+/// An earlier version let a restore bring such erasures in.
+#[test]
+fn an_erasure_that_no_purge_explains_fails_the_reads_that_need_its_content() {
+    let schema = Schema::default();
+    let upsert = Change::Upsert(Document { id: "a".into(), ..Document::default() });
+    let erased_patch = Change::ErasedPatch { id: "a".into(), content: Default::default() };
+    for (changes, first_lacking) in
+        [([upsert.clone().erased(None), erased_patch.clone()], 1), ([upsert, erased_patch], 2)]
+    {
+        let shard =
+            ShardStore::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), Settings::small())
+                .unwrap();
+        for (number, change) in (1..).zip(changes.into_iter().chain([Change::Delete("a".into())])) {
+            shard.apply(Snapshot(number), prepare(&schema, &[change])).unwrap();
+        }
+        for at in 0..=3 {
+            let view = shard.view(Snapshot(at));
+            let refusals = [view.document(&"a".into()).err(), view.segments().err()];
+            let expected = (first_lacking..3).contains(&at).then_some(ErrorCode::SnapshotPurged);
+            assert_eq!(refusals.map(|error| Some(error?.code)), [expected; 2], "at {at}");
+        }
+    }
+}

@@ -7,6 +7,7 @@ mod lookalikes;
 mod patches;
 mod purges;
 mod reruns;
+mod restores;
 mod signers;
 mod tampering;
 

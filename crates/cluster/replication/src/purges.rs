@@ -1,0 +1,57 @@
+//! Asks the shards about their purges, for the writes that must not be committed without knowing of them.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tideline_model::{DocId, NodeId, Result, ShardId, Snapshot, Version};
+use tideline_scheduler::Lane;
+use tideline_state::{Collection, ShardState};
+
+use crate::Replication;
+use crate::messages::{PurgeQuestion, Request, WantedIds};
+
+const SHARDS_AT_ONCE: usize = 16;
+
+impl Replication {
+    /// The ids that were purged after the snapshot `after`. It has at least those that `collection` knows of.
+    pub async fn purged_after(&self, collection: &Collection, after: Snapshot) -> Result<BTreeSet<DocId>> {
+        let wanted =
+            |_, shard: &ShardState| (shard.last_purge > after).then_some(WantedIds::PurgedAfter(after));
+        self.ask_about_purges(collection, wanted).await
+    }
+
+    /// Asks each shard for the ids that `wanted` names, if any. Below version 4 no shard can be asked.
+    pub(crate) async fn ask_about_purges(
+        &self,
+        collection: &Collection,
+        mut wanted: impl FnMut(ShardId, &ShardState) -> Option<WantedIds>,
+    ) -> Result<BTreeSet<DocId>> {
+        if self.log.cluster_state().version() < Version::V4 {
+            return Ok(BTreeSet::new());
+        }
+        let mut asks = Vec::new();
+        for (shard_ref, shard) in collection.shards_with_refs() {
+            let Some(wanted) = wanted(shard_ref.shard, shard) else { continue };
+            let question = PurgeQuestion { shard: shard_ref, needs: shard.last_write(), wanted };
+            let asked_here = question.clone();
+            let read_here = move || self.read_purges(asked_here.clone(), self.me());
+            asks.push(
+                self.ask_replicas(shard_ref, shard, read_here, move || Request::Purges(question.clone())),
+            );
+        }
+        let ids: Vec<DocId> = stream::iter(asks).buffered(SHARDS_AT_ONCE).try_concat().await?;
+        Ok(ids.into_iter().collect())
+    }
+
+    pub(crate) async fn read_purges(&self, question: PurgeQuestion, asker: NodeId) -> Result<Vec<DocId>> {
+        let PurgeQuestion { shard, needs, wanted } = question;
+        let view = self.view(shard, needs, needs, asker).await?;
+        let read = move || match wanted {
+            WantedIds::PurgedAfter(after) => view.purged_after(after).collect(),
+            WantedIds::Unexplained { besides } => {
+                Vec::from_iter(view.unexplained_erasures().find(|id| !besides.contains(id)))
+            }
+        };
+        Ok(self.env.compute_in(Lane::Long, read).await)
+    }
+}

@@ -1,0 +1,112 @@
+//! What a restored collection has in common with those that had its name before: which of their
+//! snapshots it still has, and which of their idempotency keys still count.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Snapshot, Version};
+use tideline_signature::PublicKey;
+
+use crate::idempotency::TICKS_KEPT;
+use crate::{ClusterState, Collection, IdempotencyHash, Origin};
+
+/// The first and the last of some consecutive snapshots.
+pub type SnapshotRange = (Snapshot, Snapshot);
+
+/// A dropped collection of this cluster, whose writes up to `through` a restore has brought back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ancestor {
+    id: CollectionId,
+    through: Snapshot,
+    /// Its idempotency keys are needed until this tick.
+    keys_end_at_tick: u64,
+}
+
+/// What is remembered of the dropped collections of one name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Namesakes {
+    /// None of them had been created before this snapshot.
+    first_created: Snapshot,
+    /// Those whose keys are still needed, each up to its drop, and each with its own ancestors.
+    recent: Vec<(Ancestor, Vec<Ancestor>)>,
+}
+
+impl ClusterState {
+    /// The snapshots that must be refused, because they may have shown writes which the collection lacks.
+    pub fn lost_snapshots(&self, collection: &Collection) -> Vec<SnapshotRange> {
+        if let Some(lost) = &collection.lost {
+            return lost.to_vec();
+        }
+        let made = Snapshot(collection.id.0);
+        match &collection.origin {
+            _ if !self.dropped.contains_key(&*collection.name) => Vec::new(),
+            Some(origin) => outside(origin, Snapshot(0), made).collect(),
+            None => range(Snapshot(0), made).into_iter().collect(),
+        }
+    }
+
+    /// The hashes that a client's key had in the collection's ancestors. Each counts only for writes up to
+    /// the number beside it, since the later ones were not restored.
+    pub fn inherited_keys(&self, collection: &Collection, key: &str) -> Vec<(IdempotencyHash, Snapshot)> {
+        let recent = collection.ancestors.iter().filter(|it| self.ticks < it.keys_end_at_tick);
+        recent.map(|it| (IdempotencyHash::chosen(it.id, key), it.through)).collect()
+    }
+
+    /// Remembers a collection that is being dropped, before its name is marked as dropped.
+    pub(crate) fn remember_namesake(&mut self, at: Snapshot, collection: &Collection) {
+        if self.version < Version::V4 {
+            return;
+        }
+        let name = collection.name.to_string();
+        let created = collection.origin.as_ref().map_or(Snapshot(collection.id.0), |origin| origin.created);
+        // Nothing is known of the collections that were dropped under an earlier version.
+        let first_created = if self.dropped.contains_key(&name) { Snapshot(0) } else { created };
+        let ticks = self.ticks;
+        let is_recent = |ancestor: &Ancestor| ticks < ancestor.keys_end_at_tick;
+        let namesakes = Arc::make_mut(&mut self.namesakes).entry(name);
+        let namesakes = namesakes.or_insert(Namesakes { first_created, recent: Vec::new() });
+        namesakes.first_created = namesakes.first_created.min(created);
+        namesakes.recent.retain(|(dropped, _)| is_recent(dropped));
+        let dropped = Ancestor { id: collection.id, through: at, keys_end_at_tick: ticks + TICKS_KEPT };
+        namesakes.recent.push((dropped, collection.ancestors.iter().copied().filter(is_recent).collect()));
+    }
+
+    /// Records the lost snapshots and the ancestors of the collection whose restore begins at `at`.
+    pub(crate) fn trace_lineage(&mut self, at: Snapshot, origin: &Origin, sealed_by: Option<&PublicKey>) {
+        if self.version < Version::V4 {
+            return;
+        }
+        let id = CollectionId(at.0);
+        let name = &*self.collections[&id].name;
+        let namesakes = self.namesakes.get(name);
+        let unknown = if self.dropped.contains_key(name) { Snapshot(0) } else { origin.created };
+        let first_created = namesakes.map_or(unknown, |it| it.first_created);
+        let mut lost: Vec<_> = outside(origin, first_created, at).chain(origin.lost.clone()).collect();
+        lost.sort_unstable();
+        lost.dedup();
+        // The numbers in another cluster's seal say nothing about the writes of this one.
+        let is_from_here = sealed_by.is_some_and(|key| self.signers.contains_key(key));
+        let ancestors = namesakes.filter(|_| is_from_here).and_then(|it| it.as_of(origin.through));
+        let collection = self.collection_mut(id);
+        collection.lost = Some(Arc::new(lost));
+        collection.ancestors = ancestors.unwrap_or_default();
+    }
+}
+
+impl Namesakes {
+    /// The collection that had the name at the position `through`, and its ancestors.
+    fn as_of(&self, through: Snapshot) -> Option<Vec<Ancestor>> {
+        let existed = |dropped: &Ancestor| (Snapshot(dropped.id.0)..dropped.through).contains(&through);
+        let (dropped, ancestors) = self.recent.iter().find(|(dropped, _)| existed(dropped))?;
+        Some([ancestors, &[Ancestor { through, ..*dropped }][..]].concat())
+    }
+}
+
+/// The snapshots below `end` that come after the archive, or come before it and not before `first`.
+fn outside(origin: &Origin, first: Snapshot, end: Snapshot) -> impl Iterator<Item = SnapshotRange> {
+    range(first, origin.created.min(end)).into_iter().chain(range(Snapshot(origin.through.0 + 1), end))
+}
+
+fn range(first: Snapshot, end: Snapshot) -> Option<SnapshotRange> {
+    (first < end).then(|| (first, Snapshot(end.0 - 1)))
+}
