@@ -54,6 +54,7 @@ impl Replication {
         // From here on the cluster state includes the registration. It therefore also includes every commit
         // that counted on an earlier start of this node.
         tokio::spawn(self.clone().report_progress(incarnation));
+        tokio::spawn(self.clone().keep_reporting_deletions());
         tokio::spawn(self.clone().keep_collecting_garbage());
         tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_scrubbing());
@@ -180,6 +181,25 @@ impl Replication {
                 {
                     self.env.failures.report("report_progress", &error);
                     self.progressed.notify_one();
+                }
+            }
+        }
+    }
+
+    /// Tells the log which of the shards that this node has lost are gone from its disk. A replica stays in the
+    /// table until its folder is deleted.
+    async fn keep_reporting_deletions(self: Arc<Self>) {
+        let mut replica_table = self.replica_table.subscribe();
+        while replica_table.changed().await.is_ok() {
+            sleep(self.settings.maintenance_interval).await;
+            let Some(seen) = replica_table.borrow_and_update().placed_at else { continue };
+            let node = self.me();
+            let mut deleted = self.log.cluster_state().shards_lost_by(node, seen);
+            deleted.retain(|&shard_ref| self.replica(shard_ref).is_none());
+            for shards in deleted.chunks(REPLICAS_PER_REPORT).map(<[_]>::to_vec) {
+                if let Err(error) = self.log.commit(Command::ReportDeleted { node, seen, shards }).await {
+                    self.env.failures.report("report_progress", &error);
+                    replica_table.mark_changed();
                 }
             }
         }

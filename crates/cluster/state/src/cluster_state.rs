@@ -140,6 +140,14 @@ impl ClusterState {
         self.shards().filter(move |(_, shard)| shard.holder(node).is_some())
     }
 
+    /// The shards that `node` had lost by the position `seen`, and has not reported as deleted.
+    pub fn shards_lost_by(&self, node: NodeId, seen: Snapshot) -> Vec<ShardRef> {
+        self.shards()
+            .filter(|(_, shard)| shard.was_lost_by(node, seen))
+            .map(|(shard_ref, _)| shard_ref)
+            .collect()
+    }
+
     /// How many shards each node holds or is being given. Nodes with none are left out.
     pub fn replicas_by_node(&self) -> BTreeMap<NodeId, usize> {
         let mut held = BTreeMap::new();

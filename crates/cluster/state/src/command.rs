@@ -72,6 +72,12 @@ pub enum Command {
         /// How much of each shard's queue to keep for replicas that have fallen behind.
         keep: Backlog,
     },
+    /// Tells that a node has deleted these shards, which it had lost by the position `seen`.
+    ReportDeleted {
+        node: NodeId,
+        seen: Snapshot,
+        shards: Vec<ShardRef>,
+    },
     /// Starts moving a replica to another node, in place of any move that is under way. The move ends by
     /// itself, once reports show that `from` is no longer needed.
     MoveReplica {
@@ -165,6 +171,7 @@ impl Command {
             Self::Commit(commit) | Self::Purge(commit) => commit.parts.len(),
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
+            Self::ReportDeleted { shards, .. } => shards.len() / 3,
             Self::AddNodes(nodes) => nodes.len(),
             Self::CreateCollection { spec, .. } | Self::BeginRestore { spec, .. } => {
                 spec.schema.attributes.len()

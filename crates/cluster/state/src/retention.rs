@@ -30,8 +30,9 @@ impl Collection {
     /// The nodes that have not yet reported that the purged documents are gone from their disks.
     pub fn erasing(&self) -> BTreeSet<NodeId> {
         let purged = self.shards.iter().filter(|shard| shard.last_purge > Snapshot(0));
+        let former = purged.clone().flat_map(|shard| shard.former_holders.keys().copied());
         let owing = purged.flat_map(|shard| shard.holders().filter(|it| it.durable < Some(shard.last_purge)));
-        owing.map(|replica| replica.node).collect()
+        owing.map(|replica| replica.node).chain(former).collect()
     }
 
     /// Opens the collection once its hash chain equals that of the archive.

@@ -53,6 +53,7 @@ impl ClusterState {
             Command::Report { node, incarnation, progress, keep } => {
                 self.report(at, *node, *incarnation, progress, *keep)
             }
+            Command::ReportDeleted { node, seen, shards } => Ok(self.forget_holder(at, *node, *seen, shards)),
             Command::MoveReplica { shard, placed_at, from, to } => {
                 self.start_move(at, *shard, *placed_at, *from, *to)
             }
@@ -124,6 +125,7 @@ impl ClusterState {
         }
         Arc::make_mut(&mut self.nodes).remove(&node);
         Arc::make_mut(&mut self.removed_nodes).insert(node);
+        self.forget_holder(at, node, at, &self.shards_lost_by(node, at));
         Ok(at)
     }
 
@@ -327,6 +329,7 @@ impl ClusterState {
             return Err(Refusal::Outdated);
         }
         let mut effective = self.position;
+        let notes_former_holders = self.version >= Version::V4;
         for &CheckpointProgress { shard: shard_ref, since, durable } in progress {
             let replica = self.shard(shard_ref).and_then(|shard| shard.holder(node));
             if !replica.is_some_and(|replica| replica.since == since && replica.durable < Some(durable)) {
@@ -334,7 +337,11 @@ impl ClusterState {
             }
             let shard = self.shard_mut(shard_ref);
             shard.holder_mut(node).expect("the node holds this shard").durable = Some(durable);
+            let moving = shard.moving;
             shard.try_to_end_move(at);
+            if notes_former_holders && shard.moving != moving {
+                shard.note_former_holders(at, moving);
+            }
             let was_trimmed = shard.trimmed.number;
             shard.trim(keep);
             let trimmed_a_purge = was_trimmed < shard.last_purge && shard.last_purge <= shard.trimmed.number;
@@ -347,6 +354,18 @@ impl ClusterState {
             effective = at;
         }
         Ok(effective)
+    }
+
+    /// Takes the node off the former holders of those of `shards` that it had lost by the position `seen`.
+    fn forget_holder(&mut self, at: Snapshot, node: NodeId, seen: Snapshot, shards: &[ShardRef]) -> Snapshot {
+        let mut effective = self.position;
+        for &shard_ref in shards {
+            if self.shard(shard_ref).is_some_and(|shard| shard.was_lost_by(node, seen)) {
+                self.shard_mut(shard_ref).former_holders.remove(&node);
+                effective = at;
+            }
+        }
+        effective
     }
 
     fn start_move(
@@ -370,8 +389,12 @@ impl ClusterState {
     }
 
     pub(crate) fn set_move(&mut self, at: Snapshot, shard_ref: ShardRef, moving: Option<Move>) -> Snapshot {
+        let notes_former_holders = self.version >= Version::V4;
         let shard = self.shard_mut(shard_ref);
-        shard.moving = moving;
+        let ended = std::mem::replace(&mut shard.moving, moving);
+        if notes_former_holders {
+            shard.note_former_holders(at, ended);
+        }
         shard.placed_at = at;
         self.placed_at = at;
         at

@@ -3,7 +3,7 @@
 //! A committed write stays in the queue until enough replicas have it in their checkpoints. It is then
 //! *trimmed*. Replicas find the writes that they have to apply in this queue.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,10 @@ pub struct ShardState {
     /// The number of the newest write that purged documents here, or 0 if none has. A replica must have
     /// applied it before it serves any snapshot, even an older one.
     pub last_purge: Snapshot,
+    /// The nodes that have lost the shard and have yet to report that they deleted it, each with the position
+    /// that took it away. A node that is down can keep purged documents for long.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_holders: BTreeMap<NodeId, Snapshot>,
 }
 
 /// Says that a node holds a replica of the shard.
@@ -114,6 +118,7 @@ impl ShardState {
             trimmed: Default::default(),
             pending: Default::default(),
             last_purge: Default::default(),
+            former_holders: Default::default(),
         }
     }
 
@@ -139,6 +144,11 @@ impl ShardState {
 
     pub fn holder(&self, node: NodeId) -> Option<&ReplicaAssignment> {
         self.holders().find(|replica| replica.node == node)
+    }
+
+    /// Whether the node had lost the shard by the position `seen`, and has yet to report that it deleted it.
+    pub(crate) fn was_lost_by(&self, node: NodeId, seen: Snapshot) -> bool {
+        self.former_holders.get(&node).is_some_and(|&lost_at| lost_at <= seen)
     }
 
     /// The writes in the queue that are newer than write `number`, oldest first.
@@ -220,6 +230,15 @@ impl ShardState {
             self.replicas.push(moving.to);
             self.moving = None;
             self.placed_at = at;
+        }
+    }
+
+    /// Brings `former_holders` up to date, after the move `ended` has ended or been replaced at `at`.
+    pub(crate) fn note_former_holders(&mut self, at: Snapshot, ended: Option<Move>) {
+        let concerned = ended.into_iter().flat_map(|ended| ended.from.into_iter().chain([ended.to.node]));
+        self.former_holders.extend(concerned.map(|node| (node, at)));
+        for node in Vec::from_iter(self.holders().map(|replica| replica.node)) {
+            self.former_holders.remove(&node);
         }
     }
 

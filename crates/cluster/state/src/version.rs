@@ -53,6 +53,7 @@ impl Command {
             Command::RaiseVersion(_) => Version::V1,
             Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
             Command::RaiseReplicas { .. } | Command::AddReplica { .. } => Version::V3,
+            Command::ReportDeleted { .. } => Version::V4,
         }
     }
 

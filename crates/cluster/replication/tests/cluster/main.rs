@@ -1,6 +1,7 @@
 //! Real replicas under one staged fault at a time.
 
 mod charging;
+mod erasing;
 mod exhaustion;
 mod groups;
 mod harness;

@@ -160,6 +160,19 @@ fn a_copy_brings_its_basis_along_and_holds_it_once() {
 }
 
 #[test]
+#[should_panic(expected = "the basis was fitted on the purged vectors")]
+fn a_purge_leaves_no_basis_that_was_fitted_on_its_vectors() {
+    let shard = open(&MemoryDisk::default(), 1000).unwrap();
+    save_files(&shard, &corpus(6, Shape::Embedding), 0..1);
+    let fitted = digests(&shard)[0].unwrap();
+    save(&shard, &Vec::from_iter((0..100).map(|number| Change::Purge(Corpus::id(number)))));
+    while shard.erased_through() < shard.durable() {
+        shard.erase_once().unwrap();
+    }
+    assert!(!digests(&shard).contains(&Some(fitted)), "the basis was fitted on the purged vectors");
+}
+
+#[test]
 fn damage_to_a_basis_is_found() {
     let disk = MemoryDisk::default();
     save_files(&open(&disk, 1000).unwrap(), &corpus(7, Shape::Embedding), 0..1);

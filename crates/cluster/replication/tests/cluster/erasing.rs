@@ -1,0 +1,78 @@
+//! Where purged content can linger, and whether the collection's `erasing` says so.
+
+use std::time::Duration;
+
+use tideline_model::{Change, Digest, Document, NodeId, Write};
+use tideline_replication::Settings;
+use tideline_state::Command;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, until};
+
+/// A document whose text doesn't compress.
+fn upsert(id: u64) -> Write {
+    let text = (0..100).map(|place| format!("{} ", Digest::of(&(id * 100 + place).to_le_bytes()))).collect();
+    Write {
+        changes: vec![Change::Upsert(Document { id: format!("d{id}").into(), text, ..Document::default() })],
+    }
+}
+
+fn purge(id: u64) -> Write {
+    Write { changes: vec![Change::Purge(format!("d{id}").into())] }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lost_its_replicas_while_it_was_down_is_erasing_until_it_has_deleted_them() {
+    let mut cluster = Cluster::new().await;
+    cluster.try_write(upsert(0), None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    let disk = cluster.kill(3);
+    for (shard, state) in cluster.collection("cases").shards_with_refs() {
+        let placed_at = state.placed_at;
+        cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(3), to: NodeId(SPARE) }).await;
+    }
+    until("the moves end", || cluster.collection("cases").shards.iter().all(|it| it.moving.is_none())).await;
+    cluster.try_write(purge(0), None).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(cluster.collection("cases").erasing(), [NodeId(3)].into());
+
+    cluster.start(3, disk);
+    until("node 3 has erased", || cluster.collection("cases").erasing().is_empty()).await;
+    assert!(cluster.node(3).disk.files().iter().all(|file| !file.0.starts_with("shards")));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "waited in vain until all have erased")]
+async fn writes_leave_the_room_that_an_erasure_needs() {
+    let index = tideline_index::Settings::default();
+    let mut cluster = Cluster::with(Settings { index, reserve_bytes: 100_000, ..Settings::small() }, 3).await;
+    let changes = (0..100).flat_map(|id| upsert(id).changes).collect();
+    cluster.try_write(Write { changes }, None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    for disk in [1, 2, 3].map(|node| cluster.node(node).disk.clone()) {
+        disk.set_capacity(Some(2 * disk.used_bytes() + 200_000));
+    }
+    for id in 100.. {
+        if cluster.try_write(upsert(id), None).await.is_err() {
+            break;
+        }
+        cluster.await_collection_of_parts().await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    cluster.try_write(purge(0), None).await.unwrap();
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purged document is still in a part")]
+async fn a_write_that_is_sent_again_after_its_purge_leaves_the_disks_at_once() {
+    let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
+    let mut cluster =
+        Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
+    cluster.try_write(upsert(0), Some("a")).await.unwrap();
+    cluster.try_write(purge(0), None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    cluster.try_write(upsert(0), Some("a")).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.node(1).replication.status().part_bytes == 0, "the purged document is still in a part");
+}
