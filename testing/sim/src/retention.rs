@@ -124,6 +124,7 @@ impl RetentionClient {
             chain: this.chain_at(through),
             signers: BTreeSet::new(),
             holds: BTreeSet::new(),
+            lost: Vec::new(),
         };
         this.requests.push_front(Request::Begin(spec, origin));
         this
@@ -334,7 +335,7 @@ async fn perform(node: &Node, request: Request) -> Result<Reply> {
     let Node { replication, searcher, .. } = node;
     let options = Options::default();
     match request {
-        Request::Begin(spec, origin) => node.begin_restore(spec, origin).await.map(|_| Reply::Done),
+        Request::Begin(spec, origin) => node.begin_restore(spec, origin, None).await.map(|_| Reply::Done),
         Request::Restore(writes, chain) => {
             replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)
         }

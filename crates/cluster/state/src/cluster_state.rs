@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Version};
 use tideline_signature::PublicKey;
 
+use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
-use crate::lineage::Namesakes;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything

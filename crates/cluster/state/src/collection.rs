@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Schema, ShardId, Snapshot};
 use tideline_signature::PublicKey;
 
-use crate::{Ancestor, ShardRef, ShardState, SnapshotRange};
+use crate::{ShardRef, ShardState};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,4 +100,25 @@ pub struct Origin {
     /// The snapshots up to `through` that the archived collection had lost already.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<SnapshotRange>,
+}
+
+/// The first and the last of some consecutive snapshots.
+pub type SnapshotRange = (Snapshot, Snapshot);
+
+/// A dropped collection of this cluster, whose writes up to `through` a restore has brought back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub(crate) id: CollectionId,
+    pub(crate) through: Snapshot,
+    /// Its idempotency keys are needed until this tick.
+    pub(crate) keys_end_at_tick: u64,
+}
+
+/// What is remembered of the dropped collections of one name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Namesakes {
+    /// None of them had been created before this snapshot.
+    pub(crate) first_created: Snapshot,
+    /// Those whose keys are still needed, each up to its drop, and each with its own ancestors.
+    pub(crate) recent: Vec<(Ancestor, Vec<Ancestor>)>,
 }

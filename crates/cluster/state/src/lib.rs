@@ -30,12 +30,11 @@ mod shard;
 mod version;
 
 pub use cluster_state::ClusterState;
-pub use collection::{Collection, CollectionSpec, Origin};
+pub use collection::{Ancestor, Collection, CollectionSpec, Origin, SnapshotRange};
 pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch};
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, PartCopies};
 pub use credentials::{ApiKey, SignerRecord};
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
-pub use lineage::{Ancestor, SnapshotRange};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
 pub use rebalance::{Health, plan_moves, plan_voters};

@@ -3,33 +3,12 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Snapshot, Version};
 use tideline_signature::PublicKey;
 
+use crate::collection::Namesakes;
 use crate::idempotency::TICKS_KEPT;
-use crate::{ClusterState, Collection, IdempotencyHash, Origin};
-
-/// The first and the last of some consecutive snapshots.
-pub type SnapshotRange = (Snapshot, Snapshot);
-
-/// A dropped collection of this cluster, whose writes up to `through` a restore has brought back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ancestor {
-    id: CollectionId,
-    through: Snapshot,
-    /// Its idempotency keys are needed until this tick.
-    keys_end_at_tick: u64,
-}
-
-/// What is remembered of the dropped collections of one name.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Namesakes {
-    /// None of them had been created before this snapshot.
-    first_created: Snapshot,
-    /// Those whose keys are still needed, each up to its drop, and each with its own ancestors.
-    recent: Vec<(Ancestor, Vec<Ancestor>)>,
-}
+use crate::{Ancestor, ClusterState, Collection, IdempotencyHash, Origin, SnapshotRange};
 
 impl ClusterState {
     /// The snapshots that must be refused, because they may have shown writes which the collection lacks.
