@@ -105,10 +105,10 @@ async fn a_patch_by_filter_reserves_memory_for_a_page_and_goes_on_to_the_next() 
     add(&node, numbered(Search::MAX_K + 1)).await;
     assert_eq!(tag_all(&node, 1, None).await, Ok(u64::from(Search::MAX_K) + 1));
 
-    // The first page has 100,000 patches, each with 384 bytes and three copies of its id.
+    // The first page has 100,000 patches, each with 384 bytes and four copies of its id.
     node.env.memory.set_limit(1);
     let error = tag_all(&node, 1, None).await.unwrap_err();
-    assert!(error.message.starts_with("46 MiB of memory are needed"), "{error}");
+    assert!(error.message.starts_with("49 MiB of memory are needed"), "{error}");
 }
 
 /// The client asked for the newest snapshot, so the error must invite it to try again.
