@@ -4,7 +4,7 @@
 //! without reading the document, and two patches that race both take effect: each applies to the
 //! version that is current at its own number.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -119,21 +119,21 @@ impl Operation {
         operations: impl IntoIterator<Item = &'a Operation>,
     ) -> Option<Value> {
         let mut value = value;
-        // The keywords of `value` as a set. It is kept from one amendment to the next, so that a
-        // long list is read only once.
-        let mut held: Option<BTreeSet<String>> = None;
+        let mut amendments = Vec::new();
         for operation in operations {
-            let Operation::Amend { remove, add } = operation else {
+            if let Operation::Amend { remove, add } = operation {
+                amendments.push((remove, add));
+            } else {
                 value = if let Operation::Set(new) = operation { Some(new.clone()) } else { None };
-                held = None;
-                continue;
-            };
-            let mut list = if let Some(Value::Keywords(list)) = value { list } else { Vec::new() };
-            let held = held.get_or_insert_with(|| list.iter().cloned().collect());
-            amend(&mut list, held, remove, add);
-            value = (!list.is_empty()).then_some(Value::Keywords(list));
+                amendments.clear();
+            }
         }
-        value
+        if amendments.is_empty() {
+            return value;
+        }
+        let mut list = AmendedList::new(if let Some(Value::Keywords(words)) = &value { words } else { &[] });
+        amendments.into_iter().for_each(|(remove, add)| list.amend(remove, add));
+        list.into_value()
     }
 
     /// Whether the operation's result is independent of the previous value.
@@ -172,16 +172,43 @@ impl Operation {
     }
 }
 
-/// Applies one amendment to a list. `held` is the set of the list's keywords, and is kept in step
-/// with it.
-fn amend(list: &mut Vec<String>, held: &mut BTreeSet<String>, remove: &[String], add: &[String]) {
-    let removed = remove.iter().filter(|word| held.remove(*word)).count();
-    if removed > 0 {
-        list.retain(|word| held.contains(word));
+/// A list of keywords that is being amended. Removed keywords keep their places until the end, so
+/// that an amendment costs as much as the keywords that it names, however long the list is.
+#[derive(Default)]
+struct AmendedList<'a> {
+    words: Vec<&'a str>,
+    /// For each keyword that the list holds, the first of its places that counts, and how many count.
+    held: BTreeMap<&'a str, (usize, usize)>,
+    length: usize,
+}
+
+impl<'a> AmendedList<'a> {
+    fn new(words: &'a [String]) -> Self {
+        let mut list = Self::default();
+        words.iter().for_each(|word| list.push(word));
+        list
     }
-    for word in add {
-        if list.len() < Value::MAX_KEYWORDS && held.insert(word.clone()) {
-            list.push(word.clone());
+
+    fn push(&mut self, word: &'a str) {
+        self.held.entry(word).or_insert((self.words.len(), 0)).1 += 1;
+        self.words.push(word);
+        self.length += 1;
+    }
+
+    fn amend(&mut self, remove: &[String], add: &'a [String]) {
+        for word in remove {
+            self.length -= self.held.remove(word.as_str()).map_or(0, |(_, count)| count);
         }
+        for word in add {
+            if self.length < Value::MAX_KEYWORDS && !self.held.contains_key(word.as_str()) {
+                self.push(word);
+            }
+        }
+    }
+
+    fn into_value(self) -> Option<Value> {
+        let counts = |&(place, word): &(usize, &str)| self.held.get(word).is_some_and(|held| held.0 <= place);
+        let kept = self.words.iter().copied().enumerate().filter(counts);
+        (self.length > 0).then(|| Value::Keywords(kept.map(|(_, word)| word.to_owned()).collect()))
     }
 }

@@ -3,8 +3,10 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use tideline_model::{Change, Document, Schema};
 
+use crate::ShardStore;
 use crate::segment::Segment;
 use crate::segment::patched::logged_bytes;
 
@@ -14,6 +16,11 @@ const BYTES_PER_CHANGE: usize = 400;
 /// Content is in memory several times over: as it was decoded, as it is stored, and in the postings
 /// or codes while those grow.
 const COPIES_OF_CONTENT: usize = 4;
+
+/// The memory for one attribute of one document besides its content: its entries in the document and in
+/// the column, and for a `text` attribute its share of the lengths.
+const BYTES_PER_ATTRIBUTE: usize = 128;
+const COPIES_OF_AN_ID: usize = 2;
 
 /// The disk and memory that a merge or an erasure needs while it runs, on top of the segments that
 /// it will replace.
@@ -40,10 +47,55 @@ pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
     // A vector's codes take a byte for each dimension, and are copied once.
     let row_bytes = 2 * schema.dimensions.unwrap_or(0) as usize;
     let code_bytes = |document: &Document| if document.vector.is_some() { row_bytes } else { 0 };
-    let documents = changes.iter().filter_map(Change::document);
-    let content_bytes: usize =
-        documents.map(|it| COPIES_OF_CONTENT * it.content_bytes() + code_bytes(it)).sum();
+    let document_bytes = |it: &Document| {
+        COPIES_OF_CONTENT * it.total_bytes() + BYTES_PER_ATTRIBUTE * it.attributes.len() + code_bytes(it)
+    };
+    let change_bytes = |change: &Change| match change {
+        Change::Upsert(document) => document_bytes(document),
+        _ => COPIES_OF_AN_ID * change.id().as_str().len(),
+    };
+    let content_bytes =
+        changes.iter().map(change_bytes).sum::<usize>() + COPIES_OF_CONTENT * edit_bytes(changes);
     let operations = changes.iter().filter_map(Change::patch).flat_map(|patch| patch.edit.operations());
     let patched_bytes: usize = operations.map(|(_, operation)| logged_bytes(operation)).sum();
     (content_bytes + patched_bytes + BYTES_PER_CHANGE * changes.len()) as u64
+}
+
+/// The size of the patches' edits. One that consecutive patches share counts once.
+fn edit_bytes(changes: &[Change]) -> usize {
+    let edits = changes.iter().filter_map(Change::patch).map(|patch| &patch.edit);
+    edits.dedup_by(|a, b| Arc::ptr_eq(a, b)).map(|edit| edit.bytes()).sum()
+}
+
+impl ShardStore {
+    /// About how much memory the keys that these changes patch in will take. Each segment that has one of
+    /// the documents gets its own copy of them.
+    pub fn memory_to_fold(&self, changes: &[Change]) -> u64 {
+        let patches = changes.iter().filter_map(Change::patch).chunk_by(|patch| Arc::as_ptr(&patch.edit));
+        let segments = self.state().segments.iter().filter(|it| !it.removals.is_history()).count();
+        let copies = patches.into_iter().flat_map(|(_, alike)| alike.take(segments));
+        copies.map(|patch| patch.edit.bytes() as u64).sum()
+    }
+
+    pub fn removal_bytes(&self) -> RemovalBytes {
+        let mut sum = RemovalBytes::default();
+        for segment in &*self.state().segments {
+            let Segment { rows, removals, .. } = &**segment;
+            let documents = u64::from(rows.documents());
+            let live = documents - u64::from(removals.dead());
+            sum.held +=
+                segment.idle_bytes() + rows.bytes_of(rows.documents()..rows.patch_ordinals().start) as u64;
+            sum.owed += (rows.bytes_of(0..rows.documents()) as u64).div_ceil(documents.max(1)) * live;
+        }
+        sum
+    }
+}
+
+/// The memory of deletes and purges. Each is a row of its own, since the shard's history records it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RemovalBytes {
+    /// What those that have been applied take.
+    pub held: u64,
+    /// What it would take to delete every live document.
+    pub owed: u64,
 }

@@ -18,7 +18,7 @@
 //! | manifest, ids, numbers, attribute columns, patches | on the heap | as it is read, at open |
 //! | codes, terms and long lists of a segment with live documents | on the heap | as it is read, at open |
 //! | those of a segment with none | on the heap while old snapshots use them | as it is read |
-//! | f32 vectors, stored text, short lists, positions | mapped | each row or page, on each read |
+//! | f32 vectors, stored text, short lists, positions, ids of deletes that removed nothing | mapped | each row or page, on each read |
 //! | every byte of every file | | by [`ShardStore::scrub`] and by [`CheckpointImport`], past the page cache |
 //!
 //! A checksum is always verified on a copy of the data, never on the memory map, which could change
@@ -46,7 +46,7 @@ mod values;
 mod view;
 
 pub use copy::{CheckpointExport, CheckpointImport};
-pub use cost::{RewriteCost, memory_to_prepare};
+pub use cost::{RemovalBytes, RewriteCost, memory_to_prepare};
 pub use folder::{FileListing, SegmentFile};
 pub use report::{TermCounter, TermHits};
 pub use segment::{CommittedWrite, PreparedWrite, prepare};

@@ -15,6 +15,8 @@ pub struct Settings {
     pub max_memory_merge_bytes: u64,
     /// A segment with fewer dead versions than this is never rewritten just to remove them.
     pub min_dead_versions: u32,
+    /// A file with fewer deletes of absent ids than this keeps those ids in memory.
+    pub min_idle_deletes: usize,
     /// The document frequency of a term is cached if at least this many of a segment's documents
     /// hold it.
     pub common_term_documents: u32,
@@ -34,6 +36,7 @@ impl Default for Settings {
             max_segment_bytes: 2 << 30,
             max_memory_merge_bytes: 4 << 20,
             min_dead_versions: 256,
+            min_idle_deletes: 256,
             common_term_documents: 256,
             max_unfolded_patches: 256,
             min_vectors_for_basis: 98_304,
@@ -50,6 +53,7 @@ impl Settings {
             max_segment_bytes: 32 << 10,
             max_memory_merge_bytes: 8 << 10,
             min_dead_versions: 2,
+            min_idle_deletes: 1,
             common_term_documents: 3,
             max_unfolded_patches: 2,
             min_vectors_for_basis: 32,

@@ -315,6 +315,21 @@ impl View {
         purge::version_at(&self.0.segments, id.as_str(), self.0.snapshot).is_some()
     }
 
+    /// Whether the change is a delete of a document that the snapshot has, or a purge of one that was
+    /// written up to then and has not been purged since.
+    pub fn would_remove(&self, change: &Change) -> bool {
+        let segments = &self.0.segments;
+        let id = change.id().as_str();
+        match change {
+            Change::Delete(id) => self.has(id),
+            Change::Purge(_) => purge::changes_to(segments, id)
+                .filter(|&(_, place, ordinal)| segments[place as usize].rows.is_upsert(ordinal))
+                .max()
+                .is_some_and(|(number, ..)| !purge::is_purged_after(segments, id, number)),
+            _ => false,
+        }
+    }
+
     /// For each id, whether it has a document, and if so whether that passes `filter`. This reads
     /// no text or vector.
     pub fn presence(&self, ids: &[DocId], filter: Option<&Filter>) -> Result<Vec<Presence>> {
@@ -373,7 +388,8 @@ impl View {
         changes.sort_unstable();
         changes.chunk_by(|a, b| a.0 == b.0).fold(Digest::default(), |chain, write| {
             let digest = |&(_, place, ordinal): &ChangeRef| {
-                self.0.segments[place as usize].rows.digests[ordinal as usize]
+                // A damaged file gives a wrong chain, which is how the caller learns of it.
+                self.0.segments[place as usize].digest(ordinal).unwrap_or_default()
             };
             chain.then(write[0].0, Digest::of_set(write.iter().map(digest)))
         })
@@ -416,7 +432,7 @@ impl View {
     fn numbered_after(&self, after: Snapshot) -> Vec<ChangeRef> {
         let mut changes = Vec::new();
         for (place, segment) in (0..).zip(&*self.0.segments).filter(|(_, it)| it.rows.last_number > after) {
-            let all = segment.rows.numbers.iter().zip(0..).map(|(&number, ordinal)| (number, place, ordinal));
+            let all = segment.numbers().zip(0..).map(|(number, ordinal)| (number, place, ordinal));
             changes.extend(all.filter(|change| after < change.0 && change.0 <= self.0.snapshot));
         }
         changes

@@ -6,7 +6,7 @@ use tideline_model::analyzer;
 
 use crate::dictionary::term_key;
 use crate::list::UnpackedPostings;
-use crate::postings::{Writer, append_attribute};
+use crate::postings::{Layout, Writer, append_attribute};
 
 /// Builds the index of some texts. Each text's ordinal is its position among them. Pass `""` for a
 /// document without text.
@@ -30,7 +30,7 @@ pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
 /// Adds a `text` attribute to an index that [`build`] returned. There must be one value for each
 /// document, with `""` for none. Attributes must be added in ascending order of their names.
 pub fn add_attribute<'a>(index: &mut Vec<u8>, name: &str, values: impl IntoIterator<Item = &'a str>) {
-    append_attribute(index, name, &build(values));
+    append_attribute(index, name, &build(values), Layout::Sparse);
 }
 
 #[derive(Clone, Copy, Default)]

@@ -27,7 +27,7 @@ impl Sections<'_> {
     /// Checks every list that the dictionary's `records` name. Returns the dictionary that those
     /// records should give, or `None` if anything is malformed.
     pub fn check(&self, records: &[u8]) -> Option<DictionaryWriter> {
-        let mut lengths = (0..self.documents).map(|ordinal| self.lengths.get(ordinal));
+        let mut lengths = self.lengths.values();
         require(lengths.clone().map(u64::from).sum::<u64>() == self.tokens)?;
         require(lengths.all(|length| length <= MAX_TOKENS))?;
         let mut records = Reader::new(records);

@@ -1,40 +1,82 @@
 //! The number of tokens in each document. Scoring reads one length for each posting, and each read
 //! may miss the cache, so lengths take two bytes in memory although they take four in the file.
+//!
+//! An attribute that few documents have lists only those. Otherwise each `text` attribute would take
+//! room for every document of the segment.
 
-use std::collections::BTreeMap;
+/// Lengths are *sparse* if fewer than one document in this many has a token.
+const DOCUMENTS_PER_SPARSE_LENGTH: usize = 16;
 
 /// The number of tokens in each document. Nearly all fit in 16 bits, which halves the memory that
 /// scoring reads.
 pub(crate) struct Lengths {
+    documents: u32,
+    /// Empty if the lengths are sparse.
     short: Box<[u16]>,
-    /// The true lengths of the documents whose entry in `short` is `u16::MAX`, by ordinal.
-    long: BTreeMap<u32, u32>,
+    /// The ordinal and the length of each document whose entry in `short` is `u16::MAX`, in ascending
+    /// order. If the lengths are sparse, it has all that are not 0.
+    listed: Box<[(u32, u32)]>,
+}
+
+/// The ordinal and the length of each document that has a token, if the lengths are sparse.
+pub(crate) fn sparse(stored: &[[u8; 4]]) -> Option<Box<[(u32, u32)]>> {
+    let all = (0..).zip(stored.iter().map(|&length| u32::from_le_bytes(length)));
+    let having = all.filter(|&(_, length)| length > 0);
+    (having.clone().count() * DOCUMENTS_PER_SPARSE_LENGTH < stored.len()).then(|| having.collect())
 }
 
 impl Lengths {
     pub fn new(stored: &[[u8; 4]]) -> Self {
         let lengths = stored.iter().map(|&length| u32::from_le_bytes(length));
         Self {
+            documents: stored.len() as u32,
             short: lengths.clone().map(|length| u16::try_from(length).unwrap_or(u16::MAX)).collect(),
-            long: (0..).zip(lengths).filter(|&(_, length)| length >= u16::MAX.into()).collect(),
+            listed: (0..).zip(lengths).filter(|&(_, length)| length >= u16::MAX.into()).collect(),
         }
     }
 
+    /// Like [`Self::new`], but sparse lengths take less memory, and longer to read.
+    pub fn of_attribute(stored: &[[u8; 4]]) -> Self {
+        let documents = stored.len() as u32;
+        sparse(stored)
+            .map_or_else(|| Self::new(stored), |listed| Self { documents, short: [].into(), listed })
+    }
+
+    /// Reads pairs of an ordinal and a length. Returns `None` if they are out of order or of range.
+    pub fn from_pairs(stored: &[[u8; 4]], documents: u32) -> Option<Self> {
+        let (pairs, rest) = stored.as_chunks::<2>();
+        let listed: Box<[(u32, u32)]> =
+            pairs.iter().map(|pair| pair.map(u32::from_le_bytes).into()).collect();
+        let ordinals = listed.iter().map(|pair| pair.0).chain([documents]);
+        let is_well_formed = rest.is_empty() && ordinals.is_sorted_by(|a, b| a < b);
+        is_well_formed.then(|| Self { documents, short: [].into(), listed })
+    }
+
     pub fn documents(&self) -> u32 {
-        self.short.len() as u32
+        self.documents
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.short) + size_of_val(&*self.listed)
+    }
+
+    /// Every length, in no particular order. Those that are 0 may be left out.
+    pub fn values(&self) -> impl Iterator<Item = u32> + Clone {
+        let short = self.short.iter().filter(|&&length| length != u16::MAX).map(|&length| length.into());
+        short.chain(self.listed.iter().map(|pair| pair.1))
     }
 
     #[inline]
     pub fn get(&self, ordinal: u32) -> u32 {
-        match self.short[ordinal as usize] {
-            u16::MAX => self.long(ordinal),
-            short => short.into(),
+        match self.short.get(ordinal as usize) {
+            None | Some(&u16::MAX) => self.look_up(ordinal),
+            Some(&short) => short.into(),
         }
     }
 
     #[cold]
-    fn long(&self, ordinal: u32) -> u32 {
-        self.long[&ordinal]
+    fn look_up(&self, ordinal: u32) -> u32 {
+        self.listed.binary_search_by_key(&ordinal, |pair| pair.0).map_or(0, |place| self.listed[place].1)
     }
 }
 

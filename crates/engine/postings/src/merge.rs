@@ -8,7 +8,7 @@ use tideline_model::Result;
 use crate::Postings;
 use crate::dictionary::{Records, TermEntry, TermKey, term_key};
 use crate::list::{List, UnpackedPostings};
-use crate::postings::{Writer, append_attribute};
+use crate::postings::{Layout, Writer, append_attribute};
 
 /// Sorting one posting by comparison costs about as much as a pass over this many words of a
 /// bitset.
@@ -22,18 +22,36 @@ pub const DROPPED: u32 = u32::MAX;
 /// gives for the same texts. `pause` is called before each term, so that the caller can let other
 /// work go first.
 pub fn merge(inputs: &[(&Postings, &[u32])], pause: fn()) -> Result<Vec<u8>> {
+    let mut index = Vec::new();
+    merge_in_pieces(inputs, Layout::Sparse, pause, |piece| {
+        index.extend_from_slice(piece);
+        Ok(())
+    })?;
+    Ok(index)
+}
+
+/// Like [`merge`], but passes the index of the texts and that of each attribute to `write` as soon as it
+/// is made, so that only one of them is in memory at a time.
+pub fn merge_in_pieces(
+    inputs: &[(&Postings, &[u32])],
+    layout: Layout,
+    pause: fn(),
+    mut write: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<()> {
     let lengths = merged_lengths(inputs);
     let documents = lengths.len();
-    let mut index = merge_terms(inputs, lengths, pause)?;
+    write(&merge_terms(inputs, lengths, pause)?)?;
     let attributes = inputs.iter().flat_map(|(input, _)| &input.attributes);
     for name in BTreeSet::from_iter(attributes.map(|(name, _)| name)) {
         let having = inputs.iter().filter_map(|&(input, new)| Some((input.attribute(name)?, new)));
         let having: Vec<(&Postings, &[u32])> = having.collect();
         let mut lengths = vec![0; documents];
         kept_lengths(&having).for_each(|(new, length)| lengths[new] = length);
-        append_attribute(&mut index, name, &merge_terms(&having, lengths, pause)?);
+        let mut piece = Vec::new();
+        append_attribute(&mut piece, name, &merge_terms(&having, lengths, pause)?, layout);
+        write(&piece)?;
     }
-    Ok(index)
+    Ok(())
 }
 
 fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -> Result<Vec<u8>> {

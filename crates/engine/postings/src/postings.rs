@@ -11,6 +11,9 @@
 //!             the name | an index of its values, laid out as above from the header to the positions
 //! ```
 //!
+//! An attribute's index may begin with "TLS2" instead. Its lengths then are pairs of u32, an ordinal and
+//! its tokens, for only those documents that have some. See [`Layout`].
+//!
 //! The bytes have no checksum of their own. Whoever stores them keeps one.
 
 use std::borrow::Cow;
@@ -24,18 +27,28 @@ use tideline_model::{Error, Result};
 use crate::check::Sections;
 use crate::common_terms::CommonTerms;
 use crate::dictionary::{Dictionary, DictionaryWriter, TermEntry};
-use crate::lengths::Lengths;
+use crate::lengths::{self, Lengths};
 use crate::list::{DecodedBlock, List, UnpackedPostings};
 use crate::list_writer::ListWriter;
 use crate::pages::{PageBuffer, Pages};
 
 const MAGIC: &[u8] = b"TLP2";
+const SPARSE_MAGIC: &[u8] = b"TLS2";
 const SECTIONS: usize = 4;
 const HEADER_BYTES: usize = MAGIC.len() + 8 + 8 * SECTIONS;
 /// Lists of at least this size are copied to the heap. A shorter one stays in the mapped file,
 /// because copying and verifying it on each use costs less than scoring it. Most of the bytes of
 /// all lists are in such short ones.
 const RESIDENT_LIST_BYTES: usize = 4096;
+
+/// How the lengths of an attribute that few documents have are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// One for every document. Programs from before cluster version 4 can read only this.
+    Dense,
+    /// Only those that are not 0.
+    Sparse,
+}
 
 /// Builds a [`Postings`], one term at a time in ascending order.
 pub(crate) struct Writer {
@@ -73,13 +86,25 @@ impl Writer {
 
 /// Appends an attribute's own index to the index of the texts. An attribute without any tokens is
 /// left out.
-pub(crate) fn append_attribute(index: &mut Vec<u8>, name: &str, attribute: &[u8]) {
-    let tokens = (&attribute[MAGIC.len()..]).get_u64_le();
-    if tokens > 0 {
-        index.extend((name.len() as u32).to_le_bytes());
-        index.extend(name.as_bytes());
-        index.extend(attribute);
+pub(crate) fn append_attribute(index: &mut Vec<u8>, name: &str, attribute: &[u8], layout: Layout) {
+    let mut rest = &attribute[MAGIC.len()..];
+    let tokens = rest.get_u64_le();
+    if tokens == 0 {
+        return;
     }
+    index.extend((name.len() as u32).to_le_bytes());
+    index.extend(name.as_bytes());
+    let length_bytes = rest.get_u64_le() as usize;
+    let (stored, other_sections) = attribute[HEADER_BYTES..].split_at(length_bytes);
+    let Some(pairs) = lengths::sparse(stored.as_chunks().0).filter(|_| layout == Layout::Sparse) else {
+        return index.extend(attribute);
+    };
+    index.extend(SPARSE_MAGIC);
+    index.extend(tokens.to_le_bytes());
+    index.extend((size_of_val(&*pairs) as u64).to_le_bytes());
+    index.extend(&rest[..8 * (SECTIONS - 1)]);
+    index.extend(pairs.iter().flat_map(|&(ordinal, length)| [ordinal, length]).flat_map(u32::to_le_bytes));
+    index.extend(other_sections);
 }
 
 /// One segment's inverted index, read in place. Documents are identified by their ordinals, from 0.
@@ -88,8 +113,8 @@ pub struct Postings {
     lengths: Lengths,
     pub(crate) dictionary: Dictionary,
     pages: Arc<Pages>,
-    /// The offset of this index's header in `pages`.
-    start: usize,
+    /// Where the lengths are in `pages`. The dictionary follows them.
+    stored_lengths: Range<usize>,
     lists: Range<usize>,
     positions: Range<usize>,
     /// If the pages are mapped: copies of the long lists, and a map from each list's offset in the
@@ -139,7 +164,14 @@ impl Postings {
     /// have cached since.
     pub fn copied_bytes(&self) -> usize {
         let attributes: usize = self.attributes.iter().map(|(_, attribute)| attribute.copied_bytes()).sum();
-        self.lists.start - self.start + self.resident.len() + self.common.bytes() + attributes
+        let dictionary = self.lists.start - self.stored_lengths.end;
+        self.lengths.heap_bytes() + dictionary + self.resident.len() + self.common.bytes() + attributes
+    }
+
+    /// How many of the index's bytes are the lengths of attributes. A merge holds those of only one
+    /// attribute at a time.
+    pub fn attribute_length_bytes(&self) -> usize {
+        self.attributes.iter().map(|(_, attribute)| attribute.stored_lengths.len()).sum()
     }
 
     fn with_long_lists(mut self) -> Result<Self> {
@@ -160,11 +192,11 @@ impl Postings {
     /// Opens the index of the texts and that of each attribute, and applies `finish` to each.
     fn open_pages(pages: Pages, finish: impl Fn(Self) -> Result<Self>) -> Result<Self> {
         let pages = Arc::new(pages);
-        let mut texts = finish(Self::open_at(&pages, 0)?)?;
+        let mut texts = finish(Self::open_at(&pages, 0, None)?)?;
         let mut end = texts.positions.end;
         while end < pages.len() {
             let (name, start) = read_name(&pages, end)?;
-            let attribute = finish(Self::open_at(&pages, start)?)?;
+            let attribute = finish(Self::open_at(&pages, start, Some(texts.documents()))?)?;
             let is_in_order = texts.attributes.last().is_none_or(|(last, _)| *last < name);
             if !is_in_order || attribute.documents() != texts.documents() {
                 return Err(Error::corrupt("postings: an attribute's index does not fit"));
@@ -175,9 +207,12 @@ impl Postings {
         Ok(texts)
     }
 
-    fn open_at(pages: &Arc<Pages>, start: usize) -> Result<Self> {
+    /// Opens one index. For that of an attribute, `documents` says how many the texts' index has.
+    fn open_at(pages: &Arc<Pages>, start: usize, documents: Option<u32>) -> Result<Self> {
         let header = pages.read(start..pages.len().min(start + HEADER_BYTES))?;
-        let header = header.strip_prefix(MAGIC).filter(|_| header.len() == HEADER_BYTES);
+        let is_sparse = documents.is_some() && header.starts_with(SPARSE_MAGIC);
+        let magic = if is_sparse { SPARSE_MAGIC } else { MAGIC };
+        let header = header.strip_prefix(magic).filter(|_| header.len() == HEADER_BYTES);
         let mut header = header.ok_or_else(|| Error::corrupt("postings: no header of a known version"))?;
         let tokens = header.get_u64_le();
         let mut end = start + HEADER_BYTES;
@@ -189,12 +224,18 @@ impl Postings {
         if end > pages.len() || !lengths.len().is_multiple_of(4) {
             return Err(Error::corrupt("postings: the sections do not fit their bytes"));
         }
+        let stored = pages.read(lengths.clone())?;
+        let read = match documents {
+            Some(documents) if is_sparse => Lengths::from_pairs(stored.as_chunks().0, documents),
+            Some(_) => Some(Lengths::of_attribute(stored.as_chunks().0)),
+            None => Some(Lengths::new(stored.as_chunks().0)),
+        };
         Ok(Self {
             tokens,
-            lengths: Lengths::new(pages.read(lengths)?.as_chunks().0),
+            lengths: read.ok_or_else(|| Error::corrupt("postings: malformed lengths"))?,
             dictionary: Dictionary::open(pages.keep(dictionary)?)?,
             pages: pages.clone(),
-            start,
+            stored_lengths: lengths,
             lists,
             positions,
             resident: Vec::new(),

@@ -99,6 +99,15 @@ impl Column {
             && (0..keys).all(is_in_order)
     }
 
+    /// The memory that the distinct keys take.
+    pub fn key_bytes(&self) -> usize {
+        self.keys.len() + size_of_val(&self.key_ends[..]) + size_of_val(&self.starts[..])
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.key_bytes() + size_of_val(&self.holders[..])
+    }
+
     pub fn places(&self) -> Range<usize> {
         0..self.starts.len()
     }

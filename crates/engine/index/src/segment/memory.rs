@@ -1,6 +1,7 @@
 //! Estimates how much memory a segment takes, for the node's memory account. The node also measures
 //! the whole process, which catches what these estimates miss.
 
+use tideline_model::Value;
 use tideline_runtime::SMALL_FILE_BYTES;
 use tideline_vectors::Codes;
 
@@ -15,6 +16,11 @@ const UNPACKED_BYTES_PER_ROW: u64 = 48;
 /// A merge builds the postings in growing buffers and then concatenates those, so they are in
 /// memory several times.
 const COPIES_OF_POSTINGS: u64 = 3;
+/// The memory for an idle delete, with room for its entry in the list of changes that a check of the hash
+/// chain or a backup makes.
+const BYTES_PER_IDLE_DELETE: u64 = 56;
+/// What a row takes at least on disk, besides its id.
+const STORED_BYTES_PER_ROW: u64 = 37;
 
 impl Segment {
     /// About how much the segment holds on the heap at the moment.
@@ -32,22 +38,45 @@ impl Segment {
             None => file.section_bytes(Section::Codes),
         };
         let read_bytes = if self.bytes <= SMALL_FILE_BYTES { self.bytes } else { 0 };
-        FIXED_BYTES + self.rows_bytes(file) + readers_bytes + read_bytes + patched_bytes
+        FIXED_BYTES + self.rows_bytes(file) + self.idle_bytes() + readers_bytes + read_bytes + patched_bytes
     }
 
     /// About how much more memory a rewrite takes because of this input. The rows count twice,
     /// since they are built and then read back from the new file.
     pub fn memory_to_rewrite(&self) -> u64 {
         let Some(file) = &self.file else { return self.bytes };
-        let postings_bytes = COPIES_OF_POSTINGS * file.section_bytes(Section::Postings);
+        let postings_bytes =
+            COPIES_OF_POSTINGS * (file.section_bytes(Section::Postings) - self.attribute_length_bytes());
+        // Idle deletes count three times, since they must be loaded first.
+        let idle_bytes = self.idle_stored_bytes() + UNPACKED_BYTES_PER_ROW * self.idle.len() as u64;
         2 * self.rows_bytes(file)
+            + 3 * idle_bytes
             + file.section_bytes(Section::Codes)
             + postings_bytes
             + self.patch_log.heap_bytes()
     }
 
+    /// The part of the postings that a rewrite streams. Finding it out may load them, so that is done only
+    /// if the segment has a `text` attribute.
+    fn attribute_length_bytes(&self) -> u64 {
+        let text = Value::Text(String::new()).key();
+        let has_text = self.rows.columns.values().any(|column| column.place_of(&text).is_some());
+        let readers = has_text.then(|| self.readers().ok()).flatten();
+        readers.map_or(0, |readers| readers.postings.attribute_length_bytes() as u64)
+    }
+
     fn rows_bytes(&self, file: &Mapped) -> u64 {
         let clusters = self.clusters.get().into_iter().flatten().map(Clusters::heap_bytes).sum::<u64>();
-        clusters + file.section_bytes(Section::Rows) + UNPACKED_BYTES_PER_ROW * u64::from(self.rows.changes())
+        let stored_bytes = file.section_bytes(Section::Rows).saturating_sub(self.idle_stored_bytes());
+        clusters + stored_bytes + UNPACKED_BYTES_PER_ROW * u64::from(self.rows.changes())
+    }
+
+    /// About how much memory the idle deletes take.
+    pub fn idle_bytes(&self) -> u64 {
+        BYTES_PER_IDLE_DELETE * self.idle.len() as u64
+    }
+
+    fn idle_stored_bytes(&self) -> u64 {
+        self.idle_id_bytes + STORED_BYTES_PER_ROW * self.idle.len() as u64
     }
 }

@@ -4,7 +4,6 @@
 //! Everything that is read is verified first, so that damage can't be copied into a new file and
 //! get a valid checksum there.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::resume_unwind;
 use std::sync::Arc;
@@ -12,9 +11,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Scope, ScopedJoinHandle};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use tideline_kernels::Isa;
 use tideline_model::{Digest, Error, ErrorCode, Result, Schema, Snapshot};
-use tideline_postings::DROPPED;
+use tideline_postings::{DROPPED, Layout};
 use tideline_runtime::give_way;
 use tideline_vectors::{Basis, Builder};
 
@@ -34,6 +34,7 @@ pub(crate) struct Merge<'a> {
     /// The upserts and patches whose content is dropped, each with the tombstone that replaces it.
     erased: BTreeMap<Source, Tombstone>,
     basis: Option<Arc<Basis>>,
+    layout: Layout,
     closed: &'a AtomicBool,
 }
 
@@ -53,7 +54,12 @@ impl<'a> Merge<'a> {
             (!rows.is_upsert(ordinal), is_patch, cluster, rows.id(ordinal), rows.number(ordinal))
         });
         let documents = sources.partition_point(|source| inputs[source.input].rows.is_upsert(source.ordinal));
-        Self { schema, inputs, sources, documents, erased: BTreeMap::new(), basis: None, closed }
+        let erased = BTreeMap::new();
+        Self { schema, inputs, sources, documents, erased, basis: None, layout: Layout::Sparse, closed }
+    }
+
+    pub fn in_layout(self, layout: Layout) -> Self {
+        Self { layout, ..self }
     }
 
     /// Makes the merge replace these upserts and patches by tombstones.
@@ -128,7 +134,7 @@ impl<'a> Merge<'a> {
         let mut rows = self.rows();
         rows.vectors = self.copy_blobs(Section::Vectors, |rows| &rows.vectors, sink)?;
         rows.records = self.copy_blobs(Section::Records, |rows| &rows.records, sink)?;
-        sink.write(&self.postings()?)?;
+        self.write_postings(sink)?;
         sink.end_section()?;
         Ok(rows)
     }
@@ -163,13 +169,15 @@ impl<'a> Merge<'a> {
         let new_ordinals = self.new_ordinals();
         let names: BTreeSet<&String> = self.inputs.iter().flat_map(|it| it.rows.columns.keys()).collect();
         let merged = |name: &String| {
-            let mut pairs = Vec::new();
-            for (input, new) in self.inputs.iter().zip(&new_ordinals) {
-                let old = input.rows.columns.get(name).into_iter().flat_map(Column::pairs);
-                pairs.extend(old.map(|(key, ordinal)| (Cow::Borrowed(key), new[ordinal as usize])));
+            let lists = self.inputs.iter().zip(&new_ordinals).filter_map(|(input, new)| {
+                Some(input.rows.columns.get(name)?.lists().map(move |(key, holders)| (key, holders, new)))
+            });
+            let mut column = Column::default();
+            for (key, alike) in &lists.kmerge_by(|a, b| a.0 < b.0).chunk_by(|list| list.0) {
+                let moved = alike.flat_map(|(_, holders, new)| holders.iter().map(|&old| new[old as usize]));
+                column.push(key, moved.filter(|&ordinal| ordinal != DROPPED).sorted());
             }
-            pairs.retain(|&(_, ordinal)| ordinal != DROPPED);
-            Column::new(pairs)
+            column
         };
         names.into_iter().map(|name| (name.clone(), merged(name))).collect()
     }
@@ -196,11 +204,12 @@ impl<'a> Merge<'a> {
         sink.end_section().map(|()| blobs)
     }
 
-    fn postings(&self) -> Result<Vec<u8>> {
+    fn write_postings(&self, sink: &mut impl Sink) -> Result<()> {
         let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
         let new_ordinals = self.new_ordinals();
         let inputs = readers.iter().zip(&new_ordinals).map(|(readers, new)| (&readers.postings, &new[..]));
-        tideline_postings::merge(&inputs.collect::<Vec<_>>(), give_way)
+        let write = |piece: &[u8]| check_open(self.closed).and_then(|()| sink.write(piece));
+        tideline_postings::merge_in_pieces(&inputs.collect::<Vec<_>>(), self.layout, give_way, write)
     }
 
     /// Writes the compressed vectors. A vector's codes are reused if its basis stays the same, and

@@ -2,7 +2,7 @@
 //!
 //! Each change has an *ordinal*, which is its index in the segment. Upserts come first, sorted by
 //! `cluster_by`, id and number, and only they have postings, codes and content. Deletes, purges and
-//! erased changes follow, and patches come last.
+//! erased changes follow, and patches come last. Deletes that removed nothing may be set apart: see `idle`.
 
 mod build;
 mod clusters;
@@ -10,6 +10,7 @@ mod column;
 mod content;
 mod dots;
 mod file;
+mod idle;
 mod members;
 mod memory;
 mod merge;
@@ -33,6 +34,7 @@ use tideline_postings::Postings;
 use tideline_runtime::Disk;
 use tideline_vectors::{Basis, Codes};
 
+use self::idle::IdleDelete;
 use self::patched::PatchLog;
 use self::removals::Removals;
 use crate::folder::{SegmentFile, decode};
@@ -72,6 +74,10 @@ pub(crate) struct Segment {
     /// The round in which no basis was found for this segment, so that
     /// [`crate::ShardStore::file_to_rotate`] doesn't try it again in the same round.
     pub basis_round: AtomicU64,
+    /// The deletes that the file has and `rows` leaves out.
+    idle: Box<[IdleDelete]>,
+    /// The total size of their ids.
+    idle_id_bytes: u64,
     ids: IdTable,
     vectors: Bytes,
     records: Bytes,
@@ -132,6 +138,8 @@ impl Segment {
             clusters: OnceLock::new(),
             unexplained: OnceLock::new(),
             basis_round: AtomicU64::new(0),
+            idle: Box::default(),
+            idle_id_bytes: 0,
             ids,
             vectors,
             records,
@@ -158,7 +166,7 @@ impl Segment {
             let file = Mapped::open(disk, path, listed)?;
             // Decoding grows each `Vec` by doubling, which leaves up to half of it unused. A clone
             // has no spare capacity.
-            let rows = decode::<Rows>(&file.copy(disk, path, Section::Rows)?)?.clone();
+            let rows = file.copy(disk, path, Section::Rows).and_then(|copy| decode::<Rows>(&copy))?.clone();
             if is_untrusted && !rows.are_well_formed() {
                 return Err(Error::corrupt("malformed rows"));
             }
@@ -263,6 +271,9 @@ impl Segment {
 
     /// Reads a change as it was written, and verifies it against its digest.
     pub fn change(&self, ordinal: u32) -> Result<Change> {
+        if ordinal >= self.rows.changes() {
+            return self.idle_delete(ordinal);
+        }
         let id = self.rows.id(ordinal).into();
         let change = match self.rows.tombstones.get(&ordinal) {
             None if self.rows.is_upsert(ordinal) => Change::Upsert(self.document(ordinal)?),

@@ -264,7 +264,38 @@ impl Rows {
     }
 
     pub fn rough_bytes(&self) -> usize {
-        self.ids.len() + self.numbers.len() * BYTES_PER_ROW + self.patches.rough_bytes()
+        let columns: usize = self.columns.values().map(Column::heap_bytes).sum();
+        self.bytes_of(0..self.changes()) + columns + self.patches.rough_bytes()
+    }
+
+    /// About how much memory these rows take, not counting attributes and edits.
+    pub fn bytes_of(&self, ordinals: Range<u32>) -> usize {
+        self.id_start(ordinals.end) - self.id_start(ordinals.start) + ordinals.len() * BYTES_PER_ROW
+    }
+
+    pub fn all_ids(&self) -> &str {
+        &self.ids
+    }
+
+    /// Where an id begins in [`Self::all_ids`].
+    pub fn id_start(&self, ordinal: u32) -> usize {
+        ordinal.checked_sub(1).map_or(0, |before| self.id_ends[before as usize])
+    }
+
+    /// The rows without some plain deletes, whose ordinals must ascend. The range of numbers and the hash
+    /// chains still cover those.
+    pub fn without_deletes(self, ordinals: &[u32]) -> Self {
+        let moved = |old: u32| ordinals.binary_search(&old).err().map(|before| old - before as u32);
+        let mut kept = Self::default();
+        for old in (0..self.changes()).filter(|&old| moved(old).is_some()) {
+            kept.push(self.id(old), self.number(old), self.digests[old as usize]);
+        }
+        // A clone has no spare capacity.
+        let Self { ids, id_ends, numbers, digests, .. } = kept.clone();
+        let by_id = self.by_id.iter().copied().filter_map(moved).collect();
+        let tombstones =
+            self.tombstones.into_iter().filter_map(|(old, it)| Some((moved(old)?, it))).collect();
+        Self { ids, id_ends, id_length: None, numbers, digests, by_id, tombstones, ..self }
     }
 }
 

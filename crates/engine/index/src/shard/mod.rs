@@ -30,6 +30,8 @@ pub struct ShardStore {
     pub(crate) settings: Settings,
     pub(crate) bases: Arc<Bases>,
     pub(crate) closed: AtomicBool,
+    /// See [`Self::allow_sparse_lengths`].
+    pub(crate) writes_sparse_lengths: AtomicBool,
     pub(crate) drafts: AtomicU64,
     /// Every purge up to this number has been carried out on disk.
     pub(crate) erased_through: AtomicU64,
@@ -93,7 +95,7 @@ impl ShardStore {
     pub fn open(disk: Arc<dyn Disk>, folder: &str, schema: Schema, settings: Settings) -> Result<Self> {
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
-        let segments = load(&folder, &listing, &schema)?;
+        let segments = load(&folder, &listing, &schema, &settings)?;
         folder.remove_leftovers(&listing);
         Ok(Self {
             folder,
@@ -101,6 +103,7 @@ impl ShardStore {
             settings,
             bases: Arc::default(),
             closed: AtomicBool::new(false),
+            writes_sparse_lengths: AtomicBool::new(false),
             drafts: AtomicU64::new(0),
             erased_through: AtomicU64::new(0),
             scrubbing: Mutex::default(),
@@ -111,6 +114,12 @@ impl ShardStore {
             claimed: Mutex::default(),
             state: Mutex::new(State::new(listing.durable, listing.durable, segments)),
         })
+    }
+
+    /// Lets new files leave out the lengths of `text` attributes that documents don't have. Programs
+    /// from before cluster version 4 can't read such files.
+    pub fn allow_sparse_lengths(&self) {
+        self.writes_sparse_lengths.store(true, Ordering::Relaxed);
     }
 
     /// Makes a write visible, atomically. A write whose number is not above [`Self::applied`] is
@@ -229,10 +238,15 @@ fn count_with_distinct_ids(writes: &[CommittedWrite]) -> usize {
     writes.iter().take_while(is_all_new).count().max(1)
 }
 
-fn load(folder: &Folder, listing: &FileListing, schema: &Schema) -> Result<Arc<[Arc<Segment>]>> {
+fn load(
+    folder: &Folder,
+    listing: &FileListing,
+    schema: &Schema,
+    settings: &Settings,
+) -> Result<Arc<[Arc<Segment>]>> {
     let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
-    let open = |(path, &file): (&String, _)| Segment::open(&*folder.disk, path, file, true).map(Arc::new);
-    let segments: Arc<[_]> = paths.iter().zip(&listing.files).map(open).collect::<Result<_>>()?;
+    let open = |place: usize| Segment::open(&*folder.disk, &paths[place], listing.files[place], true);
+    let segments = open_all(paths.len(), open, settings)?;
     let belongs = |rows: &Rows| rows.dimensions == schema.dimensions && rows.last_number <= listing.durable;
     if !segments.iter().all(|segment| belongs(&segment.rows)) {
         return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
@@ -243,4 +257,31 @@ fn load(folder: &Folder, listing: &FileListing, schema: &Schema) -> Result<Arc<[
         segment.fold_patches(listing.durable)?;
     }
     Ok(segments)
+}
+
+/// Opens the segments without their idle deletes, which may not fit in memory all at once. Which deletes are
+/// idle is known only when every version has been read. So a file with many is first opened without any, and
+/// then once more.
+fn open_all(
+    count: usize,
+    open: impl Fn(usize) -> Result<Segment>,
+    settings: &Settings,
+) -> Result<Arc<[Arc<Segment>]>> {
+    let mut segments = Vec::new();
+    let mut incomplete = Vec::new();
+    for place in 0..count {
+        let mut segment = open(place)?;
+        if segment.has_many_deletes(settings) {
+            let deletes: Vec<u32> = segment.rows.deletes().collect();
+            segment = segment.without_deletes(&deletes);
+            incomplete.push(place);
+        }
+        segments.push(Arc::new(segment));
+    }
+    // In this order, the first delete of a version is usually known before any repeat of it.
+    incomplete.sort_by_key(|&place| segments[place].rows.first_number);
+    for place in incomplete {
+        segments[place] = Arc::new(open(place)?.without_idle_deletes(&segments, settings));
+    }
+    Ok(segments.into())
 }

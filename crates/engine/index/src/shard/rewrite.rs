@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tideline_model::{Result, Snapshot};
-use tideline_postings::{DROPPED, DocSet};
+use tideline_postings::{DROPPED, DocSet, Layout};
 use tideline_vectors::Basis;
 
 use crate::folder::{DRAFT, PART};
@@ -51,7 +51,7 @@ impl ShardStore {
         for inputs in
             policy::batches(&claim.segments.clone(), |it| it.merge_bytes, self.settings.max_segment_bytes)
         {
-            outputs.push(claim.write(inputs, sources(inputs).collect(), &[], Self::known_basis)?);
+            outputs.push(claim.write(inputs, inputs, sources(inputs).collect(), &[], Self::known_basis)?);
         }
         claim.commit(outputs, state.applied)?;
         self.folder.remove_where(|name| name.ends_with(PART));
@@ -109,8 +109,8 @@ impl ShardStore {
         let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
         let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
-        let (present, past) =
-            sources(&inputs).partition(|source| live[source.input].contains(source.ordinal));
+        let whole = claim.with_idle_deletes()?;
+        let (present, past) = sources(&whole).partition(|source| live[source.input].contains(source.ordinal));
         let choose_basis = |shard: &Self, vectors: &Vectors| {
             shard.bases.count_merged(vectors.len());
             // The merge goes ahead without a fit if there is no memory for one.
@@ -118,7 +118,7 @@ impl ShardStore {
         };
         let mut outputs = Vec::new();
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
-            outputs.push(claim.write(&inputs, part, &[], choose_basis)?);
+            outputs.push(claim.write(&inputs, &whole, part, &[], choose_basis)?);
         }
         claim.commit(outputs, Snapshot::default())
     }
@@ -133,8 +133,10 @@ impl ShardStore {
         if claim.segments.is_empty() {
             return Ok(());
         }
-        let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
-        let output = claim.write(&inputs, sources(&inputs).collect(), &purged, Self::known_basis)?;
+        let purged: Vec<Source> =
+            purged.iter().map(|&it| Source { input: 0, ordinal: segment.ordinal_in_file(it) }).collect();
+        let whole = claim.with_idle_deletes()?;
+        let output = claim.write(&inputs, &whole, sources(&whole).collect(), &purged, Self::known_basis)?;
         claim.commit(vec![output], Snapshot::default())
     }
 
@@ -204,9 +206,15 @@ impl State {
 }
 
 impl RewriteGuard<'_> {
+    fn with_idle_deletes(&self) -> Result<Vec<Arc<Segment>>> {
+        self.segments.iter().map(|segment| segment.with_idle_deletes(&self.shard.folder)).collect()
+    }
+
+    /// Writes one file. Its changes come from `whole`, which are the `inputs` with their idle deletes.
     fn write(
         &mut self,
         inputs: &[Arc<Segment>],
+        whole: &[Arc<Segment>],
         sources: Vec<Source>,
         purged: &[Source],
         choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<Arc<Basis>>>,
@@ -214,10 +222,13 @@ impl RewriteGuard<'_> {
         let shard = self.shard;
         let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));
         self.drafts.push(path.clone());
-        let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed).erasing(purged)?;
+        let merge = Merge::new(&shard.schema, whole, sources, &shard.closed).erasing(purged)?;
         let basis = choose_basis(shard, &merge.vectors())?;
-        let merge = merge.rotating(basis);
-        let mut output = Output::new(merge.write(FileSink::create(&shard.folder, &path)?)?, inputs, &merge);
+        let is_sparse = shard.writes_sparse_lengths.load(Ordering::Relaxed);
+        let merge = merge.rotating(basis).in_layout(if is_sparse { Layout::Sparse } else { Layout::Dense });
+        let written = merge.write(FileSink::create(&shard.folder, &path)?)?;
+        let written = written.without_idle_deletes(&shard.state().segments, &shard.settings);
+        let mut output = Output::new(written, inputs, &merge);
         output.carry_logs(shard.applied());
         output.segment.fold_patches(output.carried_through)?;
         output.segment.make_resident(&*shard.folder.disk, &path)?;

@@ -7,20 +7,15 @@
 //! column with only the documents that differ. None of this reads a file, except for very long
 //! lists of keywords.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use itertools::{Either, Itertools};
 use parking_lot::Mutex;
 use tideline_model::{Operation, Result, Value};
 use tideline_postings::DocSet;
 
+use super::decisions::Decisions;
 use super::log::Log;
-use crate::segment::{Column, Segment, keys_of};
-
-/// A binary search for one document among a key's holders costs about as much as reading this many
-/// holders in sequence.
-const HOLDERS_PER_PROBE: usize = 16;
+use crate::segment::{Column, Segment};
 
 /// An attribute's values after some prefix of its patch log.
 #[derive(Clone)]
@@ -73,6 +68,12 @@ impl Cache {
         Ok(columns)
     }
 
+    /// The size of the keys in the columns that are kept. The log counts their holders.
+    pub fn key_bytes(&self) -> usize {
+        let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten().map(|(_, fold)| fold);
+        folds.chain(self.last_asked.iter().map(|(_, last)| &last.overlay)).map(|it| it.key_bytes()).sum()
+    }
+
     fn fold(&mut self, source: &Source, seen: usize, columns: &PatchedColumns) -> PatchedColumns {
         let fold = match columns.fold.as_deref().or(source.upserted()) {
             Some(below) => Arc::new(below.overlaid(&columns.overlaid, &columns.overlay)),
@@ -98,78 +99,26 @@ impl Source<'_> {
         let mut amended = Vec::new();
         for ordinal in documents.iter() {
             let operations = self.log.lock().operations_on(ordinal, seen);
-            let start = match operations.first() {
-                Some(first) if first.is_absolute() => None,
-                Some(_) if self.may_fill_up(ordinal, &operations) => {
-                    self.segment.document(ordinal)?.attributes.remove(self.name)
+            let mut stored = None;
+            if operations.first().is_none_or(|first| !first.is_absolute()) {
+                amended.push(ordinal);
+                if self.may_fill_up(ordinal, &operations) {
+                    stored = self.segment.document(ordinal)?.attributes.remove(self.name);
                 }
-                _ => {
-                    amended.push(ordinal);
-                    operations.iter().for_each(|operation| decisions.amend(ordinal, operation));
-                    continue;
-                }
-            };
-            let value = Operation::apply_all(start, operations.iter().map(Arc::as_ref));
-            value.iter().flat_map(keys_of).for_each(|key| decisions.decide(key, ordinal, true));
+            }
+            let list = if let Some(Value::Keywords(list)) = &stored { &list[..] } else { &[] };
+            decisions.replay(ordinal, list, &operations);
         }
         let upserted = self.upserted().filter(|_| !amended.is_empty());
         Ok(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended))
     }
 
     /// Whether amending this document's list could reach the limit on its length. Only then do the
-    /// list's order and duplicates matter, which a column doesn't record, so only then must the
+    /// list's length and duplicates matter, which a column doesn't record, so only then must the
     /// stored list be read. Each keyword takes at least a byte, so the record's size bounds the
     /// list's length.
     fn may_fill_up(&self, ordinal: u32, operations: &[Arc<Operation>]) -> bool {
         let named: usize = operations.iter().map(|operation| operation.values()).sum();
         self.segment.rows.records.bytes(ordinal) + named > Value::MAX_KEYWORDS
-    }
-}
-
-/// For each key, the documents that patches have added it to (`true`) or removed it from (`false`),
-/// in ascending order.
-#[derive(Default)]
-struct Decisions(BTreeMap<Vec<u8>, Vec<(u32, bool)>>);
-
-impl Decisions {
-    /// Records a decision. Documents must come in ascending order, and a later decision about the
-    /// same key and document replaces the earlier one.
-    fn decide(&mut self, key: Vec<u8>, ordinal: u32, holds: bool) {
-        let decided = self.0.entry(key).or_default();
-        decided.pop_if(|last| last.0 == ordinal);
-        decided.push((ordinal, holds));
-    }
-
-    /// Records an amendment of a list that can't fill up. Such a list holds a keyword if the last
-    /// operation that named the keyword added it.
-    fn amend(&mut self, ordinal: u32, operation: &Operation) {
-        if let Operation::Amend { remove, add } = operation {
-            remove.iter().for_each(|word| self.decide(Value::key_of_keyword(word), ordinal, false));
-            add.iter().for_each(|word| self.decide(Value::key_of_keyword(word), ordinal, true));
-        }
-    }
-
-    /// Builds a column from the values that the documents in `kept` have in `upserted`, with the
-    /// decisions applied. `kept` must be in ascending order.
-    fn applied_to(&self, upserted: &Column, kept: &[u32]) -> Column {
-        let kept_set: DocSet = kept.iter().copied().collect();
-        let mut column = Column::default();
-        for either in upserted.lists().merge_join_by(&self.0, |old, new| old.0.cmp(new.0)) {
-            let (old, new) = either.left_and_right();
-            let key = old.map(|old| old.0).or(new.map(|new| &new.0[..])).expect("one of the two has the key");
-            let all = old.map_or(&[][..], |old| old.1);
-            let held = match all.len() > HOLDERS_PER_PROBE * kept.len() {
-                true => Either::Left(kept.iter().filter(|ordinal| all.binary_search(ordinal).is_ok())),
-                false => Either::Right(all.iter().filter(|&&holder| kept_set.contains(holder))),
-            };
-            let decided = new.map_or(&[][..], |new| new.1);
-            let both = held.merge_join_by(decided, |held, decided| (*held).cmp(&decided.0));
-            let holders = both.filter_map(|either| match either.left_and_right() {
-                (_, Some(&(ordinal, holds))) => holds.then_some(ordinal),
-                (held, None) => held.copied(),
-            });
-            column.push(key, holders);
-        }
-        column
     }
 }

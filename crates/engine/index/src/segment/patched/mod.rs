@@ -8,10 +8,12 @@
 //! that searches can read.
 
 mod columns;
+mod decisions;
 mod log;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tideline_model::{Edit, Operation, Result, Snapshot, Value};
@@ -39,6 +41,8 @@ struct Attribute {
     /// This lock is held while columns are built, so that other searches wait for the result
     /// instead of building the same.
     cache: Mutex<Cache>,
+    /// A copy of [`Cache::key_bytes`], which can be read without waiting for that lock.
+    key_bytes: AtomicUsize,
 }
 
 impl PatchLog {
@@ -101,7 +105,8 @@ impl PatchLog {
     }
 
     pub fn heap_bytes(&self) -> u64 {
-        self.0.lock().values().map(|attribute| attribute.log.lock().heap_bytes as u64).sum()
+        let bytes = |it: &Arc<Attribute>| it.log.lock().heap_bytes + it.key_bytes.load(Relaxed);
+        self.0.lock().values().map(bytes).sum::<usize>() as u64
     }
 
     fn append(&self, name: &str, operations: Vec<Logged>) {
@@ -132,7 +137,10 @@ impl Segment {
             return Ok(None);
         }
         let source = columns::Source { segment: self, name, log: &attribute.log };
-        attribute.cache.lock().columns(&source, seen, max_unfolded).map(Some)
+        let mut cache = attribute.cache.lock();
+        let columns = cache.columns(&source, seen, max_unfolded)?;
+        attribute.key_bytes.store(cache.key_bytes(), Relaxed);
+        Ok(Some(columns))
     }
 
     /// Folds all patches up to `snapshot` into complete columns now, so that no search has to wait

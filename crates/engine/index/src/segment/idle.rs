@@ -1,0 +1,153 @@
+//! Leaves the ids of idle deletes in their file.
+//!
+//! A delete is *idle* if its id had no document. No snapshot shows any trace of it, and only history and the
+//! hash chain need it. But nothing limits how many there are, so a segment that has many takes them out of
+//! its rows. They get the ordinals after the last row, and their ids are read from the map when needed.
+
+use std::sync::Arc;
+
+use tideline_model::{Change, Digest, DocId, Error, Result, Snapshot};
+
+use super::file::Section;
+use super::{Rows, Segment};
+use crate::Settings;
+use crate::folder::{Folder, SEGMENT, verify};
+use crate::purge::supersessions;
+
+/// Rows are rebuilt without idle deletes only if at least one in this many is one.
+const ROWS_PER_IDLE_DELETE: usize = 8;
+/// In every format the ids begin within this many bytes of the start of the stored rows.
+const LATEST_START_OF_IDS: usize = 256;
+
+/// What stays in memory of an idle delete.
+pub(crate) struct IdleDelete {
+    number: Snapshot,
+    /// Where its id is in the file's section of rows.
+    start: u32,
+    id_bytes: u32,
+    checksum: u32,
+}
+
+impl Segment {
+    /// Whether the segment has so many deletes that it is worth finding out which are idle.
+    pub fn has_many_deletes(&self, settings: &Settings) -> bool {
+        self.is_many(self.rows.deletes().count(), settings)
+    }
+
+    fn is_many(&self, deletes: usize, settings: &Settings) -> bool {
+        deletes >= settings.min_idle_deletes && deletes * ROWS_PER_IDLE_DELETE >= self.rows.changes() as usize
+    }
+
+    /// Takes the idle deletes out of a segment that has just been opened. `others` must hold every version
+    /// that one of its deletes may have ended, and may overlap with it.
+    pub fn without_idle_deletes(self, others: &[Arc<Segment>], settings: &Settings) -> Self {
+        if !self.has_many_deletes(settings) {
+            return self;
+        }
+        let idle = self.find_idle_deletes(others);
+        if self.is_many(idle.len(), settings) { self.without_deletes(&idle) } else { self }
+    }
+
+    /// The ordinals of the idle deletes, in ascending order.
+    fn find_idle_deletes(&self, others: &[Arc<Segment>]) -> Vec<u32> {
+        let rows = &self.rows;
+        let mut idle = Vec::new();
+        let mut changes = Vec::new();
+        for alike in rows.by_id.chunk_by(|&a, &b| rows.id(a) == rows.id(b)) {
+            let mut deletes = alike.iter().copied().filter(|&ordinal| rows.is_delete(ordinal)).peekable();
+            let Some(&first) = deletes.peek() else { continue };
+            let own = alike.iter().filter(|&&ordinal| rows.supersedes(ordinal));
+            changes.clear();
+            changes.extend(own.map(|&ordinal| (rows.number(ordinal), rows.is_version(ordinal))));
+            for (number, place, ordinal) in supersessions(others, rows.id(first)) {
+                changes.push((number, others[place as usize].rows.is_version(ordinal)));
+            }
+            changes.sort_unstable();
+            idle.extend(deletes.filter(|&ordinal| {
+                let earlier = &changes[..changes.partition_point(|change| change.0 < rows.number(ordinal))];
+                earlier.last().is_none_or(|&(_, is_version)| !is_version)
+            }));
+        }
+        idle.sort_unstable();
+        idle
+    }
+
+    /// Takes these deletes, whose ordinals must ascend, out of a segment that has just been opened.
+    pub fn without_deletes(mut self, ordinals: &[u32]) -> Self {
+        let Some(ids_start) = self.start_of_ids() else { return self };
+        let describe = |&ordinal: &u32| {
+            let id = self.rows.id(ordinal);
+            IdleDelete {
+                number: self.rows.number(ordinal),
+                start: (ids_start + self.rows.id_start(ordinal)) as u32,
+                id_bytes: id.len() as u32,
+                checksum: crc32fast::hash(id.as_bytes()),
+            }
+        };
+        let idle: Box<[IdleDelete]> = ordinals.iter().map(describe).collect();
+        let idle_id_bytes = idle.iter().map(|delete| u64::from(delete.id_bytes)).sum();
+        let rows = std::mem::take(&mut self.rows).without_deletes(ordinals);
+        let rest = Self::new(rows, self.vectors, self.records, self.bytes, self.file);
+        Self { idle, idle_id_bytes, resident: self.resident, ..rest }
+    }
+
+    /// Where the ids are in the file's section of rows, if that is small enough for offsets of 32 bits.
+    fn start_of_ids(&self) -> Option<usize> {
+        let section = self.file.as_ref()?.unchecked(Section::Rows);
+        u32::try_from(section.len()).ok()?;
+        let ids = self.rows.all_ids().as_bytes();
+        (0..LATEST_START_OF_IDS.min(section.len())).find(|&start| section[start..].starts_with(ids))
+    }
+
+    /// The segment with all its changes as rows, as a merge needs it. Its documents have the same ordinals.
+    pub fn with_idle_deletes(self: &Arc<Self>, folder: &Folder) -> Result<Arc<Self>> {
+        let Some(file) = self.file.as_ref().filter(|_| !self.idle.is_empty()) else {
+            return Ok(self.clone());
+        };
+        let mut whole =
+            Self::open(&*folder.disk, &folder.path_of(&file.listed.name(SEGMENT)), file.listed, false)?;
+        whole.resident.get_mut().readers = Some(self.readers()?);
+        Ok(Arc::new(whole))
+    }
+
+    /// The ordinal that an upsert or a patch has in [`Self::with_idle_deletes`].
+    pub fn ordinal_in_file(&self, ordinal: u32) -> u32 {
+        if self.rows.is_upsert(ordinal) { ordinal } else { ordinal + self.idle.len() as u32 }
+    }
+
+    /// The number of every change, idle deletes included, in the order of their ordinals.
+    pub fn numbers(&self) -> impl Iterator<Item = Snapshot> {
+        self.rows.numbers.iter().copied().chain(self.idle.iter().map(|delete| delete.number))
+    }
+
+    /// The digest of a change. That of an idle delete is computed from the file, and so can fail.
+    pub fn digest(&self, ordinal: u32) -> Result<Digest> {
+        match self.rows.digests.get(ordinal as usize) {
+            Some(digest) => Ok(*digest),
+            None => self.idle_delete(ordinal).map(|change| change.digest()),
+        }
+    }
+
+    pub(super) fn idle_delete(&self, ordinal: u32) -> Result<Change> {
+        let IdleDelete { start, id_bytes, checksum, .. } =
+            self.idle[(ordinal - self.rows.changes()) as usize];
+        let section = self.file.as_ref().expect("only a file has idle deletes").unchecked(Section::Rows);
+        let copy = section[start as usize..][..id_bytes as usize].to_vec();
+        verify(&copy, checksum).map_err(|error| self.with_location(error))?;
+        let id =
+            String::from_utf8(copy).map_err(|_| self.with_location(Error::corrupt("an id is damaged")))?;
+        Ok(Change::Delete(DocId::from(id)))
+    }
+}
+
+impl Rows {
+    /// Whether the change is a plain delete.
+    fn is_delete(&self, ordinal: u32) -> bool {
+        !self.has_content(ordinal) && !self.tombstones.contains_key(&ordinal)
+    }
+
+    /// The ordinals of the plain deletes, in ascending order.
+    pub fn deletes(&self) -> impl Iterator<Item = u32> {
+        (self.documents()..self.patch_ordinals().start).filter(|&ordinal| self.is_delete(ordinal))
+    }
+}

@@ -1,0 +1,213 @@
+//! What acknowledged writes cost to apply, save and open again must stay in proportion to their size.
+//!
+//! These tests count the allocations and the CPU time of the whole process, so they have a program of their
+//! own and take turns.
+
+use std::alloc::System;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
+use tideline_index::{Settings, ShardStore, memory_to_prepare, prepare};
+use tideline_model::{
+    Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Snapshot, Value, Write,
+};
+use tideline_runtime::{MemoryDisk, process_cpu_time};
+
+#[global_allocator]
+static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+static TURN: Mutex<()> = Mutex::new(());
+
+fn open(disk: &MemoryDisk) -> ShardStore {
+    ShardStore::open(Arc::new(disk.clone()), "shard", Schema::default(), Settings::default()).unwrap()
+}
+
+fn apply(shard: &ShardStore, changes: &[Change]) {
+    shard.apply(Snapshot(shard.applied().0 + 1), prepare(&Schema::default(), changes)).unwrap();
+}
+
+fn upsert(id: impl ToString, attributes: impl IntoIterator<Item = (String, Value)>) -> Change {
+    let attributes = attributes.into_iter().collect();
+    Change::Upsert(Document { id: id.to_string().into(), attributes, ..Document::default() })
+}
+
+fn bare(count: usize) -> Vec<Change> {
+    (0..count).map(|id| upsert(id, [])).collect()
+}
+
+/// Patches of the tags of the first `count` documents, which share one edit.
+fn patches(count: usize, operation: Operation) -> Vec<Change> {
+    let edit = Arc::new(Edit::new([("tags".to_owned(), operation)].into()));
+    (0..count).map(|id| Change::Patch(Patch::new(id.to_string().into(), edit.clone()))).collect()
+}
+
+fn tagged(shard: &ShardStore, tag: &str) -> u32 {
+    let filter = Filter::In { attribute: "tags".into(), values: vec![Value::Keyword(tag.into())] };
+    let view = shard.view(shard.applied());
+    view.segments().unwrap().iter().map(|it| it.passing(Some(&filter), &|| false).unwrap().len()).sum()
+}
+
+#[test]
+fn a_long_keyword_is_not_copied_for_each_patched_document() {
+    let _turn = TURN.lock();
+    let word = "x".repeat(1 << 20);
+    let amend = Operation::Amend { remove: Vec::new(), add: vec![word.clone()] };
+    for operation in [amend, Operation::Set(Value::Keywords(vec![word.clone()]))] {
+        let disk = MemoryDisk::default();
+        let shard = open(&disk);
+        apply(&shard, &bare(1000));
+        let patches = patches(1000, operation);
+        let region = Region::new(HEAP);
+        apply(&shard, &patches);
+        shard.checkpoint().unwrap();
+        assert_eq!(tagged(&open(&disk), &word), 1000);
+        let copies = region.change().bytes_allocated / word.len();
+        assert!(copies < 100, "{copies} copies");
+        assert!(memory_to_prepare(&Schema::default(), &patches) > 2 * word.len() as u64);
+        assert!(shard.heap_bytes() > 2 * word.len() as u64, "the edit and the column count");
+    }
+}
+
+/// The CPU time for opening a shard and reading its document, whose full list has been amended so often.
+fn time_to_open_after(amendments: usize) -> Duration {
+    let disk = MemoryDisk::default();
+    let shard = open(&disk);
+    let words = Vec::from_iter((0..Value::MAX_KEYWORDS).map(|number| format!("{number:x}")));
+    apply(&shard, &[upsert(0, [("tags".to_owned(), Value::Keywords(words.clone()))])]);
+    shard.checkpoint().unwrap();
+    let amend = Operation::Amend { remove: vec!["0".into()], add: vec!["0".into(), "too many".into()] };
+    (0..amendments).for_each(|_| apply(&shard, &patches(1, amend.clone())));
+    shard.checkpoint().unwrap();
+
+    let began = process_cpu_time();
+    let shard = open(&disk);
+    let document = shard.view(shard.applied()).document(&"0".into()).unwrap().unwrap();
+    let time = process_cpu_time() - began;
+    assert_eq!(document.attributes["tags"], Value::Keywords([&words[1..], &words[..1]].concat()));
+    assert_eq!(["0", "1", "too many"].map(|tag| tagged(&shard, tag)), [1, 1, 0]);
+    time
+}
+
+/// If each amendment read the list, a thousand would take hundreds of times as long as one.
+#[test]
+fn a_long_list_is_not_read_again_for_each_amendment() {
+    let _turn = TURN.lock();
+    let [one, thousand] = [1, 1000].map(time_to_open_after);
+    assert!(thousand < 30 * one, "{thousand:?} against {one:?}");
+}
+
+#[test]
+fn text_attributes_take_no_room_for_documents_that_lack_them() {
+    const DOCUMENTS: usize = 10_000;
+    const MOST_BYTES: u64 = 200 * DOCUMENTS as u64;
+    let _turn = TURN.lock();
+    let rich = [upsert("rich", (0..256).map(|number| (format!("field{number}"), Value::Text("x".into()))))];
+    for is_sparse in [false, true] {
+        let disk = MemoryDisk::default();
+        let shard = open(&disk);
+        if is_sparse {
+            shard.allow_sparse_lengths();
+        }
+        apply(&shard, &[&rich[..], &bare(DOCUMENTS)].concat());
+        assert!(shard.heap_bytes() < MOST_BYTES, "{} bytes before the checkpoint", shard.heap_bytes());
+        shard.checkpoint().unwrap();
+        assert_eq!(shard.stored_bytes() < MOST_BYTES, is_sparse, "older programs need every length");
+
+        let shard = open(&disk);
+        assert!(shard.heap_bytes() < MOST_BYTES, "{} bytes after opening", shard.heap_bytes());
+        apply(&shard, &[Change::Purge("0".into())]);
+        shard.checkpoint().unwrap();
+        let erased = shard.erase_once_within(|cost| {
+            assert!(cost.memory_bytes < 2 * MOST_BYTES, "{cost:?}");
+            Ok(())
+        });
+        erased.unwrap();
+    }
+}
+
+#[test]
+fn the_attributes_of_documents_count_in_the_memory_to_index_them() {
+    let _turn = TURN.lock();
+    let words = Vec::from_iter((0..50_000).map(|number| number.to_string()));
+    let changes = [upsert(0, [("tags".to_owned(), Value::Keywords(words))])];
+    assert!(memory_to_prepare(&Schema::default(), &changes) > 50_000 * 64);
+}
+
+#[test]
+fn deletes_that_remove_nothing_leave_their_ids_on_the_disk() {
+    let _turn = TURN.lock();
+    let delete = |id: String| Change::Delete(id.into());
+    let disk = MemoryDisk::default();
+    let shard = open(&disk);
+    let id = |number| format!("{number:0200}");
+    let mut writes = vec![Vec::from_iter((0..10).map(|number| upsert(id(number), [])))];
+    writes.extend((0..10).map(|round| (0..1000).map(|number| delete(id(round * 500 + number))).collect()));
+    for changes in &writes {
+        apply(&shard, changes);
+        shard.checkpoint().unwrap();
+        while shard.merge_once().unwrap() {}
+    }
+    let numbered = (1..).map(Snapshot).zip(writes.into_iter().map(|changes| Write { changes }));
+    let numbered = Vec::from_iter(numbered);
+
+    let region = Region::new(HEAP);
+    let shard = open(&disk);
+    let heap = region.change();
+    let view = shard.view(shard.applied());
+    let chain = numbered.iter().fold(Digest::default(), |chain, it| chain.then(it.0, it.1.digest()));
+    assert_eq!(view.digest(), chain);
+    assert!(view.history(Snapshot(0), usize::MAX).unwrap().writes == numbered);
+    assert!(shard.view(Snapshot(1)).has(&id(0).into()) && !view.has(&id(0).into()));
+    // This disk maps a file by copying it to the heap.
+    let held_bytes =
+        ((heap.bytes_allocated - heap.bytes_deallocated) as u64).saturating_sub(shard.stored_bytes());
+    let bytes = shard.heap_bytes().max(held_bytes) / 10_000;
+    assert!(bytes < 100, "{bytes} bytes for each");
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "saved patches stay in memory")]
+fn patches_that_later_ones_have_replaced_take_no_memory() {
+    let _turn = TURN.lock();
+    let disk = MemoryDisk::default();
+    let shard = open(&disk);
+    apply(&shard, &bare(1000));
+    let heap_after = |rounds: i64| {
+        (0..rounds).for_each(|round| apply(&shard, &patches(1000, Operation::Set(Value::Integer(round)))));
+        shard.checkpoint().unwrap();
+        open(&disk).heap_bytes()
+    };
+    let [once, often] = [1, 20].map(heap_after);
+    assert!(often < 2 * once, "saved patches stay in memory");
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "purges of absent ids stay in memory")]
+fn purges_that_remove_nothing_leave_their_ids_on_the_disk() {
+    let _turn = TURN.lock();
+    let disk = MemoryDisk::default();
+    let shard = open(&disk);
+    apply(&shard, &Vec::from_iter((0..1000).map(|id| Change::Purge(format!("{id:0200}").into()))));
+    shard.checkpoint().unwrap();
+    assert!(open(&disk).heap_bytes() < 1000 * 100, "purges of absent ids stay in memory");
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "the whole column was built")]
+fn a_cancelled_search_stops_building_a_patched_column() {
+    let _turn = TURN.lock();
+    let shard = open(&MemoryDisk::default());
+    apply(&shard, &bare(1000));
+    let add = Vec::from_iter((0..1000).map(|number| number.to_string()));
+    apply(&shard, &patches(1000, Operation::Amend { remove: Vec::new(), add }));
+    let view = shard.view(shard.applied());
+    let region = Region::new(HEAP);
+    for segment in view.segments().unwrap() {
+        _ = segment.passing(Some(&Filter::Exists("tags".into())), &|| true);
+    }
+    assert!(region.change().bytes_allocated < 1 << 20, "the whole column was built");
+}

@@ -1,0 +1,16 @@
+# E4: one patch with a long keyword stops all searches
+
+**How it showed.** After 400,000 documents were tagged with one keyword of 24 MB, searches of every collection failed, also after a restart.
+
+**Cause.** Building the patched column copied and compared the keyword once for each document.
+
+**Fix.** Each operation's keys are read once and numbered, and a document costs one step for each value that its operations name (`index/src/segment/patched/decisions.rs`).
+The edit and the columns' copies of its keys now count as memory. The check of a key's filter also copies the edit for each document, so it now yields, and a patch for which that would
+be over 4 GiB is `too_large`.
+
+**Tests.** `a_long_keyword_is_not_copied_for_each_patched_document` and `a_patch_that_is_too_large_to_try_on_every_document_is_refused`.
+
+**Cost.** That limit, for keys with a filter.
+
+**Still open.** Building a column now takes time in proportion to the memory that the patches were charged, but still can't pause or stop. Searches share its result under a lock,
+and a version that can pause was not tried (`a_cancelled_search_stops_building_a_patched_column`, expected to fail).
