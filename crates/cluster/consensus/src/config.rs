@@ -30,6 +30,9 @@ pub struct Config {
 pub struct Settings {
     /// The least number of entries between two Raft snapshots. As many entries are kept behind the last snapshot.
     pub raft_snapshot_entries: u64,
+    /// A snapshot is also due once the entries after the last one take this much memory. At most as much is
+    /// kept behind it.
+    pub raft_snapshot_bytes: usize,
     /// The most that one call carries of a Raft snapshot, a cluster state or a list of commands. A single
     /// command that is larger is still sent whole.
     pub chunk_bytes: usize,
@@ -57,6 +60,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             raft_snapshot_entries: 10_000,
+            raft_snapshot_bytes: 128 << 20,
             chunk_bytes: 1 << 20,
             tail_commands: 4096,
             tail_bytes: 64 << 20,
@@ -72,11 +76,19 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Lowers the settings to suit a node with a memory limit of `limit_bytes`.
+    pub fn fit_memory(&mut self, limit_bytes: u64) {
+        let share = |divisor: u64| usize::try_from(limit_bytes / divisor).unwrap_or(usize::MAX);
+        self.raft_snapshot_bytes = self.raft_snapshot_bytes.min(share(64));
+        self.tail_bytes = self.tail_bytes.min(share(16));
+    }
+
     /// Settings for tests, under which a few nodes, writes and seconds are enough to cause compaction,
     /// relaying and rebalancing.
     pub fn small() -> Self {
         Self {
             raft_snapshot_entries: 16,
+            raft_snapshot_bytes: 1 << 20,
             chunk_bytes: 1024,
             tail_commands: 8,
             tail_bytes: 1 << 20,

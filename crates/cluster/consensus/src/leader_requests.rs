@@ -49,8 +49,8 @@ impl Log {
     /// Commits a command and returns its outcome. This node's cluster state is then at least as new as the
     /// one that gave the outcome. The command may be delivered to the log more than once.
     ///
-    /// This fails with `no_quorum`, `disk_full`, `overloaded` or `conflict` only if the command is surely not
-    /// in the log. In any other case it fails with `outcome_unknown`.
+    /// This fails with `no_quorum`, `disk_full`, `memory_full`, `overloaded` or `conflict` only if the command
+    /// is surely not in the log. In any other case it fails with `outcome_unknown`.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
         Ok(self.commit_all(vec![command]).await?.remove(0))
     }

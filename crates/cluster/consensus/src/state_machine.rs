@@ -19,6 +19,8 @@ use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Type
 /// A day's idempotency keys make a Raft snapshot large. So the next snapshot is put off until it writes no
 /// more than this many bytes for each entry that it replaces.
 const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
+/// Large entries must not wait that long. A snapshot may also write this many bytes for each of theirs.
+const SNAPSHOT_BYTES_PER_BYTE: usize = 4;
 
 /// A running instance of openraft over this state machine.
 pub type Raft = openraft::Raft<Types, StateMachine>;
@@ -45,12 +47,17 @@ impl StateMachine {
         Self { env, store, tail, state: State::default() }
     }
 
+    pub fn key_bytes(&self) -> u64 {
+        self.state.contents.keys.rough_bytes()
+    }
+
     fn is_snapshot_due(&self) -> bool {
         self.store.read(|image| {
             let Some(last) = &image.snapshot else { return true };
             let entries =
                 self.state.meta.last_log_id.next_index().saturating_sub(last.meta.last_log_id.next_index());
             entries * SNAPSHOT_BYTES_PER_ENTRY >= last.snapshot.len() as u64
+                || image.bytes_after_snapshot() * SNAPSHOT_BYTES_PER_BYTE >= last.snapshot.len()
         })
     }
 }

@@ -58,6 +58,12 @@ impl IdempotencyTable {
         Ok(effective)
     }
 
+    /// About how much memory the table takes.
+    pub fn rough_bytes(&self) -> u64 {
+        const BYTES_PER_KEY: u64 = 100;
+        self.generations.iter().map(|generation| BYTES_PER_KEY * generation.writes.len() as u64).sum()
+    }
+
     /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different write.
     fn recall(&self, commit: &Commit) -> Option<Outcome> {
         let find = |key| self.generations.iter().find_map(|each| each.writes.get(key));

@@ -125,6 +125,27 @@ impl Image {
             .collect()
     }
 
+    /// About how much memory the entries that the snapshot doesn't cover take.
+    pub fn bytes_after_snapshot(&self) -> usize {
+        self.entries.range(self.covered()..).map(rough_bytes).sum()
+    }
+
+    /// The index up to which entries must be purged, if any, so that at most `bytes` stay behind the snapshot.
+    pub fn excess_behind_snapshot(&self, bytes: usize) -> Option<u64> {
+        let mut sum = 0;
+        let excess = self.entries.range(..self.covered()).rev().find(|entry| {
+            sum += rough_bytes(entry);
+            sum > bytes
+        });
+        excess.map(|entry| entry.log_id.index)
+    }
+
+    /// How many of the entries the snapshot covers.
+    fn covered(&self) -> usize {
+        let last = self.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id);
+        last.map_or(0, |last| self.before(last.index + 1))
+    }
+
     pub fn last(&self) -> Option<LogId> {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }
@@ -137,4 +158,8 @@ impl Image {
         });
         logged.or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.clone())).unwrap_or_default()
     }
+}
+
+fn rough_bytes(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.0.rough_bytes() } else { 0 }
 }

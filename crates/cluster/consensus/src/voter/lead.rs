@@ -42,6 +42,7 @@ impl Voter {
                 failure.within(format!("node {}", self.context.config.me.name)),
             ));
         }
+        self.require_room_for_keys(raft, &commands).await.map_err(LeaderError::Refused)?;
         let committed = raft.metrics().borrow_watched().local_committed.next_index();
         let logged = self.store.read(|image| image.last()).next_index();
         // The limit applies only once this leader is established. One that has just started doesn't know yet

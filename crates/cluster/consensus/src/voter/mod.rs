@@ -5,6 +5,7 @@
 //! from the group.
 
 mod challenge;
+mod compact;
 mod confirmations;
 mod inbound;
 mod lead;
@@ -143,6 +144,7 @@ impl Voter {
                     biased;
                     _ = self.watch(&raft) => {}
                     () = self.keep_timing_leader() => {}
+                    () = self.keep_compacting(&raft) => {}
                     () = self.do_voter_duties(&raft) => {}
                 }
                 self.stop_raft(raft).await;

@@ -1,0 +1,55 @@
+//! Bounds the memory that a voter's log and idempotency keys take.
+//!
+//! openraft compacts by the number of entries alone, but all of them are in memory, and one that names
+//! hundreds of shards is hundreds of times as large as most.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use tideline_model::{Result, Snapshot};
+use tideline_runtime::Purpose;
+use tideline_state::Command;
+use tokio::time::sleep;
+
+use super::Voter;
+use crate::state_machine::Raft;
+
+/// The least time between two looks at the log's size, since each reads every entry.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Keys get a write refused only if they take more than the memory limit divided by this.
+const LIMIT_PER_KEY_BYTE: u64 = 4;
+
+impl Voter {
+    /// Fails with `memory_full` if the commands would add keys, and the keys have filled this node. None may
+    /// be forgotten early, so writes must wait until some expire. Purges and look-ups of keys go on.
+    pub(super) async fn require_room_for_keys(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<()> {
+        let memory = &self.context.env.memory;
+        let Err(full) = memory.reserve(0, Purpose::Maintenance) else { return Ok(()) };
+        let adds_key = |it: &Arc<Command>| matches!(&**it, Command::Commit(it) if it.expires > Snapshot(0));
+        if !commands.iter().any(adds_key) {
+            return Ok(());
+        }
+        let key_bytes = raft.with_state_machine(|it| Box::pin(async { it.key_bytes() })).await;
+        if key_bytes.is_ok_and(|bytes| bytes > memory.limit_bytes() / LIMIT_PER_KEY_BYTE) {
+            let node = &self.context.config.me.name;
+            return Err(full.within(format_args!("node {node} holds the keys of too many recent writes")));
+        }
+        Ok(())
+    }
+
+    /// Asks for a snapshot or a purge whenever the entries take too much memory. It returns if Raft stops.
+    pub(super) async fn keep_compacting(&self, raft: &Raft) {
+        let max_bytes = self.context.config.settings.raft_snapshot_bytes;
+        let mut changes = raft.data_metrics();
+        while changes.changed().await.is_ok() {
+            sleep(CHECK_INTERVAL).await;
+            if self.store.read(|image| image.bytes_after_snapshot()) > max_bytes {
+                _ = raft.trigger().snapshot().await;
+            }
+            if let Some(index) = self.store.read(|image| image.excess_behind_snapshot(max_bytes)) {
+                _ = raft.trigger().purge_log(index).await;
+            }
+        }
+    }
+}
