@@ -18,6 +18,9 @@ use crate::Node;
 /// Up to this many ids may be looked up in the node's own replicas. That happens on the request's async
 /// thread, so it must be quick.
 const MAX_LOCAL_LOOK_UPS: usize = 16;
+/// A patch that could move a document outside the access filter is tried on that document first, which copies
+/// its edit. This limits the size of all those copies together.
+const MAX_TRIED_BYTES: u64 = 4 << 30;
 
 /// What has to be checked for one write. It is worked out once, because the check may be repeated.
 pub(crate) struct Preconditions<'a> {
@@ -76,6 +79,10 @@ impl<'a> Preconditions<'a> {
             if this.required == 0 || change.patch().is_none() {
                 this.ids.push(change.id().clone());
             }
+        }
+        if this.moving.values().map(|patch| patch.edit.bytes() as u64).sum::<u64>() > MAX_TRIED_BYTES {
+            let why = "the patch is too large to be checked against this key's filter for so many documents";
+            return Err(Error::new(ErrorCode::TooLarge, format!("{why}. Patch them in parts")));
         }
         Ok(this)
     }
@@ -178,6 +185,7 @@ impl<'a> Preconditions<'a> {
         }
         let ids: Vec<DocId> = self.moving.keys().cloned().collect();
         for mut document in self.node.searcher.attributes(self.collection, &ids).await?.1 {
+            tokio::task::coop::consume_budget().await;
             self.moving[&document.id].edit.apply(&mut document.attributes);
             if !access_filter.allows(&document) {
                 return Err(outside("the patched version of", &document.id));

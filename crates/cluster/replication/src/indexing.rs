@@ -6,17 +6,20 @@
 
 use std::sync::Arc;
 
-use tideline_index::{PreparedWrite, memory_to_prepare, prepare};
+use tideline_index::{PreparedWrite, ShardStore as Index, memory_to_prepare, prepare};
 use tideline_model::{Change, Result, Schema};
-use tideline_runtime::{BULK_BYTES, Charge, Purpose};
+use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::ChainLink;
 
 use crate::Replication;
 use crate::parts::{Part, ShardChanges};
+use crate::removals::RemovalAccounts;
 
-/// Deletes and purges that need no more memory than this are never refused, since they are how an operator makes room.
+/// Deletes and purges that need no more memory than this are taken by a full node too. See `removals`.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
+/// The memory for a small part's place in the cache of prepared parts, besides its changes.
+const BYTES_PER_CACHED_PART: u64 = 512;
 
 /// Where a part came from, which decides whether it may be refused.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +63,58 @@ impl DecodedPart {
     pub fn is_bulk(&self) -> bool {
         self.part_bytes >= BULK_BYTES || self.memory.bytes() >= 8 * BULK_BYTES
     }
+
+    /// What this counts in the cache of prepared parts. A small part stays decoded there, which takes many
+    /// times its size.
+    pub fn cached_bytes(&self, is_small: bool) -> u64 {
+        if is_small && !self.is_bulk() {
+            self.memory.bytes() + BYTES_PER_CACHED_PART
+        } else {
+            self.part_bytes
+        }
+    }
+}
+
+/// What decides whether a part's changes get their memory.
+struct Budget {
+    memory: Memory,
+    removals: RemovalAccounts,
+    /// The index of the part's replica, if that is open.
+    index: Option<Arc<Index>>,
+    source: Source,
+}
+
+impl Budget {
+    /// Reserves the memory for decoding a large part. What its changes need is known only afterwards.
+    fn reserve_to_decode(&self, part: &Part) -> Result<Charge> {
+        match self.source == Source::Disk || part.size() <= SMALL_REMOVAL_BYTES {
+            true => Ok(self.memory.charge(part.size())),
+            false => self.memory.reserve(part.size(), Purpose::Maintenance),
+        }
+    }
+
+    fn reserve(&self, schema: &Schema, shares: &[ShardChanges]) -> Result<Charge> {
+        let Self { memory, removals, index, source } = self;
+        let to_fold = |changes| index.as_ref().map_or(0, |index| index.memory_to_fold(changes));
+        let bytes =
+            shares.iter().map(|it| memory_to_prepare(schema, &it.changes) + to_fold(&it.changes)).sum();
+        let changes = || shares.iter().flat_map(|share| &share.changes);
+        let only_removes = changes().all(|change| matches!(change, Change::Delete(_) | Change::Purge(_)));
+        let all_have_effect = || {
+            let view = index.as_ref().map(|index| index.view(index.applied()));
+            view.is_some_and(|view| changes().all(|change| view.would_remove(change)))
+        };
+        let is_welcome = only_removes && (removals.has_spare_room(memory) || all_have_effect());
+        match source {
+            Source::Disk => Ok(memory.charge(bytes)),
+            _ if is_welcome && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),
+            Source::Coordinator if !only_removes => removals.reserve_growth(memory, bytes),
+            Source::Coordinator if !is_welcome => memory
+                .reserve(bytes, Purpose::Growth)
+                .map_err(|error| error.within("some of the ids to remove don't exist")),
+            Source::Coordinator | Source::Peer => memory.reserve(bytes, Purpose::Maintenance),
+        }
+    }
 }
 
 impl Replication {
@@ -72,18 +127,12 @@ impl Replication {
         source: Source,
         all_bytes: u64,
     ) -> Result<DecodedPart> {
-        let memory = self.env.memory.clone();
+        let index = self.replica(part.shard).and_then(|replica| replica.index());
+        let budget =
+            Budget { memory: self.env.memory.clone(), removals: self.removals.clone(), index, source };
         let decode_part = move || {
-            let shares = part.shares()?;
-            let bytes = shares.iter().map(|share| memory_to_prepare(&schema, &share.changes)).sum();
-            let mut changes = shares.iter().flat_map(|share| &share.changes);
-            let only_removes = changes.all(|change| matches!(change, Change::Delete(_) | Change::Purge(_)));
-            let memory = match source {
-                Source::Disk => memory.charge(bytes),
-                _ if only_removes && bytes <= SMALL_REMOVAL_BYTES => memory.charge(bytes),
-                Source::Coordinator if !only_removes => memory.reserve(bytes, Purpose::Growth)?,
-                Source::Coordinator | Source::Peer => memory.reserve(bytes, Purpose::Maintenance)?,
-            };
+            let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.shares())?;
+            let memory = budget.reserve(&schema, &shares)?;
             Ok(DecodedPart { schema, shares, part_bytes: part.size(), memory })
         };
         self.transcode(all_bytes, decode_part).await

@@ -28,6 +28,7 @@ mod peers;
 mod prepared;
 mod purges;
 mod quorum;
+mod removals;
 mod replica;
 mod restore;
 mod serve;
@@ -59,6 +60,7 @@ use in_flight::{InFlightLimit, PeerLimits};
 pub use parts::Lease;
 use parts::PartStore;
 use prepared::PreparedCache;
+use removals::RemovalAccounts;
 pub use replica::EMPTY_REPLICA_BYTES;
 use replica::Replica;
 pub use settings::Settings;
@@ -76,6 +78,7 @@ pub struct Replication {
     /// Set once the files of parts have been read at the start.
     parts: OnceLock<PartStore>,
     prepared: PreparedCache,
+    removals: RemovalAccounts,
     exports: Exports,
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<group::WaitingWrite>,
@@ -134,6 +137,7 @@ impl Replication {
             log,
             parts: OnceLock::new(),
             prepared: PreparedCache::new(settings.memory_bytes),
+            removals: RemovalAccounts::default(),
             exports: Exports::new(settings.copy_bytes_per_second),
             joining,
             replica_table: watch::Sender::default(),

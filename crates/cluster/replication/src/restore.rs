@@ -10,7 +10,7 @@ use tideline_state::{ChainLink, Collection, Command, IdempotencyHash, RestoreBat
 use crate::Replication;
 use crate::group::Group;
 use crate::messages::WantedIds;
-use crate::parts::{Part, ShardChanges, Split, by_shard};
+use crate::parts::{Part, ShardChanges, Split, by_shard, memory_to_split};
 
 /// Consecutive writes of an archive, divided among the shards of the new collection.
 struct ArchivedWrites {
@@ -52,6 +52,8 @@ impl Replication {
         }
         let id = collection.id;
         let after = collection.chain;
+        let split_bytes = writes.iter().map(|(_, write)| memory_to_split(&collection, write)).sum();
+        let _memory = self.reserve_to_split(split_bytes)?;
         let salt = self.salt();
         let is_last = chain == origin.chain;
         let restored = collection.clone();

@@ -3,6 +3,8 @@
 //! A replica that is still rejoining supplies what it has, just like one that serves. Otherwise the replicas
 //! of a cluster whose nodes had all restarted would wait for each other for ever.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
 use tideline_index::FileListing;
@@ -10,13 +12,16 @@ use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_state::{Incarnation, ShardRef};
 use tideline_transport::{decode, encode};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Replication;
-use crate::indexing::Source;
+use crate::indexing::{DecodedPart, Source};
 use crate::messages::{Request, Store, Supply};
 use crate::parts::{Lease, Part};
 use crate::space::require_free_space;
+
+/// How long a write waits for replicas that lag before it is refused. A burst or a late thread is over by then.
+const LAG_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
@@ -68,17 +73,17 @@ impl Replication {
         let all_bytes = parts.iter().map(Part::size).sum();
         let _permit = self.storing.try_acquire(all_bytes)?;
         let incarnation = self.await_incarnation().await?;
-        let mut replicas = parts.iter().filter_map(|part| self.replica(part.shard));
-        if let Some(lagging) = replicas.find(|replica| replica.lags_by(self.settings.max_lag)) {
-            return Err(lagging.reason_for_lag());
+        let deadline = Instant::now() + LAG_PATIENCE;
+        for replica in parts.iter().filter_map(|part| self.replica(part.shard)) {
+            replica.await_lag_within(self.settings.max_lag, deadline).await?;
         }
         let decode_part =
             |part: &Part| self.decode_part(schema.clone(), part.clone(), Source::Coordinator, all_bytes);
         let decoded = try_join_all(parts.iter().map(decode_part)).await?;
         let bulk = parts.iter().zip(&decoded).filter(|(_, decoded)| decoded.is_bulk());
         try_join_all(bulk.map(|(part, _)| self.await_space_to_checkpoint(part, all_bytes))).await?;
-        let index = |(part, decoded): (&Part, _)| {
-            self.prepared.fill(part.name, part.size(), self.make_ready(decoded, is_small))
+        let index = |(part, decoded): (&Part, DecodedPart)| {
+            self.prepared.fill(part.name, decoded.cached_bytes(is_small), self.make_ready(decoded, is_small))
         };
         let indexed = try_join_all(parts.iter().zip(decoded).map(index));
         let (stored, indexed) = join(self.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;

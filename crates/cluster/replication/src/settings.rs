@@ -130,6 +130,8 @@ impl Settings {
     pub fn fit_memory(&mut self, limit_bytes: u64) {
         self.memory_bytes = self.memory_bytes.min(limit_bytes / 8);
         self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
+        // A start lists every part in the files, needed or not, and the list can be as large as they are.
+        self.part_file_bytes = self.part_file_bytes.min(limit_bytes / 32);
         self.checkpoint_after.bytes = self.checkpoint_after.bytes.min(limit_bytes / 64);
     }
 

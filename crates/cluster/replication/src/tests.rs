@@ -133,6 +133,19 @@ fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_it_predates_a_purge()
 }
 
 #[test]
+fn overdue_parts_have_no_grace_if_they_are_so_many_that_memory_is_short() {
+    let mut settings = Settings::small();
+    settings.fit_memory(256 << 20);
+    let now = Instant::now();
+    let expires = Snapshot(20 + settings.part_lifetime);
+    let expiring = |count| {
+        let parts = vec![Uncommitted { shard: SHARD, expires, bytes: 100, overdue_at: now }; count];
+        worth_expiring(&parts, &cluster_state_after_purge(), u64::MAX, now, &settings).is_some()
+    };
+    assert_eq!([1000, 100_000].map(expiring), [false, true]);
+}
+
+#[test]
 fn a_quorum_is_complete_with_a_majority_whatever_the_rest_say() {
     let cluster_state = cluster_state();
     let mut quorum =

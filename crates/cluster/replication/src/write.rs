@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Snapshot, Write};
-use tideline_runtime::BULK_BYTES;
+use tideline_runtime::{BULK_BYTES, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{
     ClusterState, Command, Commit, IdempotencyHash, Incarnation, Outcome, PartCopies, Refusal,
@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use crate::Replication;
 use crate::group::{Group, StoreCall, reply_to_each};
 use crate::messages::{Request, Store};
-use crate::parts::Split;
+use crate::parts::{Split, memory_to_split};
 use crate::quorum::QuorumTracker;
 
 /// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, or
@@ -96,6 +96,14 @@ impl Replication {
         let id = collection.id;
         let inherited_keys =
             key.map_or_else(Vec::new, |key| cluster_state.inherited_keys(&collection, key.name));
+        let _memory = match self.reserve_to_split(memory_to_split(&collection, &write)) {
+            Ok(memory) => memory,
+            Err(error) => {
+                // The key of a patch has a fingerprint, so a retry is recognised without splitting it.
+                let Some(key) = key.filter(|key| key.fingerprint.is_some()) else { return Err(error) };
+                return self.first_answer(&collection.name, key).await.unwrap_or(Err(error));
+            }
+        };
         let salt = self.salt();
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.validate_write(write)?, salt));
@@ -132,6 +140,16 @@ impl Replication {
         let inherited_keys = cluster_state.inherited_keys(collection, key.name);
         let nothing = Split { fingerprint: key.fingerprint, inherited_keys, ..Split::default() };
         self.look_up_outcome(id, &nothing, IdempotencyHash::chosen(id, key.name)).await
+    }
+
+    /// Reserves the memory for the copies of a write's edits. If that is little, it is left to the replicas to
+    /// say whether they have room.
+    pub(crate) fn reserve_to_split(&self, bytes: u64) -> Result<Charge> {
+        if bytes < BULK_BYTES {
+            return Ok(self.env.memory.charge(bytes));
+        }
+        let reserved = self.env.memory.reserve(bytes, Purpose::Growth);
+        reserved.map_err(|error| error.within("copying the patch for each shard"))
     }
 
     /// Draws 128 random bits.

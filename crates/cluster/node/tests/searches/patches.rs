@@ -215,3 +215,16 @@ async fn a_repeated_check_misses_no_document_that_was_hidden_since_the_first() {
         assert!(found.iter().filter(is_hidden).all(|it| !it.attributes.contains_key("note")), "{moment}");
     }
 }
+
+/// Each document's copy of the edit would be made on an async thread.
+#[tokio::test(start_paused = true)]
+async fn a_patch_that_is_too_large_to_try_on_every_document_is_refused() {
+    let (_cluster, node) = node_with_mail().await;
+    let ids = || (0..5000).map(|number| format!("d{number}"));
+    write(&node, ANYONE, Vec::from_iter(ids().map(|id| upsert(&id, "m1")))).await.unwrap();
+    let access_filter = AccessFilter::new(Filter::Exists("matter".into())).unwrap();
+    let target = WriteTarget { access_filter: Some(&access_filter), ..ANYONE };
+    let edit = setting("matter", keyword(&"x".repeat(1 << 20)));
+    let patches = Vec::from_iter(ids().map(|id| Change::Patch(Patch::new(id.into(), edit.clone()))));
+    assert_eq!(write(&node, target, patches).await, Err(ErrorCode::TooLarge));
+}

@@ -15,6 +15,9 @@ use crate::Settings;
 
 /// The disk counts as short when the uncommitted parts, times this, exceed the space that is left for writes.
 const SHORT_DISK_RATIO: u64 = 4;
+/// Each part takes about a quarter of this in the catalog, however small it is. Memory counts as short when
+/// that is over a quarter of [`Settings::memory_bytes`].
+const MEMORY_BYTES_PER_PART: u64 = 1024;
 
 /// A stored part that no commit names so far.
 #[derive(Clone, Copy, Debug)]
@@ -29,8 +32,8 @@ pub(crate) struct Uncommitted {
 /// Returns the position to propose in a `Command::Expire`, if some part has waited long enough.
 ///
 /// An overdue part normally gets a long grace period, which outlasts the slowest write anywhere in the
-/// cluster. It gets none if the disk is short, or if it is older than a purge of its shard and so may hold
-/// purged documents.
+/// cluster. It gets none if disk or memory is short, or if it is older than a purge of its shard and so may
+/// hold purged documents.
 pub(crate) fn worth_expiring(
     parts: &[Uncommitted],
     cluster_state: &ClusterState,
@@ -40,11 +43,12 @@ pub(crate) fn worth_expiring(
 ) -> Option<Snapshot> {
     let bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let is_disk_short = bytes * SHORT_DISK_RATIO > free_bytes.saturating_sub(settings.reserve_bytes);
+    let is_memory_short = parts.len() as u64 * MEMORY_BYTES_PER_PART > settings.memory_bytes;
     let predates_purge = |part: &Uncommitted| {
         let began = Snapshot(part.expires.0.saturating_sub(settings.part_lifetime));
         cluster_state.shard(part.shard).is_some_and(|shard| began < shard.last_purge)
     };
-    let is_due = |part: &&Uncommitted| match is_disk_short || predates_purge(part) {
+    let is_due = |part: &&Uncommitted| match is_disk_short || is_memory_short || predates_purge(part) {
         true => now >= part.overdue_at,
         false => now >= part.overdue_at + settings.abandoned_part_grace,
     };

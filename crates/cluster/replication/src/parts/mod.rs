@@ -9,6 +9,7 @@ mod lease;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,16 @@ impl Split {
     pub fn bytes(&self) -> u64 {
         self.parts.iter().map(|(part, _)| part.size()).sum()
     }
+}
+
+/// About how much memory the edits of a write's patches take once it is split and sent. An edit is encoded in
+/// the part of each shard that it touches, and each part again for each replica.
+pub(crate) fn memory_to_split(collection: &Collection, write: &Write) -> u64 {
+    let copies = 1 + collection.shards.first().map_or(0, |shard| shard.holders().count());
+    let edit_of = |change: &Change| change.patch().map(|patch| Arc::as_ptr(&patch.edit));
+    let runs = write.changes.chunk_by(|a, b| edit_of(a) == edit_of(b));
+    let bytes = |run: &[Change]| Some(run[0].patch()?.edit.bytes() * run.len().min(collection.shards.len()));
+    (copies * runs.filter_map(bytes).sum::<usize>()) as u64
 }
 
 /// Returns the attributes that the write patches, or `None` if it does anything but patch.

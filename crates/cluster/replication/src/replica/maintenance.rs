@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tideline_index::ShardStore as Index;
-use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
 use tideline_runtime::Purpose;
 use tideline_state::{Backlog, ShardState};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -51,6 +51,7 @@ impl Replication {
 
     /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
+        self.choose_layout(index);
         let (_memory, _alone) = match self.env.memory.reserve(index.unsaved_bytes(), Purpose::Maintenance) {
             Ok(memory) => (memory, None),
             Err(_) => {
@@ -74,6 +75,13 @@ impl Replication {
         self.run_limited(&self.work_limits.checkpoints, bytes, save).await?;
         self.progressed.notify_one();
         Ok(())
+    }
+
+    /// Replicas copy each other's files, so the newer layout waits until every node can read it.
+    fn choose_layout(&self, index: &Index) {
+        if self.log.cluster_state().version() >= Version::V4 {
+            index.allow_sparse_lengths();
+        }
     }
 
     pub(super) async fn keep_merging(self: Arc<Self>, replica: Arc<Replica>) {
@@ -119,6 +127,7 @@ impl Replication {
     async fn merge(&self, replica: &Replica) -> Result<()> {
         while let Some(index) = replica.serving_index() {
             replica.update_memory();
+            self.choose_layout(&index);
             if index.erased_through() < index.durable() {
                 self.erase(replica, index).await;
                 continue;

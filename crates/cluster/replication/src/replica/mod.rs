@@ -20,9 +20,10 @@ use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, Sha
 use tideline_runtime::{Charge, Disk};
 use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardState};
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::messages::Supply;
+use crate::removals::RemovalCharges;
 use crate::{ReplicaPhase, ReplicaStatus, Replication};
 
 const FOLDER: &str = "shards";
@@ -45,6 +46,8 @@ pub(crate) struct Replica {
     pub grown: Notify,
     /// The replica's heap memory, as charged to the node's account.
     memory: Mutex<Charge>,
+    /// Its share of the node's [`RemovalAccounts`](crate::removals::RemovalAccounts).
+    removals: Mutex<RemovalCharges>,
 }
 
 /// The shard as the cluster state describes it.
@@ -100,8 +103,10 @@ impl Replica {
         let state = watch::Sender::new(state);
         let wanted = watch::Sender::default();
         let memory = Mutex::new(node.env.memory.charge(EMPTY_REPLICA_BYTES));
+        let removals = Mutex::new(node.removals.open());
+        let grown = Notify::new();
         let replica =
-            Arc::new(Self { shard_ref, me: node.me(), goal, state, wanted, grown: Notify::new(), memory });
+            Arc::new(Self { shard_ref, me: node.me(), goal, state, wanted, grown, memory, removals });
         replica.update_goal(cluster_state);
         tokio::spawn(driver::run(node, replica.clone()));
         replica
@@ -187,11 +192,20 @@ impl Replica {
     /// Whether a serving replica has more than `limit` left to apply, so that it should refuse new writes. A
     /// rejoining replica never lags in this sense: the writers are not the reason why it is behind, and it
     /// can still store their parts.
-    pub fn lags_by(&self, limit: Backlog) -> bool {
+    fn lags_by(&self, limit: Backlog) -> bool {
         self.phase() == ReplicaPhase::Serving && self.status().lag.exceeds(limit)
     }
 
-    pub fn reason_for_lag(&self) -> Error {
+    /// Waits until the replica lags by no more than `limit`, and fails if it still does at the deadline.
+    pub async fn await_lag_within(&self, limit: Backlog, deadline: Instant) -> Result<()> {
+        let mut states = self.state.subscribe();
+        while self.lags_by(limit) {
+            _ = timeout_at(deadline, states.changed()).await.map_err(|_| self.reason_for_lag())?;
+        }
+        Ok(())
+    }
+
+    fn reason_for_lag(&self) -> Error {
         let overloaded =
             || Error::new(ErrorCode::Overloaded, format!("its replica of {} lags", self.shard_ref));
         self.state.borrow().disk_error.clone().unwrap_or_else(overloaded)
@@ -228,13 +242,14 @@ impl Replica {
     fn update_memory(&self) {
         let mut memory = self.memory.lock();
         memory.resize(EMPTY_REPLICA_BYTES + self.index().map_or(0, |index| index.heap_bytes()));
+        self.removals.lock().update(self.index().map(|index| index.removal_bytes()).unwrap_or_default());
     }
 
     fn goal(&self) -> Option<Goal> {
         self.goal.borrow().clone()
     }
 
-    fn index(&self) -> Option<Arc<Index>> {
+    pub fn index(&self) -> Option<Arc<Index>> {
         self.state.borrow().index.clone()
     }
 

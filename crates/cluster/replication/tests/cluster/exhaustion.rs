@@ -59,9 +59,7 @@ async fn a_large_write_that_is_sent_again_is_not_stored_again() {
 
 #[tokio::test(start_paused = true)]
 async fn purges_get_no_other_write_refused() {
-    // These clients never pause, so with small settings they would be refused for lag.
-    let max_lag = Settings::default().max_lag;
-    let mut cluster = Cluster::with(Settings { max_lag, ..with_lasting_parts() }, 3).await;
+    let mut cluster = Cluster::with(with_lasting_parts(), 3).await;
     cluster.create("other", 1, 3).await;
     let purgers = [1, 2, 3, SPARE].map(|node| {
         let replication = cluster.node(node).replication.clone();

@@ -5,5 +5,6 @@ mod erasing;
 mod exhaustion;
 mod groups;
 mod harness;
+mod memory;
 mod rejoining;
 mod writing;

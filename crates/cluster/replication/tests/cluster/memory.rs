@@ -1,0 +1,124 @@
+//! Writes that take far more memory than their size suggests, or that a full node must still take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::{
+    AttributeKind, Change, Document, Edit, ErrorCode, Operation, Patch, Schema, Snapshot, Value, Write,
+};
+use tideline_replication::Settings;
+use tideline_state::{CollectionSpec, Command};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, until};
+
+const LIMIT_BYTES: u64 = 8 << 20;
+
+async fn cluster() -> Cluster {
+    let mut settings = Settings { index: Default::default(), chunk_bytes: 1 << 20, ..Settings::small() };
+    settings.fit_memory(LIMIT_BYTES);
+    Cluster::with(settings, 3).await
+}
+
+async fn with_little_memory() -> Cluster {
+    let cluster = cluster().await;
+    (1..=3).for_each(|node| cluster.node(node).env.memory.set_limit(LIMIT_BYTES));
+    cluster
+}
+
+fn used_bytes(cluster: &Cluster) -> u64 {
+    (1..=3).map(|node| cluster.node(node).env.memory.used_bytes()).max().unwrap()
+}
+
+/// A write with one change for each of 500 long ids.
+fn batch(number: usize, change: fn(String) -> Change) -> Write {
+    Write { changes: (0..500).map(|place| change(format!("{number:0100}{place:0100}"))).collect() }
+}
+
+fn upsert(id: String) -> Change {
+    Change::Upsert(Document { id: id.into(), ..Document::default() })
+}
+
+/// Sends batches, from the second on, until one is refused for lack of memory. Returns that one's number.
+async fn fill(cluster: &mut Cluster, change: fn(String) -> Change) -> usize {
+    for number in 1.. {
+        assert!(used_bytes(cluster) < LIMIT_BYTES, "a node has passed its limit");
+        if let Err(error) = cluster.try_write(batch(number, change), None).await {
+            assert_eq!(error.code, ErrorCode::MemoryFull, "{error}");
+            return number;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    unreachable!("the numbers don't end")
+}
+
+#[tokio::test(start_paused = true)]
+async fn removals_of_absent_ids_stop_before_the_limit_and_others_go_on() {
+    let delete: fn(String) -> Change = |id| Change::Delete(id.into());
+    let purge: fn(String) -> Change = |id| Change::Purge(id.into());
+    for removal in [delete, purge] {
+        let mut cluster = with_little_memory().await;
+        cluster.try_write(batch(0, upsert), None).await.unwrap();
+        fill(&mut cluster, removal).await;
+        for removal in [delete, purge] {
+            cluster.try_write(batch(0, removal), None).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
+        until("the memory is free", || used_bytes(&cluster) == 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_node_has_room_to_delete_all_its_documents() {
+    let mut cluster = with_little_memory().await;
+    for number in 1..fill(&mut cluster, upsert).await {
+        cluster.try_write(batch(number, |id| Change::Delete(id.into())), None).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert!(used_bytes(&cluster) < LIMIT_BYTES, "{} bytes are in use", used_bytes(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_of_a_small_write_fill_only_the_cache_of_prepared_parts() {
+    let mut cluster = with_little_memory().await;
+    let write = Write { changes: (0..200).map(|id| Change::Delete(id.to_string().into())).collect() };
+    for _ in 0..60 {
+        cluster.try_write(write.clone(), Some("same")).await.unwrap();
+    }
+    assert!(used_bytes(&cluster) < LIMIT_BYTES / 4, "{} bytes are in use", used_bytes(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_is_refused_if_its_copies_for_the_shards_do_not_fit() {
+    let cluster = cluster().await;
+    let schema = Schema { attributes: [("note".into(), AttributeKind::Keyword)].into(), ..Schema::default() };
+    let spec = CollectionSpec { name: "wide".into(), shards: Some(40), schema, ..CollectionSpec::default() };
+    cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
+    let set = Operation::Set(Value::Keyword("x".repeat(256 << 10)));
+    let edit = Arc::new(Edit::new([("note".to_owned(), set)].into()));
+    let patch = |id: u32| Change::Patch(Patch::new(id.to_string().into(), edit.clone()));
+    let coordinator = cluster.node(SPARE);
+    coordinator.env.memory.set_limit(LIMIT_BYTES);
+    let write = |count| Write { changes: (0..count).map(patch).collect() };
+    let refusal = coordinator.replication.write("wide", write(400), None).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::MemoryFull);
+    coordinator.replication.write("wide", write(2), None).await.unwrap();
+}
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node has loaded more than its limit")]
+async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
+    let mut cluster = cluster().await;
+    for number in 0..10 {
+        cluster.try_write(batch(number, upsert), None).await.unwrap();
+    }
+    cluster.await_collection_of_parts().await;
+    cluster.memory_limit_bytes = used_bytes(&cluster) / 2;
+    cluster.start(1, cluster.kill(1));
+    sleep(Duration::from_secs(20)).await;
+    let loaded_bytes = cluster.node(1).env.memory.used_bytes();
+    assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
+}
