@@ -45,6 +45,7 @@ impl Tuning {
     pub fn env(&self, data: &Path) -> Result<Env> {
         let env = Env::real(data).with_context(|| format!("can't open {}", data.display()))?;
         env.memory.set_limit(self.memory_limit());
+        tideline_runtime::keep_a_bulk_thread();
         tokio::spawn(env.memory.clone().keep_measuring());
         tokio::spawn(return_memory_promptly_when_short(env.memory.clone()));
         Ok(env)
@@ -57,6 +58,7 @@ impl Tuning {
     pub fn settings(&self) -> Settings {
         let mut settings = if self.small_thresholds { Settings::small() } else { Settings::default() };
         settings.replication.cores = self.threads();
+        settings.log.fit_memory(self.memory_limit());
         settings.replication.fit_memory(self.memory_limit());
         settings.search.fit_memory(self.memory_limit());
         settings.search.loses_cutoffs = self.lose_cutoffs;

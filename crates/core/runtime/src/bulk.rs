@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tideline_scheduler::lower_thread_priority;
 use tokio::runtime::{Builder, Runtime};
@@ -14,6 +14,8 @@ use tokio::task::JoinHandle;
 pub const BULK_BYTES: u64 = 1 << 20;
 /// When there has been no search for this long, bulk work may use every core again.
 const SEARCHING_SECONDS: u64 = 2;
+/// tokio ends a thread that has been idle for ten seconds.
+const KEEP_THREAD_EVERY: Duration = Duration::from_secs(4);
 
 static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// Until when bulk work is kept to a few cores, in seconds since `STARTED`.
@@ -26,6 +28,25 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
         Builder::new_current_thread().thread_name("bulk").on_thread_start(lower_thread_priority).build();
     pool.expect("a runtime without drivers needs nothing of the system")
 });
+
+/// Starts a thread for bulk work and keeps it, so that the work goes on if the system later refuses threads.
+/// It must be called once, inside the async runtime.
+pub fn keep_a_bulk_thread() {
+    // tokio panics if it is refused a thread for a pool that has none, and otherwise lets the work wait. The
+    // working thread can still end while the process is paused, so another one never does.
+    POOL.spawn_blocking(|| {
+        loop {
+            std::thread::park();
+        }
+    });
+    POOL.spawn_blocking(|| ());
+    tokio::spawn(async {
+        loop {
+            tokio::time::sleep(KEEP_THREAD_EVERY).await;
+            POOL.spawn_blocking(|| ());
+        }
+    });
+}
 
 /// Says that searches are running. Bulk work that begins in the next two seconds then keeps off most cores.
 pub fn expect_searches() {

@@ -24,7 +24,7 @@ use tideline_scheduler::{Lane, RequestContext, Scheduler};
 use tokio::sync::watch;
 
 pub use account::{ByteAccount, Charge};
-pub use bulk::{BULK_BYTES, expect_searches, spawn_sized};
+pub use bulk::{BULK_BYTES, expect_searches, keep_a_bulk_thread, spawn_sized};
 pub use disk::{Disk, File, is_shortage};
 pub use failures::Failures;
 pub use maps::{Maps, SMALL_FILE_BYTES};
