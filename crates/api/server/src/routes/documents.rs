@@ -6,10 +6,11 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{DocId, Error, ErrorCode, Ranking, Result, Schema, Scope, Search, Snapshot, Value};
 use tideline_node::WriteTarget;
-use tideline_runtime::joined;
+use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
 use tideline_scheduler::{Phase, inherit, timed};
 use tideline_search::Options;
 use tracing::Instrument;
@@ -67,8 +68,12 @@ pub async fn patch(
     body: Body,
 ) -> HandlerResult {
     let forced_filter = caller.forced_filter().cloned();
-    let read = move |json: &[u8]| parse::<PatchRequest>(json)?.into_parts(forced_filter.as_ref());
-    let (((patch, key), share), permit) =
+    let memory = app.node.env.memory.clone();
+    let read = move |json: &[u8]| {
+        let for_filter = reserve_for_filter(json, &memory)?;
+        Ok((parse::<PatchRequest>(json)?.into_parts(forced_filter.as_ref())?, for_filter))
+    };
+    let ((((patch, key), for_filter), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
@@ -77,7 +82,7 @@ pub async fn patch(
     let node = app.node.clone();
     let collection = name.clone();
     let task = async move {
-        let _held = (share, permit, candidates);
+        let _held = (share, for_filter, permit, candidates);
         let writer = WriteTarget {
             collection: &name,
             idempotency_key: key.as_deref(),
@@ -88,6 +93,23 @@ pub async fn patch(
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(collection, snapshot, json(&PatchResponse { snapshot, count })))
+}
+
+/// Reserves the memory for a patch's filter before it is parsed. The body has been weighed as a write, but a
+/// filter grows as much as that of a search.
+fn reserve_for_filter(json: &[u8], memory: &Memory) -> Result<Charge> {
+    const BYTES_PER_BYTE: u64 = 40;
+    #[derive(Deserialize)]
+    struct Filtered<'a> {
+        #[serde(borrow)]
+        filter: Option<&'a RawValue>,
+    }
+    // A malformed body may still be parsed up to its end, so all of it counts.
+    let filter_bytes = |body: Filtered| body.filter.map_or(0, |filter| filter.get().len());
+    match BYTES_PER_BYTE * serde_json::from_slice(json).map_or(json.len(), filter_bytes) as u64 {
+        bytes @ ..BULK_BYTES => Ok(memory.charge(bytes)),
+        bytes => memory.reserve(bytes, Purpose::Maintenance).map_err(|error| error.within("filter")),
+    }
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -56,6 +56,22 @@ async fn documents_without_vectors_fill_the_memory_only_up_to_its_limit() {
 }
 
 #[tokio::test]
+async fn the_filter_of_a_patch_is_refused_if_it_would_not_fit_in_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let serve = Serve::spawn(folder.path(), &["--memory-limit", &format!("{MEMORY_LIMIT_KIB}KiB")]);
+    with_retries(|| serve.client.ready()).await.unwrap();
+    serve.ok("PUT /v1/collections/cases", json!({"shards": 1, "attributes": {"n": "integer"}})).await;
+    let patch = |values| {
+        let body =
+            format!(r#"{{"filter": {{"in": {{"n": [{}1]}}}}, "set": {{"n": 2}}}}"#, "1,".repeat(values));
+        serve.send("POST /v1/collections/cases/patch", body)
+    };
+    assert_eq!(patch(100_000).await.status, 200);
+    let reply = patch(5_000_000).await;
+    assert_eq!((reply.status, &reply.body["error"]["code"]), (507, &json!("memory_full")));
+}
+
+#[tokio::test]
 async fn one_answer_cannot_take_a_node_past_its_memory_limit() {
     let folder = tempfile::tempdir().unwrap();
     let serve = Serve::spawn(folder.path(), &["--memory-limit", &format!("{MEMORY_LIMIT_KIB}KiB")]);
