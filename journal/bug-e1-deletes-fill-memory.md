@@ -10,6 +10,8 @@
   so files that are already too large open within the limit.
 - A node that is 75% full, and whose removals take a twentieth of its limit, refuses deletes and purges that name an absent id (`replication/src/removals.rs`).
   Small ones of existing documents are never refused.
+- Nodes that an earlier program had left in the loop still died while they replayed. So a checkpoint reserves what its rows really take, and a rejoining replica saves sooner once
+  half of the memory is in use.
 - Deleting every document could double the memory of very small ones. So upserts stop earlier if that would pass 95%.
 
 **Tests.** `deletes_that_remove_nothing_leave_their_ids_on_the_disk`, `removals_of_absent_ids_stop_before_the_limit_and_others_go_on` and

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use itertools::Itertools;
 use tideline_model::{Change, Document, Schema};
 
-use crate::ShardStore;
 use crate::segment::Segment;
 use crate::segment::patched::logged_bytes;
 
@@ -65,37 +64,4 @@ pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
 fn edit_bytes(changes: &[Change]) -> usize {
     let edits = changes.iter().filter_map(Change::patch).map(|patch| &patch.edit);
     edits.dedup_by(|a, b| Arc::ptr_eq(a, b)).map(|edit| edit.bytes()).sum()
-}
-
-impl ShardStore {
-    /// About how much memory the keys that these changes patch in will take. Each segment that has one of
-    /// the documents gets its own copy of them.
-    pub fn memory_to_fold(&self, changes: &[Change]) -> u64 {
-        let patches = changes.iter().filter_map(Change::patch).chunk_by(|patch| Arc::as_ptr(&patch.edit));
-        let segments = self.state().segments.iter().filter(|it| !it.removals.is_history()).count();
-        let copies = patches.into_iter().flat_map(|(_, alike)| alike.take(segments));
-        copies.map(|patch| patch.edit.bytes() as u64).sum()
-    }
-
-    pub fn removal_bytes(&self) -> RemovalBytes {
-        let mut sum = RemovalBytes::default();
-        for segment in &*self.state().segments {
-            let Segment { rows, removals, .. } = &**segment;
-            let documents = u64::from(rows.documents());
-            let live = documents - u64::from(removals.dead());
-            sum.held +=
-                segment.idle_bytes() + rows.bytes_of(rows.documents()..rows.patch_ordinals().start) as u64;
-            sum.owed += (rows.bytes_of(0..rows.documents()) as u64).div_ceil(documents.max(1)) * live;
-        }
-        sum
-    }
-}
-
-/// The memory of deletes and purges. Each is a row of its own, since the shard's history records it.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RemovalBytes {
-    /// What those that have been applied take.
-    pub held: u64,
-    /// What it would take to delete every live document.
-    pub owed: u64,
 }

@@ -46,12 +46,12 @@ mod values;
 mod view;
 
 pub use copy::{CheckpointExport, CheckpointImport};
-pub use cost::{RemovalBytes, RewriteCost, memory_to_prepare};
+pub use cost::{RewriteCost, memory_to_prepare};
 pub use folder::{FileListing, SegmentFile};
 pub use report::{TermCounter, TermHits};
 pub use segment::{CommittedWrite, PreparedWrite, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
-pub use shard::{Bases, ShardStore};
+pub use shard::{Bases, RemovalBytes, ShardStore};
 pub use sorted::SortedPage;
 pub use view::{SegmentView, View};

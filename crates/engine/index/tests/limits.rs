@@ -4,6 +4,7 @@
 //! own and take turns.
 
 use std::alloc::System;
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -111,6 +112,10 @@ fn text_attributes_take_no_room_for_documents_that_lack_them() {
         }
         apply(&shard, &[&rich[..], &bare(DOCUMENTS)].concat());
         assert!(shard.heap_bytes() < MOST_BYTES, "{} bytes before the checkpoint", shard.heap_bytes());
+        assert!(
+            shard.memory_to_checkpoint() > 2 * shard.unsaved_bytes(),
+            "rows are built, encoded and read back"
+        );
         shard.checkpoint().unwrap();
         assert_eq!(shard.stored_bytes() < MOST_BYTES, is_sparse, "older programs need every length");
 
@@ -207,7 +212,8 @@ fn a_cancelled_search_stops_building_a_patched_column() {
     let view = shard.view(shard.applied());
     let region = Region::new(HEAP);
     for segment in view.segments().unwrap() {
-        _ = segment.passing(Some(&Filter::Exists("tags".into())), &|| true);
+        let has_begun = Cell::new(false);
+        _ = segment.passing(Some(&Filter::Exists("tags".into())), &|| has_begun.replace(true));
     }
     assert!(region.change().bytes_allocated < 1 << 20, "the whole column was built");
 }

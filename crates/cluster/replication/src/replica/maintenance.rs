@@ -52,7 +52,8 @@ impl Replication {
     /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
         self.choose_layout(index);
-        let (_memory, _alone) = match self.env.memory.reserve(index.unsaved_bytes(), Purpose::Maintenance) {
+        let memory_bytes = index.memory_to_checkpoint();
+        let (_memory, _alone) = match self.env.memory.reserve(memory_bytes, Purpose::Maintenance) {
             Ok(memory) => (memory, None),
             Err(_) => {
                 let alone = self
@@ -61,7 +62,7 @@ impl Replication {
                     .acquire()
                     .await
                     .expect("the semaphore is never closed");
-                (self.env.memory.charge(index.unsaved_bytes()), Some(alone))
+                (self.env.memory.charge(index.memory_to_checkpoint()), Some(alone))
             }
         };
         let disk = self.env.disk.clone();

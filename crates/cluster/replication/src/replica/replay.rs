@@ -23,6 +23,8 @@ const READ_AHEAD: usize = 8;
 /// When its unsaved writes are this many times the usual size of a checkpoint, a replica writes one before it
 /// applies more.
 const MAX_UNSAVED_CHECKPOINTS: u64 = 8;
+/// The same, for a replica that is rejoining while over half of the node's memory is in use.
+const FEW_UNSAVED_CHECKPOINTS: u64 = 1;
 
 /// A write whose part could not be found.
 pub(super) struct Missing {
@@ -100,7 +102,11 @@ impl ReplicaDriver {
         let node = &self.node;
         let writes = batch.writes();
         let Some(last) = writes.last().map(|write| write.link.number) else { return Ok(()) };
-        if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * MAX_UNSAVED_CHECKPOINTS {
+        // Parts from the disk are never refused, so only this keeps a long replay within the memory limit.
+        let is_short = self.replica.serving_index().is_none()
+            && node.env.memory.used_bytes() > node.env.memory.limit_bytes() / 2;
+        let most_checkpoints = if is_short { FEW_UNSAVED_CHECKPOINTS } else { MAX_UNSAVED_CHECKPOINTS };
+        if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * most_checkpoints {
             node.checkpoint(index).await?;
             self.replica.grown.notify_one();
         }

@@ -146,6 +146,8 @@ impl Sink for FileSink<'_> {
     /// be what was stored.
     fn finish(mut self, rows: Rows) -> Result<Segment> {
         self.write(&tideline_codec::stored::encode(&rows))?;
+        // They are about to be read back, and need not be in memory twice.
+        drop(rows);
         self.end_section()?;
         self.footer.extend([MAGIC, &VERSION.to_le_bytes()].concat());
         self.footer.extend(crc32fast::hash(&self.footer).to_le_bytes());

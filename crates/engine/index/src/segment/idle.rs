@@ -12,7 +12,6 @@ use super::file::Section;
 use super::{Rows, Segment};
 use crate::Settings;
 use crate::folder::{Folder, SEGMENT, verify};
-use crate::purge::supersessions;
 
 /// Rows are rebuilt without idle deletes only if at least one in this many is one.
 const ROWS_PER_IDLE_DELETE: usize = 8;
@@ -56,11 +55,11 @@ impl Segment {
         for alike in rows.by_id.chunk_by(|&a, &b| rows.id(a) == rows.id(b)) {
             let mut deletes = alike.iter().copied().filter(|&ordinal| rows.is_delete(ordinal)).peekable();
             let Some(&first) = deletes.peek() else { continue };
-            let own = alike.iter().filter(|&&ordinal| rows.supersedes(ordinal));
             changes.clear();
-            changes.extend(own.map(|&ordinal| (rows.number(ordinal), rows.is_version(ordinal))));
-            for (number, place, ordinal) in supersessions(others, rows.id(first)) {
-                changes.push((number, others[place as usize].rows.is_version(ordinal)));
+            for segment in others.iter().map(Arc::as_ref).chain([self]) {
+                let rows = &segment.rows;
+                let ending = segment.versions_of(self.rows.id(first)).filter(|&it| rows.supersedes(it));
+                changes.extend(ending.map(|ordinal| (rows.number(ordinal), rows.is_version(ordinal))));
             }
             changes.sort_unstable();
             idle.extend(deletes.filter(|&ordinal| {

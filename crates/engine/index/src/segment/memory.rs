@@ -42,9 +42,10 @@ impl Segment {
     }
 
     /// About how much more memory a rewrite takes because of this input. The rows count twice,
-    /// since they are built and then read back from the new file.
+    /// since they are built and then read back from the new file. So do those of a segment in memory, on
+    /// top of its size.
     pub fn memory_to_rewrite(&self) -> u64 {
-        let Some(file) = &self.file else { return self.bytes };
+        let Some(file) = &self.file else { return self.bytes + 2 * self.rows.rough_bytes() as u64 };
         let postings_bytes =
             COPIES_OF_POSTINGS * (file.section_bytes(Section::Postings) - self.attribute_length_bytes());
         // Idle deletes count three times, since they must be loaded first.

@@ -164,9 +164,7 @@ impl Segment {
     pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_untrusted: bool) -> Result<Self> {
         let open = || {
             let file = Mapped::open(disk, path, listed)?;
-            // Decoding grows each `Vec` by doubling, which leaves up to half of it unused. A clone
-            // has no spare capacity.
-            let rows = file.copy(disk, path, Section::Rows).and_then(|copy| decode::<Rows>(&copy))?.clone();
+            let rows = file.copy(disk, path, Section::Rows).and_then(|copy| decode::<Rows>(&copy))?.shrunk();
             if is_untrusted && !rows.are_well_formed() {
                 return Err(Error::corrupt("malformed rows"));
             }

@@ -124,6 +124,16 @@ impl Rows {
         self.last_number = self.numbers.iter().copied().max().unwrap_or_default();
     }
 
+    /// Gives back spare capacity. A `Vec` grows by doubling, which leaves up to half of it unused. A clone has
+    /// none to spare, but the longest lists are shrunk in place so that they are not in memory twice.
+    pub fn shrunk(mut self) -> Self {
+        let mut ids = std::mem::take(&mut self.ids);
+        let mut digests = std::mem::take(&mut self.digests);
+        ids.shrink_to_fit();
+        digests.shrink_to_fit();
+        Self { ids, digests, ..self.clone() }
+    }
+
     /// Notes whether all ids have the same length. No rows may be added afterwards.
     pub fn with_id_length(self) -> Self {
         let fits_all = |&length: &usize| (1..).zip(&self.id_ends).all(|(count, &end)| end == count * length);
@@ -290,8 +300,7 @@ impl Rows {
         for old in (0..self.changes()).filter(|&old| moved(old).is_some()) {
             kept.push(self.id(old), self.number(old), self.digests[old as usize]);
         }
-        // A clone has no spare capacity.
-        let Self { ids, id_ends, numbers, digests, .. } = kept.clone();
+        let Self { ids, id_ends, numbers, digests, .. } = kept.shrunk();
         let by_id = self.by_id.iter().copied().filter_map(moved).collect();
         let tombstones =
             self.tombstones.into_iter().filter_map(|(old, it)| Some((moved(old)?, it))).collect();

@@ -3,6 +3,7 @@
 
 mod bases;
 mod erase;
+mod memory;
 mod rewrite;
 mod scrub;
 
@@ -15,6 +16,7 @@ use tideline_model::{Error, Result, Schema, Snapshot};
 use tideline_runtime::Disk;
 
 pub use self::bases::Bases;
+pub use self::memory::RemovalBytes;
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT};
 use crate::segment::{Rows, Segment, build_run, removals};
