@@ -64,13 +64,12 @@ impl DecodedPart {
         self.part_bytes >= BULK_BYTES || self.memory.bytes() >= 8 * BULK_BYTES
     }
 
-    /// What this counts in the cache of prepared parts. A small part stays decoded there, which takes many
-    /// times its size.
-    pub fn cached_bytes(&self, is_small: bool) -> u64 {
-        if is_small && !self.is_bulk() {
-            self.memory.bytes() + BYTES_PER_CACHED_PART
-        } else {
-            self.part_bytes
+    /// What this counts in the cache of prepared parts. A small part takes many times its size there, and its
+    /// memory may have been granted without a look at the limit.
+    pub fn cached_bytes(&self) -> u64 {
+        match self.memory.bytes() {
+            bytes @ ..=SMALL_REMOVAL_BYTES => bytes + BYTES_PER_CACHED_PART,
+            _ => self.part_bytes,
         }
     }
 }

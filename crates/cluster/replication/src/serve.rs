@@ -83,7 +83,7 @@ impl Replication {
         let bulk = parts.iter().zip(&decoded).filter(|(_, decoded)| decoded.is_bulk());
         try_join_all(bulk.map(|(part, _)| self.await_space_to_checkpoint(part, all_bytes))).await?;
         let index = |(part, decoded): (&Part, DecodedPart)| {
-            self.prepared.fill(part.name, decoded.cached_bytes(is_small), self.make_ready(decoded, is_small))
+            self.prepared.fill(part.name, decoded.cached_bytes(), self.make_ready(decoded, is_small))
         };
         let indexed = try_join_all(parts.iter().zip(decoded).map(index));
         let (stored, indexed) = join(self.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;

@@ -83,7 +83,7 @@ async fn a_full_node_has_room_to_delete_all_its_documents() {
 #[tokio::test(start_paused = true)]
 async fn repeats_of_a_small_write_fill_only_the_cache_of_prepared_parts() {
     let mut cluster = with_little_memory().await;
-    let write = Write { changes: (0..200).map(|id| Change::Delete(id.to_string().into())).collect() };
+    let write = Write { changes: (0..1000).map(|id| Change::Delete(id.to_string().into())).collect() };
     for _ in 0..60 {
         cluster.try_write(write.clone(), Some("same")).await.unwrap();
     }
