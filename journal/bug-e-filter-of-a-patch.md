@@ -1,6 +1,6 @@
 # E: the filter of a patch is weighed as a write
 
-**How it showed.** A patch whose filter listed five million numbers was charged 20 MB, and took many times that.
+**How it showed.** A patch whose filter listed five million numbers was charged 20 MB, and took a node to 392 MiB before it was found invalid.
 
 **Cause.** The estimate for writes counts strings and objects, but neither numbers nor what a `match` is parsed into.
 
