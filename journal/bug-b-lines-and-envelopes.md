@@ -10,6 +10,11 @@ read nor marked.
 it looks like an envelope and a header follows, while ids still count every such line. The body begins at the first line
 that is no header. Uuencoded files become attachments, numbered after the others.
 
-**Test.** Several in `tests/test_import_loses_nothing.py`.
+**Second reading.** That rule added a message with an unusual envelope, such as `From root`, to the text of the one
+before it. Now the headers after the line count too, and where they leave a doubt the message is a bad record. A header
+such as `$KeepPrivate` was also taken for the start of the body.
 
-**Cost.** A message whose envelope has an unusual form is added to the text of the one before it.
+**Test.** Several in `tests/test_import_loses_nothing.py`, and `test_no_message_gets_the_text_of_the_next` in
+`tests/test_import_again.py`.
+
+**Cost.** A message is set aside if an unescaped `From ` line in its body comes right before pasted headers.

@@ -6,12 +6,18 @@
 batch size and every earlier record. Any change made a new key, and an upsert replaces tags.
 
 **Fix.** Before a write is sent, the progress file gets its key and each record's id and digest. A resume sends the
-unchanged records under that same key. Success or a conflict both mean that they are in, and they are then passed over.
+write again under that key if it is unchanged. Otherwise, or on a conflict, it uses the key up by deleting an absent id,
+which is refused only if the write came first. What is known to be in stays in the progress file until it is passed.
 After 24 hours the key may be forgotten, so the documents are looked up instead, and the resume is refused if they leave
 a doubt. Python's `upload` doesn't have the fault: it embeds once, retries under one key and never resumes.
 
-**Test.** The tests named `test_a_resume_…` in `tests/test_import_keeps_tags.py`.
+**Second reading.** The first fix resent the unchanged part of a write and trusted any conflict. So records that had moved
+lost their tags, and after two interruptions a record could be left out or stay in a withdrawn form. An older progress
+file and a key with another filter also led to repeats. Both now go by the documents. A new import of records that are in
+still replaces them, as an upsert must, and now says so.
+
+**Test.** The tests named `test_a_resume_…` in `tests/test_import_keeps_tags.py`, and the first half of
+`tests/test_import_again.py`, which also tries `upload`.
 
 **Cost.** One more sync of the progress file for each batch, and the file has about 100 bytes for each record in flight.
-An older progress file lists no writes, so a resume from it may still repeat up to four batches. So may one with an API
-key that has another filter, since keys of writes are kept apart by filter.
+A resume may add up to four writes that change nothing. One from an older file looks up 16 MiB of records.

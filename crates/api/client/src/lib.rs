@@ -242,6 +242,11 @@ impl Client {
         Ok(read::<NewKey>(self.request(Method::PUT, &["v1", "keys", name]).json(settings)).await?.secret)
     }
 
+    /// Describes the key that this client uses.
+    pub async fn whoami(&self) -> Result<KeyBody> {
+        read(self.request(Method::GET, &["v1", "whoami"])).await
+    }
+
     pub async fn keys(&self) -> Result<Vec<KeyBody>> {
         Ok(read::<KeyList>(self.request(Method::GET, &["v1", "keys"])).await?.keys)
     }

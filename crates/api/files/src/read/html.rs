@@ -17,19 +17,37 @@ const BOXES: &str =
     "audio button canvas embed iframe image img input object q rt select svg td text th video";
 /// A `meta` element that names the charset is looked for within this many bytes.
 const HEAD_BYTES: usize = 4096;
+/// The tokenizer compares each attribute of a tag with all before it. So a tag with more blanks and signs that
+/// can part attributes is broken off, and its rest is read as text.
+const MAX_SEPARATORS: usize = 20_000;
+const CHUNK_BYTES: usize = 4096;
 
 pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
     let label = label.filter(|label| !label.to_lowercase().ends_with("ascii"));
     let own_label = own_charset(bytes);
     let html = charset::decode(bytes, label.or(own_label.as_deref()));
     let input = BufferQueue::default();
-    input.push_back(StrTendril::from(html.text));
-    let tokenizer = Tokenizer::new(Sink::default(), Default::default());
-    let _ = tokenizer.feed(&input);
+    let mut tokenizer = Tokenizer::new(Sink::default(), Default::default());
+    let (mut rest, mut is_broken_off) = (html.text.as_str(), false);
+    while !rest.is_empty() {
+        let (chunk, later) = rest.split_at(rest.floor_char_boundary(CHUNK_BYTES));
+        rest = later;
+        let separators = chunk.bytes().filter(|byte| byte.is_ascii_whitespace() || b"/\"'".contains(byte));
+        tokenizer.sink.0.borrow_mut().separators += separators.count();
+        input.push_back(StrTendril::from(chunk));
+        let _ = tokenizer.feed(&input);
+        if tokenizer.sink.0.borrow().separators > MAX_SEPARATORS {
+            is_broken_off = true;
+            tokenizer = Tokenizer::new(Sink(tokenizer.sink.0.take().into()), Default::default());
+        }
+    }
     tokenizer.sink.0.borrow_mut().is_at_end = true;
     tokenizer.end();
     let page = tokenizer.sink.0.take();
-    Text { text: page.text, is_damaged: html.is_damaged || page.has_open_comment || page.is_in_code }
+    Text {
+        text: page.text,
+        is_damaged: html.is_damaged || is_broken_off || page.has_open_comment || page.is_in_code,
+    }
 }
 
 fn own_charset(bytes: &[u8]) -> Option<String> {
@@ -55,6 +73,8 @@ struct Page {
     is_in_code: bool,
     is_preformatted: bool,
     is_at_end: bool,
+    /// How many blanks, slashes and quotes have been fed since the last token.
+    separators: usize,
     has_open_comment: bool,
     /// The last element that its style made a block, until it ends.
     styled_block: Option<html5ever::LocalName>,
@@ -65,6 +85,9 @@ impl TokenSink for Sink {
 
     fn process_token(&self, token: Token, _line: u64) -> TokenSinkResult<()> {
         let mut page = self.0.borrow_mut();
+        if !matches!(token, Token::ParseError(_)) {
+            page.separators = 0;
+        }
         match token {
             Token::TagToken(tag) => return page.add_tag(&tag),
             Token::CharacterTokens(text) if !page.is_in_code => page.add_text(&text),

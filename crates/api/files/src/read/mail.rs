@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tideline_model::{Digest, DocId};
 use walkdir::WalkDir;
 
@@ -65,10 +65,16 @@ impl Messages {
     fn next_message(&mut self) -> Result<Option<Result<Identified>>> {
         loop {
             if let Some(mailbox) = &mut self.mailbox
-                && let Some(Message { number, bytes, id_length }) = mailbox.next_message()?
+                && let Some(Message { number, bytes, id_length, doubtful_line }) = mailbox.next_message()?
             {
                 self.source = format!("{}#{number}", self.file_name());
                 self.former_id.take_if(|_| number > 1);
+                if let Some(line) = doubtful_line {
+                    return Ok(Some(Err(anyhow!(
+                        "its line {line:?} may begin another message. If it does, end the line with a date such as \
+                         \"Fri Dec  7 13:14:00 2001\", and if not, put a \">\" before it"
+                    ))));
+                }
                 return Ok(Some(Ok((self.id_of(&bytes[..id_length]), bytes))));
             }
             self.mailbox = None;
@@ -166,6 +172,10 @@ impl Records for Messages {
         let Some(former) = self.former_id.as_deref() else { return Vec::new() };
         let number = id.as_str().get(former.len()..).unwrap_or_default();
         vec![format!("{former}{number}").as_str().into(), former.into()]
+    }
+
+    fn former_source(&self) -> Option<String> {
+        self.former_id.as_ref().map(|_| self.file_name())
     }
 
     fn place(&self) -> String {

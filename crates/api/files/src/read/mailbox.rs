@@ -2,18 +2,34 @@
 //! `From lay@enron.com Fri Dec  7 13:14:00 2001`.
 //!
 //! Not every program escapes a line of a body that begins with "From ". So such a line begins a message only if
-//! it has the form of an envelope and a header follows it.
+//! it has the form of an envelope, or if the headers after it are those of mail that was delivered. Where it may be
+//! either, the message is not read, since one document must never get the text of another.
 
+use std::collections::VecDeque;
 use std::io::{BufRead, Result};
 
 use super::{mail_date, mime};
 
 const ENVELOPE_START: &[u8] = b"From ";
+/// How many lines after a possible envelope are searched for headers.
+const MAX_HEADER_LINES: usize = 200;
+/// Mail that somebody has pasted into a body hardly ever has these.
+const DELIVERY_HEADERS: [&str; 5] = ["message-id", "received", "return-path", "delivered-to", "mime-version"];
+const VISIBLE_HEADERS: [&str; 5] = ["from", "to", "cc", "date", "subject"];
+
+/// What a line that begins with "From " is.
+enum FromLine {
+    Envelope,
+    Text,
+    Doubtful,
+}
 
 pub struct Mailbox {
     lines: Box<dyn BufRead + Send>,
     /// The next line, which is empty at the end of the file.
     next_line: Vec<u8>,
+    /// The lines that have been read beyond that one.
+    later_lines: VecDeque<Vec<u8>>,
     /// How many lines have begun with "From ".
     from_lines: u64,
     /// Whether the first envelope has a date. If it lacks one, the others may too.
@@ -27,12 +43,20 @@ pub struct Message {
     pub bytes: Vec<u8>,
     /// How many of the bytes go into the id.
     pub id_length: usize,
+    /// The first of its lines that may be the envelope of another message.
+    pub doubtful_line: Option<String>,
 }
 
 impl Mailbox {
     /// The first line is taken for an envelope.
     pub fn new(lines: Box<dyn BufRead + Send>) -> Result<Self> {
-        let mut mailbox = Self { lines, next_line: Vec::new(), from_lines: 1, has_dates: true };
+        let mut mailbox = Self {
+            lines,
+            next_line: Vec::new(),
+            later_lines: VecDeque::new(),
+            from_lines: 1,
+            has_dates: true,
+        };
         mailbox.read_line()?;
         mailbox.has_dates = is_dated(&mailbox.read_line()?);
         Ok(mailbox)
@@ -44,27 +68,75 @@ impl Mailbox {
         }
         let number = self.from_lines;
         let mut bytes = Vec::new();
-        let mut id_length = None;
+        let (mut id_length, mut doubtful_line) = (None, None);
         while !self.next_line.is_empty() {
             let line = self.read_line()?;
             if line.starts_with(ENVELOPE_START) {
                 self.from_lines += 1;
                 id_length.get_or_insert(bytes.len());
-                if self.is_envelope(&line) {
-                    break;
+                match self.judge(&line)? {
+                    FromLine::Envelope => break,
+                    FromLine::Doubtful if doubtful_line.is_none() => {
+                        doubtful_line =
+                            Some(String::from_utf8_lossy(line.trim_ascii()).chars().take(80).collect());
+                    }
+                    _ => {}
                 }
             }
             let quotes = line.iter().take_while(|&&byte| byte == b'>').count();
             let is_escaped = quotes > 0 && line[quotes..].starts_with(ENVELOPE_START);
             bytes.extend(&line[usize::from(is_escaped)..]);
         }
-        Ok(Some(Message { number, id_length: id_length.unwrap_or(bytes.len()), bytes }))
+        Ok(Some(Message { number, id_length: id_length.unwrap_or(bytes.len()), bytes, doubtful_line }))
     }
 
     fn read_line(&mut self) -> Result<Vec<u8>> {
-        let line = std::mem::take(&mut self.next_line);
-        self.lines.read_until(b'\n', &mut self.next_line)?;
-        Ok(line)
+        self.peek(1)?;
+        Ok(std::mem::replace(&mut self.next_line, self.later_lines.pop_front().unwrap_or_default()))
+    }
+
+    /// The line that comes so many after the next.
+    fn peek(&mut self, distance: usize) -> Result<&[u8]> {
+        while self.later_lines.len() < distance {
+            let mut line = Vec::new();
+            self.lines.read_until(b'\n', &mut line)?;
+            self.later_lines.push_back(line);
+        }
+        Ok(distance.checked_sub(1).map_or(&self.next_line, |place| &self.later_lines[place]))
+    }
+
+    fn judge(&mut self, line: &[u8]) -> Result<FromLine> {
+        if self.is_envelope(line) || has_usual_form(line) {
+            return Ok(FromLine::Envelope);
+        }
+        // "From : Ken" is itself a header.
+        if mime::header_name(line).is_some() {
+            return Ok(FromLine::Text);
+        }
+        let names = self.next_headers()?;
+        let count = |wanted: &[&str]| wanted.iter().filter(|name| names.iter().any(|it| it == *name)).count();
+        let is_one_word = !line[ENVELOPE_START.len()..].trim_ascii().contains(&b' ');
+        let may_be_mail = count(&["from"]) > 0 || count(&VISIBLE_HEADERS) > 1;
+        Ok(match may_be_mail {
+            _ if count(&DELIVERY_HEADERS) > 0 => FromLine::Envelope,
+            true if is_one_word && !line.contains(&b':') => FromLine::Envelope,
+            true => FromLine::Doubtful,
+            false => FromLine::Text,
+        })
+    }
+
+    /// The names of the headers with which the next lines begin.
+    fn next_headers(&mut self) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for distance in 0..MAX_HEADER_LINES {
+            let line = self.peek(distance)?;
+            match mime::header_name(line) {
+                Some(name) => names.push(name),
+                None if distance > 0 && (line.starts_with(b" ") || line.starts_with(b"\t")) => {}
+                None => break,
+            }
+        }
+        Ok(names)
     }
 
     fn is_envelope(&self, line: &[u8]) -> bool {
@@ -80,9 +152,10 @@ impl Mailbox {
 /// An attached message may have an envelope too, so one that lies within the first message's parts doesn't count.
 pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
     let mut mailbox = Mailbox::new(lines)?;
-    let Some(first) = mailbox.next_message()?.filter(|_| !mailbox.next_line.is_empty()) else {
-        return Ok(false);
-    };
+    let Some(first) = mailbox.next_message()? else { return Ok(false) };
+    if mailbox.next_line.is_empty() {
+        return Ok(first.doubtful_line.is_some());
+    }
     let Some(end) = mime::Part::parse(&first.bytes).missing_end() else { return Ok(true) };
     while !mailbox.next_line.is_empty() {
         if mailbox.read_line()?.trim_ascii() == end.as_bytes() {
@@ -90,6 +163,18 @@ pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
         }
     }
     Ok(true)
+}
+
+/// Whether a line is a sender and then a date as C's `asctime` writes it, and so an envelope whatever follows.
+fn has_usual_form(line: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(line);
+    let words: Vec<&str> = text.split_whitespace().collect();
+    let [_, _, weekday, month, day, time, _, ..] = words[..] else { return false };
+    ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"].contains(&weekday)
+        && mail_date::month(month).is_some()
+        && day.parse::<u8>().is_ok()
+        && time.contains(':')
+        && words.len() <= 8
 }
 
 /// Whether a line ends in a date with a time, as an envelope does and a sentence hardly ever.

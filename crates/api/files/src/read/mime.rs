@@ -14,6 +14,8 @@ const MAIN_HEADERS: [&str; 8] =
     ["from", "to", "cc", "bcc", "date", "subject", "content-type", "content-transfer-encoding"];
 /// What comes before the first part is left out if it only says, in at most so many bytes, that this is MIME.
 const MAX_NOTICE_BYTES: usize = 400;
+/// The library compares each parameter of a header with all before it.
+pub const MAX_PARAMETERS: usize = 1000;
 
 /// Dates are left as they are written. The library's reader of dates takes three bytes for a zone, so
 /// after `UT` or `Z` it would eat the end of the line, and lose the next header.
@@ -31,6 +33,8 @@ pub struct Part<'a> {
     /// Lines among the headers that belong to none, and all headers after them.
     pub stray_lines: &'a [u8],
     body: &'a [u8],
+    /// If so, the headers of its content are left out.
+    pub has_too_many_parameters: bool,
 }
 
 #[derive(Default)]
@@ -58,9 +62,11 @@ impl<'a> Part<'a> {
     pub fn parse(raw: &'a [u8]) -> Self {
         let raw = raw.strip_prefix("\u{feff}".as_bytes()).unwrap_or(raw);
         let (headers, stray_lines, body) = split_headers(raw);
-        // A blank line within the headers would end them early.
-        let headers: Vec<u8> =
-            lines(headers).filter(|it| !it.trim_ascii().is_empty()).flatten().copied().collect();
+        let content_lines = header_lines(headers).filter(|&(_, is_content)| is_content);
+        let parameters = content_lines.flat_map(|(line, _)| line).filter(|&&byte| byte == b';').count();
+        let has_too_many_parameters = parameters > MAX_PARAMETERS;
+        let kept = header_lines(headers).filter(|&(_, is_content)| !(is_content && has_too_many_parameters));
+        let headers: Vec<u8> = kept.flat_map(|(line, _)| line).copied().collect();
         // The library takes every byte for UTF-8, but old programs write headers in the charset of the body.
         let headers = String::from_utf8(headers).unwrap_or_else(|fault| {
             let parsed = PARSER.parse_headers(fault.as_bytes());
@@ -68,7 +74,7 @@ impl<'a> Part<'a> {
             charset::decode(fault.as_bytes(), label.filter(|it| !it.to_lowercase().starts_with("utf"))).text
         });
         // The library needs at least one header, and a blank line after the last.
-        Self { headers: format!("X:\n{headers}\n\n"), stray_lines, body }
+        Self { headers: format!("X:\n{headers}\n\n"), stray_lines, body, has_too_many_parameters }
     }
 
     pub fn headers(&self) -> Message<'_> {
@@ -122,9 +128,24 @@ pub fn media_type(headers: &Message) -> Option<String> {
 /// The name in lower case, if the line begins a header.
 pub fn header_name(line: &[u8]) -> Option<String> {
     let name = line[..line.iter().position(|&byte| byte == b':')?].trim_ascii_end();
-    let is_name =
-        !name.is_empty() && name.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(byte));
+    // The standard allows any sign in a name, but only private headers use that, and lines of a body would fit too.
+    let is_private = name.starts_with(b"$") || name.get(..2).is_some_and(|it| it.eq_ignore_ascii_case(b"x-"));
+    let fits = |byte: &u8| {
+        byte.is_ascii_alphanumeric() || b"-_.".contains(byte) || (is_private && byte.is_ascii_graphic())
+    };
+    let is_name = !name.is_empty() && name.iter().all(fits);
     is_name.then(|| String::from_utf8_lossy(name).to_lowercase())
+}
+
+/// Each line, and whether it belongs to a header such as Content-Type. A blank line would end the headers early,
+/// so it is left out.
+fn header_lines(headers: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
+    lines(headers).filter(|line| !line.trim_ascii().is_empty()).scan(false, |is_content, line| {
+        if !b" \t".contains(&line[0]) {
+            *is_content = line.trim_ascii().get(..8).is_some_and(|it| it.eq_ignore_ascii_case(b"content-"));
+        }
+        Some((line, *is_content))
+    })
 }
 
 /// Returns the headers, the stray lines and the body. A blank line ends the headers. If another kind of line

@@ -59,6 +59,11 @@ trait Records: Send {
         Vec::new()
     }
 
+    /// The `source` that the last record had if its file was once taken for one message.
+    fn former_source(&self) -> Option<String> {
+        None
+    }
+
     /// Counts the records that are left. That may use them up.
     fn count(&mut self) -> Result<u64> {
         let mut records = 0;
@@ -121,6 +126,8 @@ pub struct MailOrigin {
     pub record: BadRecord,
     /// The ids under which a collection may have it, the likeliest first.
     pub ids: Vec<DocId>,
+    /// The `source` that it had if its file was once taken for one message.
+    pub former_source: Option<String>,
 }
 
 /// The documents of one source, each known to fit the collection.
@@ -169,6 +176,7 @@ impl Reader {
         (self.format == Format::Mail).then(|| MailOrigin {
             record: self.bad_record(Some(id.to_string()), String::new()),
             ids: std::iter::once(id.clone()).chain(self.records.former_ids(id)).collect(),
+            former_source: self.records.former_source(),
         })
     }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use tideline_files::{MailOrigin, Options, Reader, Source};
-use tideline_model::{Change, Digest, Document, Schema, Write};
+use tideline_model::{Change, Digest, DocId, Document, Schema, Write};
 
 use super::totals::Totals;
 use super::written::{Fingerprint, Written};
@@ -43,6 +43,10 @@ pub fn write_of(records: Vec<Record>) -> Write {
 pub struct ImportBatch {
     pub records: Vec<Record>,
     pub end: ImportPosition,
+    /// The ids whose records have changed since an interrupted run wrote them.
+    pub corrected: Vec<DocId>,
+    /// What interrupted runs wrote and has not been passed yet.
+    pub written: Written,
 }
 
 /// Reads an import's files in order, and groups their documents into writes.
@@ -95,24 +99,50 @@ impl Batches {
         let mut records = Vec::new();
         let mut ids = BTreeSet::new();
         let mut bytes = 0;
+        let mut corrected = Vec::new();
         while ids.len() < self.batch_size
             && bytes < BATCH_BYTES
             && let Some(record) = self.take()?
         {
+            let was_written = self.written.has(&record.document.id);
             if !self.written.take(&record.fingerprint) {
+                corrected.extend(was_written.then(|| record.document.id.clone()));
                 bytes += record.document.total_bytes();
                 ids.insert(record.document.id.clone());
                 records.push(record);
             }
         }
-        Ok((!records.is_empty()).then_some(ImportBatch { records, end: self.mark }))
+        let written = self.written.clone();
+        Ok((!records.is_empty()).then_some(ImportBatch { records, end: self.mark, corrected, written }))
     }
 
-    /// Skips ahead until `records` records have been read, or the files end.
-    pub fn skip_to(&mut self, records: u64) -> Result<()> {
-        while self.mark.records < records && self.take()?.is_some() {}
+    /// Skips up to a batch of records, and returns them. There are none once `records` have been read.
+    pub fn skip_towards(&mut self, records: u64) -> Result<Vec<Record>> {
+        let (mut skipped, mut bytes) = (Vec::new(), 0);
+        while self.mark.records < records
+            && skipped.len() < self.batch_size
+            && bytes < BATCH_BYTES
+            && let Some(record) = self.take()?
+        {
+            bytes += record.document.total_bytes();
+            skipped.push(record);
+        }
         self.bar.reset_eta();
-        Ok(())
+        Ok(skipped)
+    }
+
+    /// The records that so many batches from here can hold, whatever their size.
+    pub fn look_batches_ahead(&mut self, batches: usize) -> Result<&[Record]> {
+        for _ in 0..batches {
+            let mut bytes = 0;
+            while bytes < BATCH_BYTES
+                && let Some(record) = self.read()?
+            {
+                bytes += record.document.total_bytes();
+                self.ahead.push_back(record);
+            }
+        }
+        Ok(self.ahead.make_contiguous())
     }
 
     /// The records from here until `records` have been read. They will still be put into batches.

@@ -7,22 +7,27 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
 use tideline_api::{After, ScoreBits, SearchRequest};
 use tideline_files::{MAIL_ID_PREFIX, MailOrigin, Reader};
-use tideline_model::{Document, Score};
+use tideline_model::{DocId, Document, ErrorCode, Score, Snapshot};
 
-use super::Arguments;
 use super::batches::Record;
 use super::totals::Totals;
+use super::{Arguments, LOOKUPS_AT_ONCE};
 use crate::data::Remote;
 
-const LOOKUPS_AT_ONCE: usize = 16;
+/// How many documents of one `source` are searched for a mailbox that was taken for one message.
+const MAX_FORMER_DOCUMENTS: u32 = 100_000;
 const HINT: &str = "import each custodian's mail with its own --set custodian=NAME, \
                     or give the folder that holds all custodians";
+const LEFT_ALONE: &str = "and was left as it is to keep its tags; to read it anew, note the tags of its family, \
+                          delete that and import it again with --bring-back deleted";
 
 /// Reads all the mail before anything is written, and refuses it if one id may stand for two copies. Returns
-/// whether the collection may already have some of its documents.
-pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> Result<bool> {
+/// `None` if the collection has none of its documents.
+pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> Result<Option<KnownMail>> {
+    let known = KnownMail::new(arguments);
     let sources: Vec<_> = arguments.sources()?.into_iter().filter(|source| source.is_mail()).collect();
     let has_mail = !sources.is_empty() && may_have_mail(remote).await;
     let names_custodian = arguments.set.iter().any(|(name, _)| name.to_lowercase().contains("custodian"));
@@ -32,7 +37,7 @@ pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> 
         let mut places = BTreeMap::new();
         for source in &sources {
             let mut reader = Reader::open(source, &arguments.options(), remote.schema.clone())?;
-            let messages = messages(&mut reader)?;
+            let messages = messages(&mut reader, must_be_new.then_some((&known, remote))).await?;
             if must_be_new {
                 refuse_known(remote, &messages)
                     .await
@@ -49,19 +54,29 @@ pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> 
             );
         }
     }
-    Ok(has_mail && may_repeat)
+    Ok((arguments.repeat || (has_mail && may_repeat)).then_some(known))
 }
 
 /// The first valid document of each family. Bad records are left for the import itself to report.
-fn messages(reader: &mut Reader) -> Result<Vec<MailOrigin>> {
+async fn messages(reader: &mut Reader, lookup: Option<(&KnownMail, &Remote)>) -> Result<Vec<MailOrigin>> {
     let mut messages: Vec<MailOrigin> = Vec::new();
     while let Some(record) = reader.next_document()? {
-        let Ok(Document { id, .. }) = record else { continue };
-        if messages.last().is_none_or(|message| !id.as_str().starts_with(message.ids[0].as_str())) {
-            messages.extend(reader.mail_origin(&id));
+        let Ok(document) = record else { continue };
+        if messages.last().is_none_or(|message| family_of(&message.ids[0]) != family_of(&document.id))
+            && let Some(mut origin) = reader.mail_origin(&document.id)
+        {
+            if let Some((known, remote)) = lookup {
+                known.add_former_ids(remote, &mut origin, &document).await?;
+            }
+            messages.push(origin);
         }
     }
     Ok(messages)
+}
+
+/// The id of the message that a document is, or is attached to.
+fn family_of(id: &DocId) -> &str {
+    id.as_str().split('.').next().unwrap_or_default()
 }
 
 /// What the collection has in the place of a message or an attachment.
@@ -96,36 +111,183 @@ async fn may_have_mail(remote: &Remote) -> bool {
     answer.hits.iter().any(|hit| hit.id.as_str().starts_with(MAIL_ID_PREFIX))
 }
 
-/// Leaves out the mail that the collection has, since an upsert would remove its tags.
-pub async fn without_known(
-    remote: &Remote,
-    records: Vec<Record>,
-    totals: &mut Totals,
-) -> Result<Vec<Record>> {
-    let look_up = |record: Record| async move {
-        let held = match &record.mail_origin {
-            Some(origin) => held(remote, origin).await?,
-            None => None,
-        };
-        anyhow::Ok((record, held))
-    };
-    let found: Vec<_> = stream::iter(records).map(look_up).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
-    let mut new = Vec::new();
-    for (record, held) in found {
-        match held.zip(record.mail_origin.clone()) {
-            None => new.push(record),
-            Some((held, _)) if covers(&held, &record.document) => totals.known += 1,
-            Some((held, MailOrigin { record: mut origin, .. })) => {
-                origin.reason = format!(
-                    "{} is in the collection with less of its content, and was left as it is to keep its tags; \
-                     to read it anew, note its tags, delete it and import it again",
-                    held.id
-                );
-                totals.reject_accepted(&held.id, &origin)?;
-            }
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Removal {
+    Deleted,
+    Purged,
+}
+
+/// Compares mail that is imported again with what the collection has, or has had.
+pub struct KnownMail {
+    /// The attributes that `--set` names.
+    constants: Vec<String>,
+    is_declared_repeat: bool,
+    brings_back: Vec<Removal>,
+    /// The last family of which the collection has an attachment that differs from the one read.
+    doubtful_family: String,
+}
+
+impl KnownMail {
+    fn new(arguments: &Arguments) -> Self {
+        Self {
+            constants: arguments.set.iter().map(|(name, _)| name.clone()).collect(),
+            is_declared_repeat: arguments.repeat,
+            brings_back: arguments.bring_back.clone(),
+            doubtful_family: String::new(),
         }
     }
-    Ok(new)
+
+    /// Leaves out the mail that the collection has, since an upsert would remove its tags, and the mail that was
+    /// removed from it on purpose.
+    pub async fn leave_out(
+        &mut self,
+        remote: &Remote,
+        records: Vec<Record>,
+        totals: &mut Totals,
+    ) -> Result<Vec<Record>> {
+        let lookups = stream::iter(records).map(|record| self.look_up(remote, record));
+        let found: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        let missing = found.iter().filter(|(_, held)| held.is_none());
+        let origins = missing.filter_map(|(record, _)| record.mail_origin.as_ref());
+        let removed = self.removed(remote, origins.flat_map(ids_with_family).collect()).await?;
+        let mut new = Vec::new();
+        for (record, held) in found {
+            let id = &record.document.id;
+            let Some(mut origin) = record.mail_origin.clone() else {
+                new.push(record);
+                continue;
+            };
+            origin.record.reason = match held {
+                Some(held) if covers(&held, &record.document) => {
+                    totals.known += 1;
+                    continue;
+                }
+                Some(held) => {
+                    if family_of(&held.id) != held.id.as_str() {
+                        self.doubtful_family = family_of(id).to_owned();
+                    }
+                    format!("{} is in the collection with less of its content, {LEFT_ALONE}", held.id)
+                }
+                None if ids_with_family(&origin).any(|id| removed.contains(&id)) => {
+                    "it or its message was deleted or purged from the collection; see --bring-back".into()
+                }
+                None if family_of(id) == self.doubtful_family => {
+                    format!("it may be in the collection under another number, {LEFT_ALONE}")
+                }
+                None => {
+                    new.push(record);
+                    continue;
+                }
+            };
+            totals.reject_accepted(id, &origin.record)?;
+        }
+        Ok(new)
+    }
+
+    async fn look_up(&self, remote: &Remote, mut record: Record) -> Result<(Record, Option<Document>)> {
+        let Some(origin) = &mut record.mail_origin else { return Ok((record, None)) };
+        if let Some(held) = held(remote, origin).await? {
+            return Ok((record, Some(held)));
+        }
+        let has_more_ids = self.add_former_ids(remote, origin, &record.document).await?;
+        let held = if has_more_ids { held(remote, origin).await? } else { None };
+        Ok((record, held))
+    }
+
+    /// A mailbox that was once taken for one message got its id from the bytes that it had then. If it has
+    /// changed since, only its `source` leads to that id. Returns whether one was found.
+    async fn add_former_ids(
+        &self,
+        remote: &Remote,
+        origin: &mut MailOrigin,
+        read: &Document,
+    ) -> Result<bool> {
+        let source = origin.former_source.as_ref().filter(|_| read.attributes.contains_key("source"));
+        let Some(source) = source else { return Ok(false) };
+        let filter = Some(serde_json::from_value(json!({"eq": {"source": source}}))?);
+        let scope = remote.schema.cluster_by.as_ref().and_then(|name| read.attributes.get(name));
+        let scope = scope.cloned().map(Into::into);
+        let request = SearchRequest { k: Some(MAX_FORMER_DOCUMENTS), filter, scope, ..Default::default() };
+        let hits = remote.search(&request).await?.hits;
+        for hit in hits.iter().filter(|hit| family_of(&hit.id) == hit.id.as_str()) {
+            if remote.document(&hit.id, None).await?.is_some_and(|held| self.is_same_copy(&held, read)) {
+                let number = &read.id.as_str()[family_of(&read.id).len()..];
+                origin.ids.extend([format!("{}{number}", hit.id).as_str().into(), hit.id.clone()]);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether two documents of one `source` have the same custodian and thread. Mail without a Message-ID has
+    /// its family's id for a thread.
+    fn is_same_copy(&self, held: &Document, read: &Document) -> bool {
+        let thread = |it: &Document| {
+            it.attributes.get("thread").filter(|&thread| Some(thread) != it.attributes.get("family")).cloned()
+        };
+        let custodians = held.attributes.keys().filter(|name| name.to_lowercase().contains("custodian"));
+        let is_same = |name: &String| held.attributes.get(name) == read.attributes.get(name);
+        thread(held) == thread(read) && custodians.chain(&self.constants).all(is_same)
+    }
+
+    /// Those of the ids that had a document once, and have none now, unless they are to be brought back.
+    async fn removed(&self, remote: &Remote, ids: BTreeSet<DocId>) -> Result<BTreeSet<DocId>> {
+        let mut removed = BTreeSet::new();
+        let ids = Vec::from_iter(ids);
+        let mut groups = Vec::from_iter(Some(&ids[..]).filter(|ids| !ids.is_empty()));
+        while let Some(group) = groups.pop() {
+            let ask =
+                |node: tideline_client::Client| async move { node.preview_purge(&remote.name, group).await };
+            let preview = match remote.nodes.with_retries(ask).await {
+                Err(failure) if failure.code() == Some(ErrorCode::Forbidden) => {
+                    return self.refuse_in_doubt(remote).await.map(|()| removed);
+                }
+                preview => preview?,
+            };
+            match group {
+                _ if preview.documents == 0 => {}
+                [id] => {
+                    let last = preview.unsearchable.last().filter(|range| range.last.is_some());
+                    if let Some(range) = last
+                        && !self.brings_back.contains(&removal(remote, id, range.first).await?)
+                    {
+                        removed.insert(id.clone());
+                    }
+                }
+                _ => groups.extend(group.chunks(group.len().div_ceil(2))),
+            }
+        }
+        Ok(removed)
+    }
+
+    /// Only an admin key may ask what a collection has had. Others must still be able to add a new custodian.
+    async fn refuse_in_doubt(&self, remote: &Remote) -> Result<()> {
+        let collection = remote.nodes.with_retries(|node| async move { node.collection(&remote.name).await });
+        let has_purges = collection.await?.last_purge.0 > 0;
+        let doubts = [(Removal::Deleted, self.is_declared_repeat), (Removal::Purged, has_purges)];
+        if doubts.iter().any(|(removal, is_possible)| *is_possible && !self.brings_back.contains(removal)) {
+            bail!(
+                "this key can't tell whether mail that {} lacks was removed from it; \
+                 use an admin key, or give --bring-back {} to add it in any case",
+                remote.name,
+                if has_purges { "deleted,purged" } else { "deleted" }
+            );
+        }
+        Ok(())
+    }
+}
+
+/// How a document went that the snapshot had.
+async fn removal(remote: &Remote, id: &DocId, snapshot: Snapshot) -> Result<Removal> {
+    match remote.document(id, Some(snapshot)).await {
+        Err(failure) if failure.code() == Some(ErrorCode::SnapshotPurged) => Ok(Removal::Purged),
+        found => Ok(found.map(|_| Removal::Deleted)?),
+    }
+}
+
+/// Every id that a document or its message may have had.
+fn ids_with_family(origin: &MailOrigin) -> impl Iterator<Item = DocId> {
+    origin.ids.iter().cloned().chain([family_of(&origin.ids[0]).into()])
 }
 
 /// An older version lost words and attachments of some messages, and that must not pass for a mere repeat.

@@ -17,20 +17,24 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use tideline_api::SearchRequest;
 use tideline_files::{DateOrder, Fields, Options, Source};
 use tideline_model::{Digest, DocId, Snapshot};
 use tokio::task::JoinHandle;
 
 use self::batches::{Batches, ImportBatch, ImportPosition, write_of};
 use self::embed::embed_and_write;
+use self::known_mail::{KnownMail, Removal};
 use self::progress::ProgressFile;
 use self::rejects::Rejects;
 use self::totals::Totals;
+use self::written::Written;
 use super::Remote;
 use crate::connection::ConnectionArguments;
 use crate::table::print_json;
 
 const WRITES_IN_FLIGHT: usize = 4;
+const LOOKUPS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,6 +63,9 @@ pub struct Arguments {
     /// it lacks
     #[arg(long)]
     repeat: bool,
+    /// When mail is imported again, also add what has been removed from the collection in this way
+    #[arg(long, value_name = "HOW", value_delimiter = ',')]
+    bring_back: Vec<Removal>,
     /// Put a field into an attribute of another name, such as BEGATTACH=family
     #[arg(long, value_name = "FIELD=ATTRIBUTE", value_parser = pair)]
     rename: Vec<(String, String)>,
@@ -117,16 +124,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let remote = Arc::new(schema::open_or_create(&arguments).await?);
     let input = arguments.input_digest();
     let mut progress = ProgressFile::open(arguments.progress_path(), input)?;
-    let is_repeat = known_mail::check(&arguments, &remote, progress.continues(input)).await?;
+    let mut known_mail = known_mail::check(&arguments, &remote, progress.continues(input)).await?;
     let mut batches = arguments.batches(&remote)?;
     let mut skipped = 0;
     let mut snapshot = None;
     if arguments.check {
         while batches.next()?.is_some() {}
     } else {
-        progress.resume(&remote, &mut batches).await?;
+        if progress.is_new() && arguments.sources()?.iter().any(|source| !source.is_mail()) {
+            warn_of_replacing(&remote).await;
+        }
+        progress.resume(&remote, &mut batches, known_mail.as_mut()).await?;
         skipped = batches.mark().records;
-        let mut import = Import { remote, progress, is_repeat, in_flight: VecDeque::new() };
+        let mut import = Import { remote, progress, known_mail, in_flight: VecDeque::new() };
         import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
         snapshot = Some(import.progress.finish()?);
     }
@@ -145,6 +155,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         None => println!("Read {}. Nothing was written", totals.describe()),
     }
     Ok(())
+}
+
+/// A key that may not list is warned in any case.
+async fn warn_of_replacing(remote: &Remote) {
+    let listing = remote.search(&SearchRequest { k: Some(1), ..Default::default() }).await;
+    if !listing.is_ok_and(|answer| answer.hits.is_empty()) {
+        eprintln!(
+            "A record whose id is in {} already replaces that document, and removes its tags",
+            remote.name
+        );
+    }
 }
 
 fn pair(argument: &str) -> Result<(String, String)> {
@@ -218,8 +239,8 @@ impl Arguments {
 struct Import {
     remote: Arc<Remote>,
     progress: ProgressFile,
-    /// Whether the collection may have some of the mail already.
-    is_repeat: bool,
+    /// Present if the collection may have some of the mail already.
+    known_mail: Option<KnownMail>,
     /// The writes that have not been acknowledged yet, oldest first.
     in_flight: VecDeque<Sent>,
 }
@@ -227,6 +248,7 @@ struct Import {
 struct Sent {
     ids: BTreeSet<DocId>,
     end: ImportPosition,
+    written: Written,
     outcome: JoinHandle<tideline_client::Result<Snapshot>>,
 }
 
@@ -237,10 +259,13 @@ impl Import {
         let outcome = loop {
             match batches.next() {
                 Ok(Some(mut batch)) => {
-                    if self.is_repeat {
+                    if let Some(known_mail) = &mut self.known_mail {
                         let totals = &mut batches.totals;
-                        batch.records =
-                            known_mail::without_known(&self.remote, batch.records, totals).await?;
+                        let rejected = totals.rejected;
+                        batch.records = known_mail.leave_out(&self.remote, batch.records, totals).await?;
+                        if totals.rejected > rejected {
+                            self.progress.note_mail_set_aside();
+                        }
                     }
                     self.send(batch).await?
                 }
@@ -266,17 +291,18 @@ impl Import {
             self.settle_oldest().await?;
         }
         let remote = self.remote.clone();
-        let key = self.progress.begin(&batch, ids.len())?;
-        let ImportBatch { records, end } = batch;
+        let key = self.progress.begin(&batch)?;
+        let ImportBatch { records, end, written, .. } = batch;
         let outcome = tokio::spawn(async move { embed_and_write(&remote, write_of(records), &key).await });
-        self.in_flight.push_back(Sent { ids, end, outcome });
+        self.in_flight.push_back(Sent { ids, end, written, outcome });
         Ok(())
     }
 
     async fn settle_oldest(&mut self) -> Result<()> {
-        let Sent { mut ids, end, outcome } = self.in_flight.pop_front().expect("a write is in flight");
+        let Sent { mut ids, end, written, outcome } =
+            self.in_flight.pop_front().expect("a write is in flight");
         let snapshot =
             outcome.await?.with_context(|| format!("the write that ends at record {}", end.records))?;
-        self.progress.advance(end, ids.pop_first().expect("no batch is empty"), snapshot)
+        self.progress.advance(end, written, ids.pop_first().expect("no batch is empty"), snapshot)
     }
 }

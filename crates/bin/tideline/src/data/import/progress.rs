@@ -12,8 +12,11 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, DocId, Snapshot};
 
+use super::WRITES_IN_FLIGHT;
 use super::batches::{Batches, ImportBatch, ImportPosition};
-use super::unsettled::UnsettledWrite;
+use super::known_mail::KnownMail;
+use super::unsettled::{UnsettledWrite, find_unlisted};
+use super::written::Written;
 use crate::data::Remote;
 
 /// The file that records how far an import has come, so that it can resume.
@@ -41,6 +44,15 @@ struct SavedProgress {
     /// A hash of the full paths of the input.
     #[serde(default)]
     input: Digest,
+    /// What earlier runs are known to have written beyond `done`. It may lie anywhere in the input by now.
+    #[serde(default)]
+    written: Written,
+    /// A hash of the filter of the API key that sent the unsettled writes. Older versions saved none.
+    #[serde(default)]
+    key_filter: Option<Digest>,
+    /// Whether mail was set aside because of what the collection has.
+    #[serde(default)]
+    has_set_mail_aside: bool,
 }
 
 impl ProgressFile {
@@ -61,23 +73,62 @@ impl ProgressFile {
     }
 
     /// Advances `batches` past what an earlier run imported.
-    pub async fn resume(&mut self, remote: &Remote, batches: &mut Batches) -> Result<()> {
-        self.note.check(remote, batches).await.with_context(|| cant_resume(&self.path))?;
-        let end = self.note.unsettled.iter().map(|write| write.end).max().unwrap_or(0);
-        for write in &self.note.unsettled {
-            let written = write.settle(remote, batches.look_ahead(end)?).await;
-            batches.written.extend(written.context("can't settle a write that the last run began")?);
+    pub async fn resume(
+        &mut self,
+        remote: &Remote,
+        batches: &mut Batches,
+        known_mail: Option<&mut KnownMail>,
+    ) -> Result<()> {
+        self.note.check(remote, batches, known_mail).await.with_context(|| cant_resume(&self.path))?;
+        let key_filter = key_filter(remote).await?;
+        if self.is_saved {
+            let settled = self.settle(remote, batches, key_filter).await;
+            settled.context("can't settle a write that the last run began")?;
         }
+        self.note.key_filter = Some(key_filter);
         self.start = remote.snapshot().await?;
+        self.find_witness(remote).await?;
+        batches.written = self.note.written.clone();
         Ok(())
     }
 
-    /// Notes on disk that a batch of so many documents is about to be sent, and returns its idempotency key.
-    pub fn begin(&mut self, batch: &ImportBatch, documents: usize) -> Result<String> {
-        let key = format!("import-{:016x}-{documents}-{}", self.note.run, batch.end.digest);
+    async fn settle(&mut self, remote: &Remote, batches: &mut Batches, key_filter: Digest) -> Result<()> {
+        let Some(earlier_filter) = self.note.key_filter else {
+            let ahead = batches.look_batches_ahead(WRITES_IN_FLIGHT)?;
+            self.note.written.extend(find_unlisted(remote, ahead, self.snapshot()).await?);
+            return Ok(());
+        };
+        let end = self.note.unsettled.iter().map(|write| write.end).max().unwrap_or(0);
+        for write in std::mem::take(&mut self.note.unsettled) {
+            if write.settle(remote, batches.look_ahead(end)?, earlier_filter == key_filter).await? {
+                write.corrected.iter().for_each(|id| self.note.written.forget(id));
+                self.note.written.extend(write.records);
+            }
+        }
+        Ok(())
+    }
+
+    /// If no write has been acknowledged, one of those that were settled has to identify the collection.
+    async fn find_witness(&mut self, remote: &Remote) -> Result<()> {
+        for id in self.note.written.ids() {
+            if self.note.last_written.is_none() && remote.document(id, Some(self.start)).await?.is_some() {
+                self.note.last_written = Some((id.clone(), self.start));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn note_mail_set_aside(&mut self) {
+        self.note.has_set_mail_aside = true;
+    }
+
+    /// Notes on disk that a batch is about to be sent, and returns its idempotency key.
+    pub fn begin(&mut self, batch: &ImportBatch) -> Result<String> {
+        let key = format!("import-{:016x}-{:016x}", self.note.run, rand::random::<u64>());
         self.note.unsettled.push(UnsettledWrite {
             key: key.clone(),
             records: batch.records.iter().map(|record| record.fingerprint.clone()).collect(),
+            corrected: batch.corrected.clone(),
             end: batch.end.records,
             before: self.latest(),
             sent_at: SystemTime::now(),
@@ -86,12 +137,24 @@ impl ProgressFile {
         Ok(key)
     }
 
-    pub fn advance(&mut self, done: ImportPosition, id: DocId, snapshot: Snapshot) -> Result<()> {
+    pub fn advance(
+        &mut self,
+        done: ImportPosition,
+        written: Written,
+        id: DocId,
+        snapshot: Snapshot,
+    ) -> Result<()> {
         let highest = self.snapshot().map_or(snapshot, |earlier| earlier.max(snapshot));
         self.note.done = done;
+        self.note.written = written;
         self.note.unsettled.retain(|write| write.end > done.records);
         self.note.last_written = Some((id, highest));
         self.save()
+    }
+
+    /// Whether there is no earlier run to go on from.
+    pub fn is_new(&self) -> bool {
+        !self.is_saved
     }
 
     pub fn explain(&self) {
@@ -132,12 +195,22 @@ impl ProgressFile {
     }
 }
 
+async fn key_filter(remote: &Remote) -> Result<Digest> {
+    let key = remote.nodes.with_retries(|node| async move { node.whoami().await }).await?;
+    Ok(Digest::of(&serde_json::to_vec(&(key.filter, key.scopes))?))
+}
+
 fn cant_resume(path: &Path) -> String {
     format!("can't resume; delete {} to import it all again", path.display())
 }
 
 impl SavedProgress {
-    async fn check(&self, remote: &Remote, batches: &mut Batches) -> Result<()> {
+    async fn check(
+        &self,
+        remote: &Remote,
+        batches: &mut Batches,
+        mut known_mail: Option<&mut KnownMail>,
+    ) -> Result<()> {
         let Some((id, snapshot)) = &self.last_written else { return Ok(()) };
         let read = |node: tideline_client::Client| async move {
             node.document(&remote.name, id, Some(*snapshot)).await
@@ -146,7 +219,14 @@ impl SavedProgress {
             bail!("{} doesn't show what the last run wrote: {failure}", remote.name);
         }
         eprintln!("Resuming after record {}", self.done.records);
-        batches.skip_to(self.done.records)?;
+        while let skipped = batches.skip_towards(self.done.records)?
+            && !skipped.is_empty()
+        {
+            // The list of bad records has been begun anew, so what was set aside has to be found again.
+            if let Some(known_mail) = known_mail.as_mut().filter(|_| self.has_set_mail_aside) {
+                known_mail.leave_out(remote, skipped, &mut batches.totals).await?;
+            }
+        }
         ensure!(batches.mark() == self.done, "the first {} records have changed", self.done.records);
         Ok(())
     }
