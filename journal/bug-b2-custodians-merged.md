@@ -12,7 +12,8 @@ the write would be lost. Python's `upload` makes no ids, so it doesn't have the 
 
 **Second reading.** A repeat brought back deleted and purged mail. It now asks the preview of a purge which ids had a
 document, and sets those aside unless `--bring-back` is given. A key that may not ask is refused if it gives `--repeat` or
-the collection has had a purge. It is let through with `--set custodian=` alone, or it could add no second custodian. Also,
+the collection has had a purge. With `--set custodian=` alone it is let through until it meets mail that is there, or it could
+add no second custodian. Also,
 an attachment that an older version had numbered otherwise was doubled, and a resume forgot the mail that had been set aside.
 
 **Test.** The tests of mail in `tests/test_import_keeps_tags.py` and `tests/test_import_again.py`.

@@ -155,6 +155,10 @@ def test_a_key_that_only_writes_can_add_another_custodian(cluster, mail):  # noq
     cluster.run("import", mail.name, "lay/Inbox", "--create", "--set=custodian=lay")
     cluster.run("import", mail.name, "skilling/Inbox", "--set=custodian=skilling", new_key(cluster))
     assert len(texts(mail)) == 2
+    Path("lay/Inbox/Lunch.eml").write_text(MESSAGE)
+    again = ["import", mail.name, "lay/Inbox", "--set=custodian=lay", new_key(cluster)]
+    assert "--bring-back deleted" in cluster.refuse(*again)
+    cluster.run(*again, "--bring-back=deleted")
 
 
 @pytest.mark.parametrize("header", ["", "Message-ID: <1@x>\n"])
@@ -237,6 +241,6 @@ def test_a_tag_with_countless_attributes_is_broken_off_and_marked(cluster, mail)
 
 
 def test_a_header_with_countless_parameters_is_refused(cluster, mail):  # noqa: F811
-    parameters = b"".join(b";\n n%d*1=a" % number for number in range(2000))
-    Path("in.eml").write_bytes(HEADERS + b"Content-Type: text/plain" + parameters + b"\n\nHello")
-    assert "over 1000 parameters" in cluster.refuse("import", mail.name, "in.eml", "--create")
+    parameters = b"".join(b"\n n%d*1=a" % number for number in range(6000))
+    Path("in.eml").write_bytes(HEADERS + b"Content-Type: text/plain;" + parameters + b"\n\nHello")
+    assert "too many parameters" in cluster.refuse("import", mail.name, "in.eml", "--create")

@@ -105,11 +105,7 @@ impl Family {
 
     fn add_part(&mut self, part: &Part, position: Position, body: &mut Body) -> Result<()> {
         self.check_size()?;
-        ensure!(
-            !part.has_too_many_parameters,
-            "a part's headers have over {} parameters",
-            mime::MAX_PARAMETERS
-        );
+        ensure!(!part.has_too_many_parameters, "a part's headers have too many parameters");
         let headers = part.headers();
         let media_type = mime::media_type(&headers);
         let default_type = if position.parent == "digest" { "message/rfc822" } else { "text/plain" };

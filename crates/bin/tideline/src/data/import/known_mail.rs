@@ -121,7 +121,8 @@ pub enum Removal {
 pub struct KnownMail {
     /// The attributes that `--set` names.
     constants: Vec<String>,
-    is_declared_repeat: bool,
+    /// Whether the user has said so, or the collection has turned out to have some of this mail.
+    is_repeat: bool,
     brings_back: Vec<Removal>,
     /// The last family of which the collection has an attachment that differs from the one read.
     doubtful_family: String,
@@ -131,7 +132,7 @@ impl KnownMail {
     fn new(arguments: &Arguments) -> Self {
         Self {
             constants: arguments.set.iter().map(|(name, _)| name.clone()).collect(),
-            is_declared_repeat: arguments.repeat,
+            is_repeat: arguments.repeat,
             brings_back: arguments.bring_back.clone(),
             doubtful_family: String::new(),
         }
@@ -147,6 +148,7 @@ impl KnownMail {
     ) -> Result<Vec<Record>> {
         let lookups = stream::iter(records).map(|record| self.look_up(remote, record));
         let found: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        self.is_repeat |= found.iter().any(|(_, held)| held.is_some());
         let missing = found.iter().filter(|(_, held)| held.is_none());
         let origins = missing.filter_map(|(record, _)| record.mail_origin.as_ref());
         let removed = self.removed(remote, origins.flat_map(ids_with_family).collect()).await?;
@@ -264,7 +266,7 @@ impl KnownMail {
     async fn refuse_in_doubt(&self, remote: &Remote) -> Result<()> {
         let collection = remote.nodes.with_retries(|node| async move { node.collection(&remote.name).await });
         let has_purges = collection.await?.last_purge.0 > 0;
-        let doubts = [(Removal::Deleted, self.is_declared_repeat), (Removal::Purged, has_purges)];
+        let doubts = [(Removal::Deleted, self.is_repeat), (Removal::Purged, has_purges)];
         if doubts.iter().any(|(removal, is_possible)| *is_possible && !self.brings_back.contains(removal)) {
             bail!(
                 "this key can't tell whether mail that {} lacks was removed from it; \
