@@ -14,7 +14,7 @@ const MAIN_HEADERS: [&str; 8] =
     ["from", "to", "cc", "bcc", "date", "subject", "content-type", "content-transfer-encoding"];
 /// What comes before the first part is left out if it only says, in at most so many bytes, that this is MIME.
 const MAX_NOTICE_BYTES: usize = 400;
-/// The library compares each parameter of a header with all before it. So this limits their `;` and `=`.
+/// The library compares each parameter of a header with all before it. So this limits their `=` signs.
 const MAX_PARAMETER_SIGNS: usize = 5000;
 
 /// Dates are left as they are written. The library's reader of dates takes three bytes for a zone, so
@@ -63,7 +63,7 @@ impl<'a> Part<'a> {
         let raw = raw.strip_prefix("\u{feff}".as_bytes()).unwrap_or(raw);
         let (headers, stray_lines, body) = split_headers(raw);
         let content_lines = header_lines(headers).filter(|&(_, is_content)| is_content);
-        let signs = content_lines.flat_map(|(line, _)| line).filter(|byte| b";=".contains(byte)).count();
+        let signs = content_lines.flat_map(|(line, _)| line).filter(|&&byte| byte == b'=').count();
         let has_too_many_parameters = signs > MAX_PARAMETER_SIGNS;
         let kept = header_lines(headers).filter(|&(_, is_content)| !(is_content && has_too_many_parameters));
         let headers: Vec<u8> = kept.flat_map(|(line, _)| line).copied().collect();
