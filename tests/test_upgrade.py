@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import tideline
 from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually, requests_that_must_not_fail
 
 NO_HISTORY = 3
@@ -73,6 +74,15 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
 
             # Until the last node is upgraded, nothing that the others do closes the way back.
             cases.patch(filter={"eq": {"custodian": "c0"}}, set={"privileged": True})
+            with pytest.raises(
+                tideline.Conflict, match="needs cluster version 4: first upgrade or remove n3"
+            ):
+                cluster.client(cluster.urls[0]).collection("cases").search(
+                    filter={"like": {"custodian": "c＊"}}
+                )
+            spread.raise_replicas(1)
+            with pytest.raises(tideline.InvalidRequest):
+                spread.raise_replicas(4)
             assert status(cluster)["version"] == 2
             for program in [previous, PROGRAM]:
                 for index in range(2):
@@ -108,6 +118,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         answer = cases.search(text="price")
         cases.raise_replicas(3)
         eventually("the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"]))
+        assert status(cluster)["version"] == 4
         # With small thresholds, these push the new commands out of the log and into its snapshot.
         for number in range(200):
             cases.write([{"id": f"later-{number}"}])
