@@ -14,6 +14,7 @@ tests:
       - {series: 'tideline_errors_total{route="/readyz", code="no_quorum"}', values: 0+50x40}
       - {series: 'tideline_request_duration_seconds_count{route="/v1/rerun"}', values: 0+100x40}
       - {series: tideline_disk_free_bytes, values: 9000000000x40}
+      - {series: tideline_audit_room_bytes, values: 9000000000x40}
       - {series: tideline_memory_used_bytes, values: 60x40}
       - {series: tideline_memory_limit_bytes, values: 100x40}
       - {series: 'tideline_background_failures_total{code="disk_full"}', values: 3x40}
@@ -46,6 +47,7 @@ tests:
       - series: 'tideline_request_duration_seconds_bucket{route="/v1/collections/{name}/search", le="+Inf"}'
         values: 0+100x40
       - {series: tideline_disk_free_bytes, values: 9000000000-100000000x40}
+      - {series: tideline_audit_room_bytes, values: 9000000000-100000000x40}
       - {series: tideline_memory_used_bytes, values: 70x40}
       - {series: tideline_memory_limit_bytes, values: 100x40}
       - {series: 'tideline_background_failures_total{code="disk_full"}', values: 0+60x40}
@@ -60,4 +62,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]

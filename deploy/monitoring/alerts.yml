@@ -64,6 +64,12 @@ groups:
         labels: {severity: warning, runbook: a-full-disk}
         annotations: {summary: "{{ $labels.instance }} will have under 1 GiB of disk left within six hours"}
 
+      - alert: TidelineAuditFilling
+        expr: predict_linear(tideline_audit_room_bytes[1h], 6 * 3600) < 2^24
+        for: 10m
+        labels: {severity: warning, runbook: a-full-disk}
+        annotations: {summary: "{{ $labels.instance }} will have no room for its audit log within six hours"}
+
       - alert: TidelineMemoryFilling
         expr: tideline_memory_used_bytes / tideline_memory_limit_bytes > 0.65
         for: 10m

@@ -100,7 +100,7 @@ pub async fn serve(
         writes: tasks.clone(),
     });
     tokio::select! {
-        never = listener.serve(routes::router(app.clone()), &tasks, &stopping, &env.failures) => never,
+        never = listener.serve(routes::router(app.clone()), &tasks, &stopping, &env.failures, &env.memory) => never,
         never = app.key_history.keep_up(&app.node) => never,
         () = stop => drop(listener),
     }

@@ -18,6 +18,8 @@ use tideline_replication::ReplicaPhase;
 use tideline_runtime::Maps;
 use tideline_scheduler::{Demand, RequestContext};
 
+use crate::audit::AuditLog;
+
 const LATENCY_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
 
@@ -85,7 +87,7 @@ impl Metrics {
         }
     }
 
-    pub fn render(&self, node: &Node) -> String {
+    pub fn render(&self, node: &Node, audit: Option<&AuditLog>) -> String {
         let mut scrape = Scrape(self.registry.gather());
         scrape.process();
         scrape.searches(node);
@@ -93,6 +95,9 @@ impl Metrics {
         scrape.replicas(node);
         scrape.resources(node);
         scrape.failures(node);
+        if let Some(Ok(bytes)) = audit.map(AuditLog::room_bytes) {
+            scrape.put("tideline_audit_room_bytes", bytes, "How much more the audit log may grow");
+        }
         TextEncoder.encode_to_string(&scrape.0).expect("every family has a name and a sample")
     }
 }

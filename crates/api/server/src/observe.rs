@@ -88,11 +88,13 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
             Some(_) => {}
         }
     }
-    if let Some(context) = response.extensions().get::<Arc<RequestContext>>() {
+    // Only a request whose caller has been identified gets a context.
+    let context = response.extensions().get::<Arc<RequestContext>>();
+    if let Some(context) = context {
         app.metrics.count_phases(context);
         span.in_scope(|| app.slow_log.note(began.elapsed(), context));
     }
-    span.in_scope(|| log(route, began, error));
+    span.in_scope(|| log(route, began, error, context.is_none()));
     response.headers_mut().insert(REQUEST_ID, id.try_into().expect("it came from a header, or is hex"));
     response
 }
@@ -109,13 +111,14 @@ fn is_server_failure(code: ErrorCode) -> bool {
     code.is_retryable() || code == ErrorCode::CorruptData
 }
 
-fn log(route: &str, began: Instant, error: Option<&Error>) {
+fn log(route: &str, began: Instant, error: Option<&Error>, is_stranger: bool) {
     let ms = began.elapsed().as_millis() as u64;
     let Some(Error { code, message, .. }) = error else { return tracing::debug!(ms, "served") };
     let name = code_name(*code);
     // These are logged only at debug level: callers without a key must not be able to fill the
     // disk, and shedding load must be cheap.
-    if !route.starts_with("/v1/") || matches!(code, ErrorCode::Unauthorized | ErrorCode::Overloaded) {
+    let is_cheap = matches!(code, ErrorCode::Unauthorized | ErrorCode::Overloaded);
+    if is_stranger || is_cheap || !route.starts_with("/v1/") {
         tracing::debug!(ms, code = name, "refused");
     } else if is_server_failure(*code) {
         tracing::warn!(ms, code = name, cause = Secret::redact(message), "refused");

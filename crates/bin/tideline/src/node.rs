@@ -63,7 +63,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
         settings: tuning.settings(),
     };
     let node = Node::start(env, network.clone(), config);
-    network.serve(node.clone())?;
+    network.serve(node.clone(), node.env.memory.limit_bytes())?;
     tideline_server::serve(http, name, node, models, stop).await;
     Ok(())
 }

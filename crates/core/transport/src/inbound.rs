@@ -6,14 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::channel::mpsc;
 use futures::stream::{BoxStream, StreamExt};
+use rustix::process::{Resource, getrlimit};
 use tideline_model::NodeId;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::links::Links;
+use crate::lobby::Lobby;
 use crate::proto::peer_server::{Peer, PeerServer};
 use crate::proto::{Batch, CallRequest, Reply};
 use crate::tls::{self, Credentials};
@@ -25,24 +31,32 @@ use crate::{
 /// This only frees the connections of peers that have vanished. Callers notice silence much sooner, by their own pings.
 const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Accepting fails when the process has no file descriptor left. Without a pause, tonic would try again at
-/// once and take a whole core.
+/// Accepting fails when the process has no file descriptor left. Without a pause, trying again would take a
+/// whole core.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+/// The most that an unfinished handshake holds.
+const HANDSHAKE_BYTES: u64 = 96 << 10;
+/// Unfinished handshakes may take these fractions of the memory limit and of the file descriptors.
+const MEMORY_DIVISOR: u64 = 32;
+const DESCRIPTORS_DIVISOR: u64 = 8;
+const MOST_HANDSHAKES: u64 = 4096;
 
 /// Starts the gRPC server for peers, on a task of its own.
-pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: Inbound) -> io::Result<()> {
+pub(crate) fn listen(
+    listener: TcpListener,
+    credentials: &Credentials,
+    inbound: Inbound,
+    memory_limit_bytes: u64,
+) -> io::Result<()> {
     let service = PeerServer::new(inbound).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE));
-    let incoming = incoming.then(|accepted| async {
-        if let Err(error) = &accepted {
-            tracing::warn!(%error, "can't accept a connection from a peer");
-            tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
-        }
-        accepted
-    });
+    let tls = Arc::new(credentials.as_server().map_err(io::Error::other)?).into();
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let handshakes = (descriptors / DESCRIPTORS_DIVISOR).min(MOST_HANDSHAKES);
+    let lobby = Lobby::new((memory_limit_bytes / MEMORY_DIVISOR).min(handshakes * HANDSHAKE_BYTES));
+    let (proven, incoming) = mpsc::unbounded();
+    tokio::spawn(keep_accepting(listener, tls, lobby, proven));
+    let incoming = incoming.map(io::Result::Ok);
     let server = Server::builder()
-        .tls_config(credentials.as_server().timeout(HANDSHAKE_TIMEOUT))
-        .map_err(io::Error::other)?
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(HTTP2_FRAME_BYTES)
@@ -54,6 +68,43 @@ pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: 
         panic!("the peer port stopped listening: {ended:?}");
     });
     Ok(())
+}
+
+/// Accepts connections, and passes on those that have shown a certificate of the cluster.
+async fn keep_accepting(
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    lobby: Arc<Lobby>,
+    proven: mpsc::UnboundedSender<TlsStream<TcpStream>>,
+) {
+    let mut incoming =
+        TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE));
+    while let Some(accepted) = incoming.next().await {
+        let stream = match accepted {
+            Ok(stream) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a connection from a peer");
+                sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                continue;
+            }
+        };
+        let Ok(from) = stream.peer_addr() else { continue };
+        let seat = lobby.enter(from.ip(), HANDSHAKE_BYTES);
+        let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream));
+        let proven = proven.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = seat.evicted() => {}
+                ended = handshake => match ended.unwrap_or_else(|late| Err(late.into())) {
+                    Ok(stream) => _ = proven.unbounded_send(stream),
+                    Err(error) => tracing::debug!(%error, %from, "a handshake failed"),
+                },
+            }
+        });
+        // This lets an evicted connection close before the next one takes a descriptor.
+        tokio::task::yield_now().await;
+    }
 }
 
 pub(crate) struct Inbound {

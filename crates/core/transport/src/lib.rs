@@ -10,6 +10,7 @@
 mod handshake;
 mod inbound;
 mod links;
+mod lobby;
 mod local;
 mod outbound;
 mod stream;
@@ -29,6 +30,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_model::{NodeId, Version};
 
+pub use lobby::{Lobby, Seat};
 pub use local::{LocalHub, LocalNetwork};
 pub use outbound::TlsNetwork;
 

@@ -59,12 +59,14 @@ impl TlsNetwork {
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
-    /// Starts handing incoming calls and frames to `handler`. It may be called only once.
-    pub fn serve(&self, handler: Arc<dyn Handler>) -> io::Result<()> {
+    /// Starts handing incoming calls and frames to `handler`. It may be called only once. The node's
+    /// memory limit decides how many connections may be waiting to show a certificate.
+    pub fn serve(&self, handler: Arc<dyn Handler>, memory_limit_bytes: u64) -> io::Result<()> {
         let listener = self.listener.lock().take().expect("a network is served once");
         let handler = self.handler.get_or_init(|| handler).clone();
         self.runtime.spawn(self.links.clone().keep_closing_idle());
-        inbound::listen(listener, &self.credentials, Inbound { handler, links: self.links.clone() })
+        let inbound = Inbound { handler, links: self.links.clone() };
+        inbound::listen(listener, &self.credentials, inbound, memory_limit_bytes)
     }
 
     /// Returns the connection that `service` uses to this peer, and prepares a new one if there is none.

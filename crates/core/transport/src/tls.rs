@@ -6,17 +6,21 @@
 //! Keys are P-256, and the key exchange is X25519. Both are as strong as the keys that sign receipts. By
 //! default the libraries would choose P-384, which makes a handshake several times as expensive.
 
+use std::error::Error;
 use std::io;
+use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
-use rustls::NamedGroup;
 use rustls::crypto::CryptoProvider;
-use rustls_pki_types::{CertificateDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{NamedGroup, RootCertStore, ServerConfig};
+use rustls_pki_types::pem::PemObject;
+use rustls_pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tideline_model::NodeId;
-use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
 /// The certificate authority of one cluster, in PEM. Only whoever adds nodes needs its key.
 #[derive(Clone)]
@@ -74,10 +78,21 @@ impl Authority {
 }
 
 impl Credentials {
-    pub(crate) fn as_server(&self) -> ServerTlsConfig {
-        ServerTlsConfig::new()
-            .identity(self.identity())
-            .client_ca_root(Certificate::from_pem(&self.authority))
+    pub(crate) fn as_server(&self) -> Result<ServerConfig, Box<dyn Error + Send + Sync>> {
+        let certificates =
+            |pem: &str| CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>();
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(certificates(&self.authority)?);
+        let provider = Arc::new(cryptography());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+        // The parser's error is dropped, because it may quote a line of the private key.
+        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).map_err(|_| "no private key in PEM")?;
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(certificates(&self.certificate)?, key)?;
+        config.alpn_protocols = vec![b"h2".into()];
+        Ok(config)
     }
 
     pub(crate) fn as_client_of(&self, node: NodeId) -> ClientTlsConfig {
@@ -117,9 +132,7 @@ pub(crate) fn belongs_to(certificate: &CertificateDer, node: NodeId) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
-    use rustls_pki_types::PrivateKeyDer;
-    use rustls_pki_types::pem::PemObject;
+    use rustls::{ClientConfig, ClientConnection, ServerConnection};
 
     use super::*;
 

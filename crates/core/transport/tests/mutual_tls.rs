@@ -8,10 +8,12 @@ use bytes::Bytes;
 use tideline_model::NodeId;
 use tideline_transport::tls::{Authority, Credentials};
 use tideline_transport::{Handler, Network, NoReply, Service, TlsNetwork};
-use tokio::net::TcpListener;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+const MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 const ONE: NodeId = NodeId(1);
 const TWO: NodeId = NodeId(2);
 
@@ -51,7 +53,7 @@ async fn start(me: NodeId, credentials: Credentials) -> End {
     let address = listener.local_addr().unwrap().to_string();
     let network = TlsNetwork::on(me, listener, credentials);
     let (sender, heard) = mpsc::unbounded_channel();
-    network.serve(Arc::new(Echo(sender))).unwrap();
+    network.serve(Arc::new(Echo(sender)), MEMORY_LIMIT_BYTES).unwrap();
     End { network, address, heard }
 }
 
@@ -130,4 +132,21 @@ async fn replies_come_back_on_the_stream_that_the_asker_opened() {
         }
     }
     panic!("no reply came");
+}
+
+#[tokio::test]
+async fn unfinished_handshakes_are_few_and_keep_no_peer_out() {
+    let authority = Authority::generate().unwrap();
+    let (one, two) = pair(&authority, authority.issue(ONE).unwrap()).await;
+    let mut strangers = Vec::new();
+    for _ in 0..100 {
+        strangers.push(TcpStream::connect(&two.address).await.unwrap());
+    }
+    assert!(one.network.call(TWO, Service::Log, Bytes::new(), TIMEOUT).await.is_ok());
+    // The peer came last, so every stranger has been accepted by now, and most have been closed.
+    let mut closed = 0;
+    for stranger in &mut strangers[..70] {
+        closed += usize::from(tokio::time::timeout(TIMEOUT / 1000, stranger.read_u8()).await.is_ok());
+    }
+    assert!(closed > 50, "only {closed} were closed");
 }

@@ -22,7 +22,7 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tideline_api::USER_HEADER;
-use tideline_model::{Error, Result};
+use tideline_model::{Error, ErrorCode, Result};
 use tideline_scheduler::{Phase, RequestContext, timed};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ObjectBuilder, Required, Type};
@@ -32,10 +32,10 @@ pub use caller::Caller;
 use caller::{MAX_USER_BYTES, user_in};
 pub use deadline::KeyWait;
 pub use keyless::KeyHistory;
-use permissions::{Permission, is_search, required_permission};
+use permissions::{Permission, is_repair, is_search, required_permission};
 
 use crate::App;
-use crate::audit::{AuditEntry, AuditStage};
+use crate::audit::{AuditEntry, AuditRecord, MAX_PATH_BYTES, Priority};
 use crate::body::discard;
 use crate::listener::Streams;
 use crate::observe::RequestId;
@@ -50,7 +50,10 @@ struct AuthenticatedRequest<'a> {
     collection: String,
     is_search: bool,
     may_change: bool,
-    entry: AuditEntry,
+    /// Why the request is refused whatever its key may do, if it is.
+    flaw: Option<Error>,
+    /// `None` if the request is not logged.
+    record: Option<AuditRecord<'a>>,
 }
 
 /// The header that names a user, as OpenAPI describes it. `None` for a route that needs no key and so ignores it.
@@ -79,48 +82,71 @@ pub async fn authorize(
     let permission = required_permission(method.as_str(), route.as_str());
     let is_search = is_search(route.as_str());
     let may_change = method != Method::GET && !is_search;
+    let is_repair = is_repair(method.as_str(), route.as_str());
     if permission == Permission::Nothing {
         return next.run(request).await;
     }
+    let streams = request.extensions().get::<Arc<Streams>>().cloned();
+    let key_check = streams.as_ref().and_then(|streams| streams.stranger.await_key_check());
     let caller = match Caller::identify(&app, route.as_str(), &mut request).await {
         Ok(caller) => caller,
-        Err(error) => return refuse(request, error).await,
+        Err(error) => {
+            drop(key_check);
+            return refuse(request, error).await;
+        }
     };
-    if let Some(streams) = request.extensions().get::<Arc<Streams>>() {
-        streams.mark_authenticated();
-    }
-    let user = match user_in(request.headers()) {
-        Ok(user) => user,
-        Err(error) => return refuse(request, error).await,
-    };
+    streams.inspect(|streams| streams.mark_authenticated());
+    let user = user_in(request.headers());
+    let flaw = user.clone().and_then(|_| check_length(&request)).err();
+    let user = user.unwrap_or_default();
     let context = RequestContext::new(caller.account(user.as_deref()));
     let collection = collection_in(&mut request).await;
-    let entry = entry_for(&request, &caller, user);
+    // Requests for the cluster's status aren't logged, so that an operator can always see it.
+    let record = match app.audit.as_ref().filter(|_| permission != Permission::Overview) {
+        Some(audit) => {
+            Some(audit.record(entry_for(&request, &caller, user), priority(&caller, is_repair)).await)
+        }
+        None => None,
+    };
     request.extensions_mut().insert(caller.clone());
-    let authenticated =
-        AuthenticatedRequest { app: &app, caller, permission, collection, is_search, may_change, entry };
+    let authenticated = AuthenticatedRequest {
+        app: &app,
+        caller,
+        permission,
+        collection,
+        is_search,
+        may_change,
+        flaw,
+        record,
+    };
     let mut response = context.clone().scope(authenticated.serve(request, next)).await;
     response.extensions_mut().insert(context);
     response
 }
 
 impl AuthenticatedRequest<'_> {
-    async fn serve(&self, request: Request, next: Next) -> Response {
-        let response = match self.enter().await {
+    async fn serve(mut self, request: Request, next: Next) -> Response {
+        let entered = self.enter().await;
+        let may_have_changed = self.may_change && entered.is_ok();
+        let response = match entered {
             Ok(()) => self.leave(next.run(request).await),
             Err(error) => refuse(request, error).await,
         };
-        self.record_end(response).await
+        self.record_end(response, may_have_changed).await
     }
 
-    async fn enter(&self) -> Result<()> {
+    async fn enter(&mut self) -> Result<()> {
+        self.flaw.take().map_or(Ok(()), Err)?;
         if !self.is_search {
             self.caller.confirm(self.app).await?;
         }
         self.caller.meets(self.permission, &self.collection, &self.app.node.log.cluster_state())?;
         // A change is logged before it runs, so that neither a crash nor a hang-up can leave it
         // unrecorded.
-        if self.may_change { self.record(AuditStage::Begun).await } else { Ok(()) }
+        match &mut self.record {
+            Some(record) if self.may_change => timed(Phase::Audit, record.begin()).await,
+            _ => Ok(()),
+        }
     }
 
     /// Checks a search's key again, now that the search has brought the cluster state up to date.
@@ -139,35 +165,37 @@ impl AuthenticatedRequest<'_> {
         }
     }
 
-    async fn record_end(&self, response: Response) -> Response {
-        let status = response.status();
+    /// A response that could not be logged is withheld. That goes for errors too, since they tell
+    /// which documents exist and what a key may do.
+    async fn record_end(self, response: Response, may_have_changed: bool) -> Response {
+        let Some(record) = self.record else { return response };
         let accessed = response.extensions().get().cloned();
-        match self.record(AuditStage::Ended { status: status.as_u16(), accessed }).await {
-            // A read that could not be logged is withheld. A change already has its first line in
-            // the log, and can't be undone, so its response goes out.
-            Err(error) if status.is_success() && !self.may_change => {
-                ErrorResponse::from(error).into_response()
-            }
-            _ => response,
-        }
-    }
-
-    /// Appends a line to the audit log. Requests for the cluster's status aren't logged, and the
-    /// root key works even if logging fails, so that an operator can still see and repair a node
-    /// whose disk is full.
-    async fn record(&self, stage: AuditStage) -> Result<()> {
-        let Some(audit) = self.app.audit.as_ref().filter(|_| self.permission != Permission::Overview) else {
-            return Ok(());
+        let Err(mut error) = timed(Phase::Audit, record.end(response.status().as_u16(), accessed)).await
+        else {
+            return response;
         };
-        match (timed(Phase::Audit, audit.append(&self.entry, stage)).await, &self.caller) {
-            (Ok(()), _) => Ok(()),
-            (Err(error), Caller::Root) => {
-                tracing::warn!(%error, "the root key was used, and the audit log could not record it");
-                Ok(())
-            }
-            (Err(error), _) => Err(error),
+        // Room was kept for the line of a change, so the disk itself has failed.
+        if may_have_changed {
+            error.code = ErrorCode::OutcomeUnknown;
         }
+        ErrorResponse::from(error).into_response()
     }
+}
+
+fn priority(caller: &Caller, is_repair: bool) -> Priority {
+    match caller {
+        Caller::Root if is_repair => Priority::Repair,
+        Caller::Root => Priority::Root,
+        _ => Priority::Ordinary,
+    }
+}
+
+/// Refuses a path that the audit log would cut, since padding could then hide what was read.
+fn check_length(request: &Request) -> Result<()> {
+    if request.uri().path_and_query().is_some_and(|whole| whole.as_str().len() > MAX_PATH_BYTES) {
+        return Err(Error::invalid(format!("the path and its query: longer than {MAX_PATH_BYTES} bytes")));
+    }
+    Ok(())
 }
 
 /// The collection that the path names, decoded in the same way as the handler will decode it.

@@ -21,6 +21,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
+use super::socket::Socket;
+use super::stranger::Metered;
 use super::streams::{AnswerBytes, Streams};
 
 /// The read buffer of an HTTP/1.1 connection. It limits the request's headers, and how much of its
@@ -57,23 +59,40 @@ pub(super) struct Connection {
 impl Connection {
     pub async fn run(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
         stream.set_nodelay(true).ok();
-        let mut stream = TimeoutStream::new(stream);
-        stream.set_write_timeout(Some(self.idle));
-        let stream = Box::pin(stream);
-        let Some(tls) = tls else { return self.speak_http(stream).await };
-        if let Some(Ok(Ok(stream))) =
-            self.stopping.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await
-        {
-            self.speak_http(stream).await;
+        let evicted = self.streams.stranger.evicted();
+        tokio::select! {
+            biased;
+            () = evicted => {}
+            () = self.serve(Socket::new(stream), tls) => {}
         }
     }
 
-    async fn speak_http(self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static) {
+    async fn serve(self, socket: Socket, tls: Option<TlsAcceptor>) {
+        let mut stream = TimeoutStream::new(socket.clone());
+        stream.set_write_timeout(Some(self.idle));
+        let stream = Box::pin(stream);
+        let Some(tls) = tls else { return self.speak_http(stream, socket).await };
+        if let Some(Ok(Ok(stream))) =
+            self.stopping.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await
+        {
+            self.speak_http(stream, socket).await;
+        }
+    }
+
+    async fn speak_http(self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static, socket: Socket) {
         let Self { from, router, streams, idle, stopping } = self;
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
-            answer(router.clone(), streams.clone(), request)
+            streams.stranger.note_request(&request);
+            let pause = streams.stranger.pause();
+            let (router, streams, socket) = (router.clone(), streams.clone(), socket.clone());
+            async move {
+                // The request is now counted or refused, so the next ones may be decoded.
+                drop(pause);
+                answer(router, streams, socket, request).await
+            }
         });
+        let stream = Metered::new(stream, streams.stranger.clone());
         let protocols = protocols();
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
@@ -81,6 +100,7 @@ impl Connection {
             _ = connection.as_mut() => return,
             () = streams.stalled_for(idle) => return,
             () = streams.idle_for(idle) => {}
+            () = streams.worn_out(idle) => {}
             () = stopping.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
@@ -119,11 +139,17 @@ fn protocols() -> auto::Builder<TokioExecutor> {
 async fn answer(
     mut router: Router,
     streams: Arc<Streams>,
+    socket: Socket,
     mut request: Request<Incoming>,
 ) -> Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error>>, h2::Error> {
-    let stream = streams.open(request.version() == Version::HTTP_2).ok_or(h2::Reason::REFUSED_STREAM)?;
+    let is_multiplexed = request.version() == Version::HTTP_2;
+    let stream = streams.open(is_multiplexed).ok_or(h2::Reason::REFUSED_STREAM)?;
     request.extensions_mut().insert(streams);
-    let Ok(response) = router.call(request).await;
+    let Ok(response) = tokio::select! {
+        biased;
+        response = router.call(request) => response,
+        () = socket.hung_up(), if !is_multiplexed => return Err(h2::Reason::CANCEL.into()),
+    };
     stream.wait_for_client();
     let stream = Arc::new(stream);
     let watch = move |bytes| AnswerBytes { bytes, stream: stream.clone() };

@@ -2,6 +2,8 @@
 //! may stay idle.
 
 mod connection;
+mod socket;
+mod stranger;
 mod streams;
 
 use std::io;
@@ -13,7 +15,8 @@ use std::time::Duration;
 use axum::Router;
 use rustix::process::{Resource, getrlimit};
 use tideline_model::{Error, ErrorCode};
-use tideline_runtime::Failures;
+use tideline_runtime::{Failures, Memory};
+use tideline_transport::Lobby;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -25,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use connection::Connection;
+use stranger::Stranger;
 pub(crate) use streams::Streams;
 
 /// How many connections may wait to be accepted. Beyond that the kernel drops the SYN, and the
@@ -33,6 +37,14 @@ const BACKLOG: u32 = 4096;
 /// Accepting can fail for a while, such as when the process has no file descriptor left, so the
 /// loop must not spin.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+/// Connections that have shown no key share this fraction of the memory limit.
+const STRANGERS_DIVISOR: u64 = 16;
+/// What a connection is taken to hold before it has sent anything, and how much more with TLS.
+const CONNECTION_BYTES: u64 = 64 << 10;
+const TLS_BYTES: u64 = 128 << 10;
+/// A connection is not closed for a newer one until it has had this long to show a key. So a burst
+/// of clients waits to be accepted.
+const TIME_TO_SHOW_KEY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Limits {
@@ -96,9 +108,12 @@ impl Listener {
         tasks: &TaskTracker,
         stopping: &CancellationToken,
         failures: &Failures,
+        memory: &Memory,
     ) -> ! {
         let places = Arc::new(Semaphore::new(self.limits.connections));
         let stream_permits = Arc::new(Semaphore::new(self.limits.streams));
+        let lobby = Lobby::new(memory.limit_bytes() / STRANGERS_DIVISOR);
+        let seat_bytes = CONNECTION_BYTES + if self.tls.is_some() { TLS_BYTES } else { 0 };
         loop {
             let place = places.clone().acquire_owned().await;
             let (stream, from) = match self.listener.accept().await {
@@ -112,9 +127,11 @@ impl Listener {
                     continue;
                 }
             };
+            lobby.wait_for_room(seat_bytes, TIME_TO_SHOW_KEY).await;
+            let stranger = Stranger::new(lobby.enter(from.ip(), seat_bytes));
             let router = router.clone();
             let stopping = stopping.clone();
-            let streams = Streams::new(stream_permits.clone());
+            let streams = Streams::new(stream_permits.clone(), stranger);
             let connection = Connection { from, router, streams, idle: self.limits.idle, stopping };
             let running = connection.run(stream, self.tls.clone());
             tasks.spawn(async move { (running.await, place) });

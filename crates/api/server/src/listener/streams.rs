@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -12,6 +11,8 @@ use hyper::body::Buf;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
+
+use super::stranger::Stranger;
 
 /// How many streams a connection may have open until one of its requests has been authenticated.
 pub(super) const MAX_ANONYMOUS_STREAMS: usize = 16;
@@ -21,7 +22,7 @@ const CHECKS_PER_TIMEOUT: u32 = 10;
 /// The open requests of one connection. Each request carries this as an extension, so that the
 /// `auth` middleware can mark the connection as authenticated.
 pub(crate) struct Streams {
-    is_authenticated: AtomicBool,
+    pub stranger: Arc<Stranger>,
     /// Permits for HTTP/2 streams, shared by all of the node's authenticated connections.
     node_permits: Arc<Semaphore>,
     state: Mutex<State>,
@@ -50,14 +51,14 @@ pub(super) struct AnswerBytes {
 }
 
 impl Streams {
-    pub(super) fn new(node_permits: Arc<Semaphore>) -> Arc<Self> {
+    pub(super) fn new(node_permits: Arc<Semaphore>, stranger: Arc<Stranger>) -> Arc<Self> {
         let state = State { opened: 0, open: BTreeMap::new(), last_closed_at: Instant::now() };
-        Arc::new(Self { is_authenticated: AtomicBool::new(false), node_permits, state: Mutex::new(state) })
+        Arc::new(Self { stranger, node_permits, state: Mutex::new(state) })
     }
 
-    /// Lifts the low limit that applies to a connection until it has shown a valid key.
+    /// Lifts the low limits that apply to a connection until it has shown a valid key.
     pub fn mark_authenticated(&self) {
-        self.is_authenticated.store(true, Relaxed);
+        self.stranger.admit();
     }
 
     /// Opens a stream, or returns `None` if there is no room. An HTTP/1.1 connection is not
@@ -65,7 +66,7 @@ impl Streams {
     pub(super) fn open(self: &Arc<Self>, is_multiplexed: bool) -> Option<Stream> {
         let mut state = self.state.lock();
         let mut permit = None;
-        if is_multiplexed && self.is_authenticated.load(Relaxed) {
+        if is_multiplexed && self.stranger.is_admitted() {
             permit = Some(self.node_permits.clone().try_acquire_owned().ok()?);
         } else if is_multiplexed && state.open.len() >= MAX_ANONYMOUS_STREAMS {
             return None;
@@ -86,6 +87,12 @@ impl Streams {
     pub(super) async fn stalled_for(&self, timeout: Duration) {
         self.check_until(timeout, |state| state.open.values().flatten().any(|at| at.elapsed() >= timeout))
             .await
+    }
+
+    /// Resolves once the connection has sent so much without a key that it should make way for a
+    /// new one. `timeout` only says how often to look.
+    pub(super) async fn worn_out(&self, timeout: Duration) {
+        self.check_until(timeout, |state| state.open.is_empty() && self.stranger.is_worn_out()).await
     }
 
     async fn check_until(&self, timeout: Duration, has_passed: impl Fn(&State) -> bool) {

@@ -30,7 +30,8 @@ async fn start(limits: Limits) -> SocketAddr {
         .route("/endless", get(pending::<()>))
         .route("/login", get(async |streams: Extension<Arc<Streams>>| streams.mark_authenticated()));
     tokio::spawn(async move {
-        listener.serve(router, &TaskTracker::new(), &CancellationToken::new(), &Failures::default()).await
+        let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
+        listener.serve(router, &tasks, &stopping, &Failures::default(), &Memory::default()).await
     });
     address
 }

@@ -27,7 +27,8 @@ pub async fn ready(State(app): Shared) -> HandlerResult {
 /// Get metrics in Prometheus's text format
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
 pub async fn metrics(State(app): Shared) -> HandlerResult {
-    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], app.metrics.render(&app.node)).into_response())
+    let page = app.metrics.render(&app.node, app.audit.as_ref());
+    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page).into_response())
 }
 
 /// Why the node is not ready, or `None` if it is.

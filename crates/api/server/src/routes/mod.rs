@@ -16,7 +16,7 @@ mod search;
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::{Method, Uri};
 use axum::routing::get;
 use axum::{Router, middleware};
@@ -33,7 +33,7 @@ use crate::App;
 use crate::auth::{authorize, user_parameter};
 use crate::body::discard;
 use crate::observe::observe;
-use crate::reply::{ErrorResponse, json};
+use crate::reply::{ErrorResponse, encoded, to_json};
 
 type Shared = axum::extract::State<Arc<App>>;
 
@@ -90,9 +90,10 @@ pub fn router(app: Arc<App>) -> Router {
     describe_keys(&mut description);
     describe_users(&mut description);
     let patterns: Arc<[String]> = description.paths.paths.keys().cloned().collect();
-    let description = Arc::new(description);
+    // It needs no key, so all who ask share one copy.
+    let description = Bytes::from(to_json(&description));
     router
-        .route("/openapi.json", get(move || async move { json(&description) }))
+        .route("/openapi.json", get(move || async move { encoded(description) }))
         .route_layer(middleware::from_fn_with_state(app.clone(), authorize))
         .merge(console::router())
         .method_not_allowed_fallback(|method, uri, body| refuse(wrong_method(method, uri), body))

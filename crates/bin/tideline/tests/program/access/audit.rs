@@ -62,7 +62,8 @@ async fn what_cannot_be_recorded_is_refused_until_there_is_room_again() {
     for (request, body) in [(SEARCH, json!({})), (WRITE, json!({"delete": ["a"]}))] {
         assert_eq!(secure.send_to(0, &key, request, &body).await.body["error"]["code"], "disk_full");
     }
-    secure.ok(&secure.root, SEARCH, json!({})).await;
+    assert_eq!(secure.send_to(0, &secure.root, SEARCH, &json!({})).await.body["error"]["code"], "disk_full");
+    secure.ok(&secure.root, "GET /v1/cluster", json!({})).await;
     fs::remove_file(full).unwrap();
     assert_eq!(secure.ok(&key, SEARCH, json!({})).await["hits"][0]["id"], "a");
 }

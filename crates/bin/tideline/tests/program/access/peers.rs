@@ -69,7 +69,7 @@ async fn a_process_without_the_clusters_certificate_is_heard_by_no_node() {
     let (sender, mut replies) = mpsc::unbounded_channel();
     let start = async |address: &str, credentials| {
         let network = TlsNetwork::bind(n3.node.id, address, credentials).await.unwrap();
-        network.serve(Arc::new(Listener(sender.clone()))).unwrap();
+        network.serve(Arc::new(Listener(sender.clone())), u64::MAX).unwrap();
         network
     };
     // This listens at n3's address, so it would receive n1's answer to any frame that was sent in

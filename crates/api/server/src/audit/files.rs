@@ -1,0 +1,259 @@
+//! The files of the audit log, and the room that they may take on their disk.
+//!
+//! Lines go to `audit-000001.jsonl`, `audit-000002.jsonl` and so on. Only the newest file is ever
+//! written, and none is deleted. It is synced to disk about a second after a line, and also when a
+//! node stops and when it starts.
+//!
+//! Blocks are allocated beyond the end of the newest file before lines need them. So the room that
+//! has been promised to a line is there even if something else fills the disk meanwhile.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use rustix::fs::{FlockOperation, flock, statvfs};
+use tokio::sync::Mutex;
+
+pub(super) const FILE_BYTES: u64 = 64 << 20;
+/// The room that is kept for the root key's lines, of which it holds some thousands.
+pub(super) const SET_ASIDE_BYTES: u64 = 1 << 20;
+const STEP_BYTES: u64 = 128 << 10;
+/// Writes leave this much of a node's disk free. A disk that is no larger can't hold a node's data,
+/// so the log may fill it.
+const RESERVE_BYTES: u64 = 128 << 20;
+/// The log leaves this much of any other disk to the Raft log and to checkpoints. It is less than
+/// the reserve, so that searches go on for a while on a disk that is full of documents.
+const FLOOR_BYTES: u64 = RESERVE_BYTES / 4 * 3;
+const SYNC_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct AuditFiles {
+    folder: PathBuf,
+    file_bytes: u64,
+    /// The file being appended to. It is `None` after a failed write, which may have left half a
+    /// line, so that the next line starts a new file.
+    newest: Option<Arc<OpenFile>>,
+    /// Up to which length that file has its blocks.
+    allocated_bytes: u64,
+}
+
+struct OpenFile {
+    file: File,
+    bytes: AtomicU64,
+    /// Whoever syncs holds this lock, so all who wait for it meanwhile share the next sync.
+    synced_bytes: Mutex<u64>,
+    sync_is_due: AtomicBool,
+    /// After a failed sync, a later one may succeed although the lines are lost.
+    has_failed: AtomicBool,
+}
+
+/// The end of some lines that have been written.
+#[derive(Clone)]
+pub(super) struct Position {
+    open: Arc<OpenFile>,
+    bytes: u64,
+}
+
+pub(super) struct Space {
+    free_bytes: u64,
+    /// The part of that which the log may take.
+    pub spare_bytes: u64,
+}
+
+impl Space {
+    pub fn in_folder(folder: &Path) -> io::Result<Self> {
+        let disk = statvfs(folder)?;
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        let may_hold_data = disk.f_blocks.saturating_mul(disk.f_frsize) > RESERVE_BYTES;
+        let spare_bytes = free_bytes.saturating_sub(if may_hold_data { FLOOR_BYTES } else { 0 });
+        Ok(Self { free_bytes, spare_bytes })
+    }
+}
+
+impl AuditFiles {
+    pub fn open(folder: &Path, file_bytes: u64) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        sync_last_files(folder);
+        let mut files = Self { folder: folder.to_owned(), file_bytes, newest: None, allocated_bytes: 0 };
+        // A node must be able to start on a failing disk. The first line will try again.
+        files.make_room(0).ok();
+        Ok(files)
+    }
+
+    /// Tries to have room for `bytes` beside what is set aside. Returns all the room that there is.
+    pub fn make_room(&mut self, bytes: u64) -> io::Result<u64> {
+        let open = self.newest()?;
+        let length = open.bytes.load(SeqCst);
+        while self.allocated_bytes < length + bytes + SET_ASIDE_BYTES && self.may_grow()? {
+            if !allocate(&open.file, self.allocated_bytes, STEP_BYTES) {
+                break;
+            }
+            self.allocated_bytes += STEP_BYTES;
+        }
+        Ok(self.allocated_bytes.saturating_sub(length))
+    }
+
+    /// A node that starts on a full disk still sets room aside, or it could not be repaired. It
+    /// leaves most of what is free even then.
+    fn may_grow(&self) -> io::Result<bool> {
+        let space = Space::in_folder(&self.folder)?;
+        let grown_bytes = self.allocated_bytes + STEP_BYTES;
+        let is_set_aside = grown_bytes <= SET_ASIDE_BYTES && space.free_bytes >= 2 * grown_bytes;
+        Ok(is_set_aside || space.spare_bytes >= STEP_BYTES)
+    }
+
+    /// Appends to the file in which [`Self::make_room`] has just made room.
+    pub fn append(&mut self, lines: &[u8]) -> io::Result<Position> {
+        let open = self.newest.take().ok_or(io::ErrorKind::StorageFull)?;
+        (&open.file).write_all(lines)?;
+        let bytes = open.bytes.fetch_add(lines.len() as u64, SeqCst) + lines.len() as u64;
+        if !open.sync_is_due.swap(true, SeqCst) {
+            tokio::spawn(sync_soon(open.clone()));
+        }
+        self.newest = Some(open.clone());
+        Ok(Position { open, bytes })
+    }
+
+    /// A file that is long enough is left only if the next can have as much room as it has.
+    fn newest(&mut self) -> io::Result<Arc<OpenFile>> {
+        let has_disk = || Space::in_folder(&self.folder).is_ok_and(|space| space.spare_bytes >= FILE_BYTES);
+        let is_done = |open: &OpenFile| {
+            open.has_failed.load(SeqCst) || (open.bytes.load(SeqCst) >= self.file_bytes && has_disk())
+        };
+        if let Some(open) = self.newest.clone().filter(|open| !is_done(open)) {
+            return Ok(open);
+        }
+        if let Some(done) = self.newest.take() {
+            flock(&done.file, FlockOperation::Unlock).ok();
+        }
+        self.allocated_bytes = 0;
+        Ok(self.newest.insert(Arc::new(OpenFile::new(self.empty_file()?))).clone())
+    }
+
+    /// Opens an empty file to append to. The newest file is reused if it is empty, since otherwise
+    /// a full disk would make every attempt create another file.
+    fn empty_file(&self) -> io::Result<File> {
+        let newest = newest_number(&self.folder)?;
+        let path = |number| file_path(&self.folder, number);
+        free_unused_blocks(&path(newest)).ok();
+        let is_used = fs::metadata(path(newest)).is_ok_and(|file| file.len() > 0);
+        let file =
+            File::options().append(true).create(true).mode(0o600).open(path(newest + u64::from(is_used)))?;
+        flock(&file, FlockOperation::NonBlockingLockShared).ok();
+        File::open(&self.folder)?.sync_all()?;
+        Ok(file)
+    }
+}
+
+impl OpenFile {
+    fn new(file: File) -> Self {
+        Self {
+            file,
+            bytes: 0.into(),
+            synced_bytes: 0.into(),
+            sync_is_due: false.into(),
+            has_failed: false.into(),
+        }
+    }
+}
+
+impl Position {
+    /// Returns once the lines are on the disk. It runs apart from the writer thread, so that no
+    /// read waits for it.
+    pub async fn sync(self) -> io::Result<()> {
+        let mut synced_bytes = self.open.synced_bytes.lock().await;
+        if *synced_bytes >= self.bytes {
+            return Ok(());
+        }
+        let bytes = self.open.bytes.load(SeqCst);
+        let open = self.open.clone();
+        let sync = move || open.file.sync_data().inspect_err(|_| open.has_failed.store(true, SeqCst));
+        tokio::task::spawn_blocking(sync).await??;
+        if self.open.has_failed.load(SeqCst) {
+            return Err(io::Error::other("an earlier sync failed"));
+        }
+        *synced_bytes = bytes;
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub async fn synced_bytes(&self) -> u64 {
+        *self.open.synced_bytes.lock().await
+    }
+}
+
+/// Gives a file blocks without changing its length, and returns false if the disk has none. Where
+/// the file system can't do that, the check of the free space has to do.
+#[cfg(target_os = "linux")]
+fn allocate(file: &File, offset: u64, bytes: u64) -> bool {
+    use rustix::io::Errno;
+    let allocated = rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, offset, bytes);
+    !matches!(allocated, Err(Errno::NOSPC | Errno::DQUOT))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allocate(_: &File, _: u64, _: u64) -> bool {
+    true
+}
+
+/// Frees the blocks beyond a file's end. The lock rules out that a process still appends to it.
+fn free_unused_blocks(path: &Path) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    flock(&file, FlockOperation::NonBlockingLockExclusive)?;
+    file.set_len(file.metadata()?.len())
+}
+
+fn file_path(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("audit-{number:06}.jsonl"))
+}
+
+fn newest_number(folder: &Path) -> io::Result<u64> {
+    let number_of = |entry: fs::DirEntry| {
+        entry.file_name().to_str()?.strip_prefix("audit-")?.strip_suffix(".jsonl")?.parse::<u64>().ok()
+    };
+    Ok(fs::read_dir(folder)?.flatten().filter_map(number_of).max().unwrap_or(1))
+}
+
+/// Syncs the two newest files, since the last second's lines may have filled one and begun the next.
+/// A failure is only logged, because a node must be able to start and stop on a failing disk.
+pub(super) fn sync_last_files(folder: &Path) {
+    let synced = newest_number(folder).and_then(|newest| {
+        let paths = [newest, newest.saturating_sub(1)].map(|number| file_path(folder, number));
+        paths.iter().filter(|path| path.exists()).try_for_each(|path| File::open(path)?.sync_data())
+    });
+    if let Err(fault) = synced {
+        tracing::error!(%fault, "can't sync the audit log");
+    }
+}
+
+/// Syncs the file after a short delay.
+async fn sync_soon(open: Arc<OpenFile>) {
+    tokio::time::sleep(SYNC_AFTER).await;
+    open.sync_is_due.store(false, SeqCst);
+    let bytes = open.bytes.load(SeqCst);
+    if let Err(fault) = (Position { open, bytes }).sync().await {
+        tracing::error!(%fault, "can't sync the audit log");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_file_and_a_restart_each_begin_a_new_file() {
+        let folder = tempfile::tempdir().unwrap();
+        for lines in [&["a\n", "b\n", "c\n"][..], &["d\n"]] {
+            let mut files = AuditFiles::open(folder.path(), 4).unwrap();
+            for line in lines {
+                files.make_room(2).unwrap();
+                files.append(line.as_bytes()).unwrap();
+            }
+        }
+        let read = |number| fs::read_to_string(folder.path().join(format!("audit-00000{number}.jsonl")));
+        assert_eq!([1, 2, 3].map(|number| read(number).unwrap()), ["a\nb\n", "c\n", "d\n"]);
+    }
+}

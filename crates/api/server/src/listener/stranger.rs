@@ -1,0 +1,198 @@
+//! Bounds the memory of a connection that has shown no valid key yet.
+//!
+//! HTTP/2 decodes all that it can read before it hands over the first request, and a byte of
+//! headers can become a hundred. So a stranger is read in small slices, and only while the node has
+//! dealt with the slices before. All that it has sent counts against its seat in the lobby.
+
+use std::io::{self, IoSlice};
+use std::mem::take;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::task::{Context, Poll, ready};
+
+use axum::http::{Request, Version};
+use futures::task::AtomicWaker;
+use tideline_transport::Seat;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+const SLICE_BYTES: usize = 1 << 10;
+/// What an HTTP/2 request and its answer are taken to hold, and how much more for each header.
+const REQUEST_BYTES: u64 = 16 << 10;
+const HEADER_BYTES: u64 = 128;
+/// HTTP/1.1 has one request at a time and buffers of a fixed size, so it is charged no further.
+const MOST_HTTP1_BYTES: u64 = 768 << 10;
+/// The charge of an HTTP/2 connection never falls, since nothing tells what it has freed. Beyond
+/// this it is closed in good order, so that a health check which keeps its connection is not cut off.
+const WORN_OUT_BYTES: u64 = 2 << 20;
+/// While a key is being checked, nothing takes the bodies, and the smallest frames hold this many
+/// times their size. So reading then stops at the second charge, which a small body stays under.
+const PILED_UP_FACTOR: u64 = 32;
+const MOST_PILED_UP_BYTES: u64 = 5 << 20;
+
+/// What is known of a connection until one of its requests has had a valid key.
+pub(crate) struct Stranger {
+    seat: Seat,
+    is_admitted: AtomicBool,
+    speaks_http1: AtomicBool,
+    pauses: AtomicUsize,
+    key_checks: AtomicUsize,
+    reader: AtomicWaker,
+}
+
+/// Holds back the reading of a stranger's connection while it exists.
+pub(crate) struct Pause {
+    stranger: Arc<Stranger>,
+    count: fn(&Stranger) -> &AtomicUsize,
+}
+
+impl Stranger {
+    pub(super) fn new(seat: Seat) -> Arc<Self> {
+        let reader = AtomicWaker::new();
+        Arc::new(Self {
+            seat,
+            is_admitted: false.into(),
+            speaks_http1: false.into(),
+            pauses: 0.into(),
+            key_checks: 0.into(),
+            reader,
+        })
+    }
+
+    pub(super) fn is_admitted(&self) -> bool {
+        self.is_admitted.load(SeqCst)
+    }
+
+    pub(super) fn admit(&self) {
+        if !self.is_admitted.swap(true, SeqCst) {
+            self.seat.leave();
+            self.reader.wake();
+        }
+    }
+
+    /// Resolves if the connection must be closed to make room for other strangers.
+    pub(super) fn evicted(&self) -> impl Future<Output = ()> + use<> {
+        self.seat.evicted()
+    }
+
+    pub(super) fn is_worn_out(&self) -> bool {
+        !self.is_admitted() && self.seat.bytes() > WORN_OUT_BYTES
+    }
+
+    /// Stops reading altogether.
+    pub(super) fn pause(self: &Arc<Self>) -> Option<Pause> {
+        self.hold(|stranger| &stranger.pauses)
+    }
+
+    /// Lets only a little more be read, since the check of a key may have to wait for the log.
+    pub fn await_key_check(self: &Arc<Self>) -> Option<Pause> {
+        self.hold(|stranger| &stranger.key_checks)
+    }
+
+    fn hold(self: &Arc<Self>, count: fn(&Self) -> &AtomicUsize) -> Option<Pause> {
+        (!self.is_admitted()).then(|| {
+            count(self).fetch_add(1, SeqCst);
+            Pause { stranger: self.clone(), count }
+        })
+    }
+
+    pub(super) fn note_request<B>(&self, request: &Request<B>) {
+        self.speaks_http1.store(request.version() != Version::HTTP_2, SeqCst);
+        if request.version() == Version::HTTP_2 {
+            self.charge(REQUEST_BYTES + HEADER_BYTES * request.headers().len() as u64);
+        }
+    }
+
+    fn charge(&self, bytes: u64) {
+        let is_free =
+            self.is_admitted() || (self.speaks_http1.load(SeqCst) && self.seat.bytes() >= MOST_HTTP1_BYTES);
+        if !is_free {
+            self.seat.grow(bytes);
+        }
+    }
+}
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        if (self.count)(&self.stranger).fetch_sub(1, SeqCst) == 1 {
+            self.stranger.reader.wake();
+        }
+    }
+}
+
+/// A connection's bytes, which flow freely once it has been admitted.
+pub(super) struct Metered<S> {
+    stream: S,
+    stranger: Arc<Stranger>,
+    has_read_slice: bool,
+    /// Held while the client takes no more of what is written, since refusals would pile up too.
+    blocked: Option<Pause>,
+}
+
+impl<S> Metered<S> {
+    pub fn new(stream: S, stranger: Arc<Stranger>) -> Self {
+        Self { stream, stranger, has_read_slice: false, blocked: None }
+    }
+
+    fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
+        self.blocked = if written.is_pending() { self.stranger.pause() } else { None };
+        written
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if !self.stranger.is_admitted() {
+            self.stranger.reader.register(cx.waker());
+        }
+        if self.stranger.is_admitted() {
+            return Pin::new(&mut self.stream).poll_read(cx, buffer);
+        }
+        let is_piling_up = self.stranger.key_checks.load(SeqCst) > 0;
+        let has_piled_up = is_piling_up && self.stranger.seat.bytes() > MOST_PILED_UP_BYTES;
+        if has_piled_up || self.stranger.pauses.load(SeqCst) > 0 {
+            return Poll::Pending;
+        }
+        // This lets the requests of the last slice be handed over.
+        if take(&mut self.has_read_slice) {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(SLICE_BYTES.min(buffer.remaining())));
+        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut slice))?;
+        let bytes = slice.filled().len();
+        buffer.advance(bytes);
+        self.has_read_slice = true;
+        // A buffer that grows by doubling can be twice as large as what it holds.
+        self.stranger.charge(if is_piling_up { PILED_UP_FACTOR } else { 2 } * bytes as u64);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        pieces: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write_vectored(cx, pieces);
+        self.note_write(written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let flushed = Pin::new(&mut self.stream).poll_flush(cx);
+        self.note_write(flushed)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

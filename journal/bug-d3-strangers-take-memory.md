@@ -1,0 +1,18 @@
+# D3: a client with no key took a node past its memory limit
+
+**How it showed.** Each of four floods took a node to several times its limit: HTTP/2 headers that expand, unfinished frames, unread answers of
+`/openapi.json`, and unfinished handshakes on the peer port.
+
+**The cause.** Only the number of client connections was bounded, and not by memory. HTTP/2 decoded all that it could read before the limit
+of 16 streams was looked at. The description was encoded for each request. The peer port had no bound at all.
+
+**The fix.** Each port has a `transport::Lobby`, whose size follows from the memory limit. A connection sits in it until it has shown a key or
+a certificate. When it is full, the address that holds the most loses its oldest connection, so a flood from elsewhere does not evict a peer.
+A stranger is read 1 KiB at a time, and not while its requests are undecided or it takes no answers. It is charged for each byte and each
+HTTP/2 request (`server/src/listener/stranger.rs`). The description is encoded once.
+
+**The test.** `test_strangers_keep_a_node_within_its_memory_limit` in `tests/test_strangers_and_audit.py`, and `unfinished_handshakes_are_few_and_keep_no_peer_out`.
+
+**The cost.** On a node of 1 GiB, about 340 TLS connections can be without a key at once, and more wait to be accepted. If they stay idle for
+a second meanwhile, they are closed. An HTTP/2 upload with a wrong key is reset, and gets no 401, once it passes a thirty-second of the
+memory limit. A flood from a peer's own address, or from hundreds of addresses, can make that peer repeat a handshake.

@@ -1,0 +1,222 @@
+"""What strangers can take from a node, and what its audit log records when the disk is full."""
+
+import http.client
+import json
+import os
+import re
+import socket
+import subprocess
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from support import PROGRAM, TIMEOUT_S, eventually
+
+MIB = 1 << 20
+MEMORY_LIMIT_MIB = 128
+CASES = "/v1/collections/cases"
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+HEADERS, SETTINGS, UNKNOWN = 1, 4, 0xEE
+
+needs_mounts = pytest.mark.skipif(
+    os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
+    reason="only root can mount a small disk",
+)
+
+
+class Node:
+    """One `tideline serve` with keys. With `disk_mib`, the folder `disk` is a disk of that size."""
+
+    def __init__(self, folder, *flags, disk_mib=None, data=None):
+        key = subprocess.check_output([PROGRAM, "key", "root", folder / "root.key"], text=True)
+        self.root, self.log = (folder / "root.key").read_text().strip(), folder / "node.log"
+        (disk := folder / "disk").mkdir()
+        command = [
+            PROGRAM,
+            "serve",
+            "--data",
+            data or disk / "data",
+            "--listen",
+            "127.0.0.1:0",
+            "--threads",
+            "2",
+        ]
+        command += ["--root-key-hash", key.strip(), *flags]
+        if disk_mib:
+            mount = f'mount -t tmpfs -o size={disk_mib}m tmpfs "$0" && exec "$@"'
+            command = ["unshare", "--mount", "sh", "-c", mount, disk, *command]
+        with self.log.open("w") as log:
+            environment = {**os.environ, "TIDELINE_LOG": "info"}
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, env=environment)
+        self.port = int(re.search(rb"127\.0\.0\.1:(\d+)", self.process.stdout.readline())[1])
+        self.disk = Path(f"/proc/{self.process.pid}/root{disk}")
+
+    def __enter__(self):
+        eventually("the node", lambda: self.ask("", "GET /readyz")[0] == 200)
+        assert self.ask(self.root, f"PUT {CASES}", {"shards": 1})[0] == 200
+        assert self.ask(self.root, f"POST {CASES}/write", {"upsert": [{"id": "ABC-1"}]})[0] == 200
+        self.key = json.loads(self.ask(self.root, "PUT /v1/keys/ada", {"role": "write"})[1])["secret"]
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.communicate()
+
+    def ask(self, key, request, body=None, **headers):
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=TIMEOUT_S)
+        headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        try:
+            headers["authorization"] = f"Bearer {key}"
+            connection.request(*request.split(), body and json.dumps(body), headers)
+            response = connection.getresponse()
+            return response.status, response.read()
+        finally:
+            connection.close()
+
+    def connect(self):
+        return socket.create_connection(("127.0.0.1", self.port), timeout=TIMEOUT_S)
+
+    def begin(self, request, name, length, sent=b""):
+        """Sends the head of a request, and as much of what follows as is given."""
+        client = self.connect()
+        head = f"{request} HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {self.key}\r\n"
+        client.sendall(f"{head}x-request-id: {name}\r\ncontent-length: {length}\r\n\r\n".encode() + sent)
+        return client
+
+    def metric(self, name):
+        return float(re.search(rf"^{name} (\S+)", self.ask(self.root, "GET /metrics")[1].decode(), re.M)[1])
+
+    def lines(self, name):
+        texts = [path.read_text() for path in sorted((self.disk / "data/audit").iterdir())]
+        return [json.loads(line) for line in "".join(texts).splitlines() if f'"request":"{name}"' in line]
+
+    def free_bytes(self):
+        disk = os.statvfs(self.disk)
+        return disk.f_bavail * disk.f_frsize
+
+    def fill_disk(self, leaving):
+        with (self.disk / "filler").open("wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, self.free_bytes() - leaving)
+
+    def fill_audit_log(self, key):
+        """Sends requests with long lines until they are refused, and then ones with short lines."""
+        for request in [f"GET /v1/whoami?{'x' * 1000}", "GET /v1/whoami"]:
+            assert any(self.ask(key, request)[0] == 507 for _ in range(3000)), "the log never was full"
+
+
+def frame(kind, flags, stream, payload=b""):
+    return len(payload).to_bytes(3, "big") + bytes([kind, flags]) + stream.to_bytes(4, "big") + payload
+
+
+def get(number, path, more_headers=b""):
+    pseudo_headers = b"\x82\x86\x04" + bytes([len(path)]) + path + b"\x01\x09localhost"
+    return frame(HEADERS, 5, 1 + 2 * number, pseudo_headers + more_headers)
+
+
+def expanding_headers():
+    """The first request puts a header into the table, and the others name it at a byte each time."""
+    requests = [get(number, b"/livez", b"\xbe" * 470) for number in range(1, 4000)]
+    return 8, frame(SETTINGS, 0, 0) + get(0, b"/livez", b"\x40\x01a\x00") + b"".join(requests)
+
+
+def unfinished_frames():
+    return 700, frame(SETTINGS, 0, 0) + frame(UNKNOWN, 0, 0, bytes(256 << 10))[:-1]
+
+
+def unread_answers():
+    no_window = frame(SETTINGS, 0, 0, b"\0\4\0\0\0\0")
+    return 150, no_window + b"".join(get(number, b"/openapi.json") for number in range(16))
+
+
+@pytest.mark.parametrize("attack", [expanding_headers, unfinished_frames, unread_answers])
+def test_strangers_keep_a_node_within_its_memory_limit(tmp_path, attack):
+    connections, message = attack()
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        for client in [clients.enter_context(node.connect()) for _ in range(connections)]:
+            with suppress(OSError):
+                client.settimeout(1)
+                client.sendall(PREFACE + message)
+        assert node.ask(node.key, f"GET {CASES}")[0] == 200
+        time.sleep(1)
+        peak_kib = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]
+        assert int(peak_kib) >> 10 < MEMORY_LIMIT_MIB
+
+
+def test_strangers_leave_nothing_in_the_ordinary_log(tmp_path):
+    with Node(tmp_path) as node:
+        assert node.ask("", "PATCH /v1/whoami", x_request_id="stranger")[0] == 404
+        assert node.ask(node.key, f"GET {CASES}/documents/none", x_request_id="member")[0] == 404
+        eventually("the member's line", lambda: "member" in node.log.read_text())
+        assert "stranger" not in node.log.read_text()
+
+
+def test_only_its_owner_can_read_the_audit_log(tmp_path):
+    with Node(tmp_path) as node:
+        folder = node.disk / "data/audit"
+        assert [path.stat().st_mode & 0o077 for path in (folder, *folder.iterdir())] == [0, 0]
+
+
+def test_a_request_with_too_long_a_user_has_a_line(tmp_path):
+    with Node(tmp_path) as node:
+        assert node.ask(node.key, f"GET {CASES}", x_request_id="long", tideline_user="u" * 300)[0] == 400
+        assert [line["status"] for line in node.lines("long")] == [400]
+
+
+def test_no_padding_hides_which_document_was_fetched(tmp_path):
+    with Node(tmp_path) as node:
+        for padding in (0, 1100, 5000):
+            request = f"GET {CASES}/documents?{'&' * padding}id=ABC-1"
+            status, _ = node.ask(node.key, request, x_request_id=str(padding))
+            [line] = node.lines(padding)
+            assert (status, "ABC-1" in line["path"]) == ((200, True) if padding < 5000 else (400, False))
+
+
+@pytest.mark.parametrize("after_body", [b"", b"\r\n"])
+def test_a_hang_up_stops_a_search_and_leaves_a_line(tmp_path, after_body):
+    with Node(tmp_path) as node:
+        words = [os.urandom(4).hex() for _ in range(200_000)]
+        documents = [{"id": str(at), "text": " ".join(words[at::4000])} for at in range(4000)]
+        assert node.ask(node.key, f"POST {CASES}/write", {"upsert": documents})[0] == 200
+        slow = " OR ".join(f"*{word[:6]}*" for word in words[:16_000])
+        body = json.dumps({"filter": {"match": slow}, "timeout_ms": 600_000}).encode()
+        with node.begin(f"POST {CASES}/search", "slow", len(body), body + after_body):
+            eventually("the search to run", lambda: node.metric("tideline_searches_running") == 1)
+        eventually("the search to end", lambda: node.metric("tideline_searches_running") == 0)
+        assert [line["status"] for line in eventually("its line", lambda: node.lines("slow"))] == [499]
+
+
+@needs_mounts
+def test_the_audit_log_leaves_room_to_revoke_and_drop(tmp_path):
+    with Node(tmp_path, disk_mib=130) as node:
+        node.fill_disk(leaving=97 * MIB)
+        node.fill_audit_log(node.key)
+        node.fill_audit_log(node.root)
+        assert node.free_bytes() > 95 * MIB
+        assert node.metric("tideline_audit_room_bytes") < MIB
+        for request in ["DELETE /v1/keys/ada", f"DELETE {CASES}"]:
+            assert node.ask(node.root, request, x_request_id="repair")[0] == 200
+        assert len(node.lines("repair")) == 4
+
+
+@needs_mounts
+def test_nothing_is_answered_or_changed_without_its_lines(tmp_path):
+    """The disk is too small for data, and so has only the log."""
+    (tmp_path / "elsewhere").mkdir()
+    flags = ["--audit", tmp_path / "disk/data/audit"]
+    with Node(tmp_path, *flags, disk_mib=8, data=tmp_path / "elsewhere") as node:
+        body = json.dumps({"delete": ["ABC-1"]}).encode()
+        with node.begin(f"POST {CASES}/write", "write", len(body)) as writer:
+            eventually("its first line", lambda: node.lines("write"))
+            node.fill_disk(leaving=0)
+            node.fill_audit_log(node.key)
+            for request in [f"GET {CASES}/documents/none", f"DELETE {CASES}"]:
+                assert node.ask(node.key, request)[0] == 507
+            node.fill_audit_log(node.root)
+            assert node.ask(node.root, "PUT /v1/keys/backdoor", {"role": "admin"})[0] == 507
+            writer.sendall(body)
+            assert writer.recv(12) == b"HTTP/1.1 200"
+        assert [line["stage"] for line in node.lines("write")] == ["begun", "ended"]
+        assert node.ask(node.root, "DELETE /v1/keys/ada", x_request_id="repair")[0] == 200
+        assert len(node.lines("repair")) == 2
