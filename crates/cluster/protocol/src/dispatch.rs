@@ -194,6 +194,16 @@ impl Dispatch {
         self.has_long_timeouts = has_long_timeouts;
     }
 
+    /// Forgives the quiet of each attempt whose frames are known to be on their way. `is_delayed` is asked
+    /// with the attempt's node and number.
+    pub fn excuse(&mut self, is_delayed: impl Fn(NodeId, u32) -> bool) {
+        for (&number, attempt) in &mut self.attempts {
+            if attempt.probed_ticks().is_some() && is_delayed(attempt.node, number) {
+                attempt.quiet_ticks = 0;
+            }
+        }
+    }
+
     /// Returns the orders that should be sent now.
     pub fn take_orders(&mut self) -> Vec<(NodeId, AttemptId, Order)> {
         std::mem::take(&mut self.orders)

@@ -28,6 +28,11 @@ impl Outbox {
         routes
     }
 
+    /// Whether the first link of the route is busy with earlier frames, and getting them through.
+    pub fn is_moving_backlog(&self, node: NodeId, route: Route) -> bool {
+        self.network.is_moving_backlog(if let Route::Via(relay) = route { relay } else { node })
+    }
+
     /// Each relay gets one frame for all like orders.
     pub fn send(&self, orders: impl IntoIterator<Item = (Route, NodeId, AttemptId, Order)>) {
         let mut multicasts = BTreeMap::new();

@@ -293,6 +293,10 @@ impl<R: Round> Running<'_, R> {
         self.round.dispatch().set_long_timeouts(
             budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
         );
+        self.round.dispatch().excuse(|node, number| {
+            let route = self.paths.get(number as usize).and_then(|path| path.route);
+            route.is_some_and(|route| self.rounds.outbox.is_moving_backlog(node, route))
+        });
         self.round.tick();
         // Work moves off a slow node only if there is capacity to spare, but off an unresponsive node in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;

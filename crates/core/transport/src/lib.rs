@@ -98,6 +98,12 @@ pub trait Network: Send + Sync {
     /// A frame to this node itself may be handled before the call returns, which saves a change of
     /// tasks. So the caller must hold no lock that [`Handler::frame`] takes.
     fn send(&self, to: NodeId, frame: Bytes);
+
+    /// Whether frames to or from `peer` are waiting behind others that are getting through. The peer is then
+    /// alive, although it may leave a probe unanswered.
+    fn is_moving_backlog(&self, _peer: NodeId) -> bool {
+        false
+    }
 }
 
 /// Receives one node's calls and frames.

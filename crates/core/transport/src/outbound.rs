@@ -3,6 +3,7 @@
 
 use std::error::Error;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -55,7 +56,12 @@ impl TlsNetwork {
         let listener = Mutex::new(Some(listener));
         let runtime = Handle::current();
         let handshake = Handshake::new(VersionRange::SUPPORTED);
-        let links = Arc::new(Links { peers: Mutex::default(), queued_bytes: Arc::default(), handshake });
+        let links = Arc::new(Links {
+            peers: Mutex::default(),
+            queued_bytes: Arc::default(),
+            may_split: Arc::default(),
+            handshake,
+        });
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
@@ -132,7 +138,7 @@ impl TlsNetwork {
         let end = StreamEnd::new(self.links.queued_bytes.clone());
         let its_end = end.clone();
         let mut connection = self.connection(to, peer, Service::Search)?;
-        let request = self.with_headers(end.clone().batches());
+        let request = self.with_headers(end.clone().batches(self.links.may_split.clone()));
         let batches = async move { connection.frames(request).await.map(Response::into_inner) };
         self.runtime.spawn(async move { its_end.listen(to, batches, &*handler).await });
         Some(end)
@@ -160,6 +166,13 @@ impl Network for TlsNetwork {
 
     fn refuse_peers_older_than(&self, version: Version) {
         self.links.handshake.withdraw_versions_before(version);
+        self.links.may_split.fetch_or(version >= Version::V4, Relaxed);
+    }
+
+    fn is_moving_backlog(&self, peer: NodeId) -> bool {
+        let peers = self.links.peers.lock();
+        let mut ends = peers.get(&peer).into_iter().flat_map(|peer| [&peer.ours, &peer.theirs]).flatten();
+        ends.any(|end| end.is_moving_backlog())
     }
 
     async fn call(

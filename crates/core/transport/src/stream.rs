@@ -2,10 +2,14 @@
 //!
 //! Both nodes send on the same stream, whichever of them opened it. TCP's acknowledgements then travel with
 //! the replies, and need no packets of their own.
+//!
+//! On a slow link, a large frame holds up all later ones for seconds, and its peer would seem silent. So it
+//! travels in pieces, each of which is answered with a receipt, and both ends know that the stream is moving.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +36,10 @@ const TRUSTED_FOR: Duration = Duration::from_secs(2);
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 /// A batch takes frames until it has at least this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
+/// A frame that is larger than a batch is sent in pieces of this size. One takes 50 ms on the slowest link.
+const PIECE_BYTES: usize = 64 << 10;
+/// A backlog counts as moving for this long after a batch of it has arrived.
+const MOVING_FOR: Duration = Duration::from_secs(1);
 
 /// The queue of outgoing frames, which is shared by those who send and by the task that drains it.
 pub(crate) struct StreamEnd {
@@ -50,7 +58,12 @@ struct SenderGuard(Arc<StreamEnd>);
 struct Queue {
     frames: VecDeque<Bytes>,
     bytes: usize,
+    /// Whether a piece of the first frame has been sent.
+    is_mid_frame: bool,
+    owes_receipt: bool,
     heard_at: Option<Instant>,
+    /// When a backlog last advanced, in either direction.
+    moved_at: Option<Instant>,
     is_closed: bool,
 }
 
@@ -87,6 +100,12 @@ impl StreamEnd {
         self.queue.lock().heard_at.is_some_and(|at| at.elapsed() < TRUSTED_FOR)
     }
 
+    /// Whether frames are queued behind a backlog that is getting through, in either direction.
+    pub fn is_moving_backlog(&self) -> bool {
+        let queue = self.queue.lock();
+        !queue.is_closed && queue.moved_at.is_some_and(|at| at.elapsed() < MOVING_FOR)
+    }
+
     /// Stops taking frames. Those that are already queued are still sent, if they can be.
     pub fn close(&self) {
         self.queue.lock().is_closed = true;
@@ -102,9 +121,10 @@ impl StreamEnd {
     ) {
         let heard = async {
             let mut batches = batches.await?;
+            let mut pieces = Vec::new();
             while let Some(batch) = batches.message().await? {
-                self.queue.lock().heard_at = Some(Instant::now());
-                batch.frames.into_iter().for_each(|frame| handler.frame(peer, frame));
+                self.note_arrival(&batch);
+                whole_frames(batch, &mut pieces).into_iter().for_each(|frame| handler.frame(peer, frame));
             }
             Ok(())
         };
@@ -115,25 +135,38 @@ impl StreamEnd {
         }
     }
 
+    fn note_arrival(&self, batch: &Batch) {
+        let mut queue = self.queue.lock();
+        queue.heard_at = Some(Instant::now());
+        if batch.has_more || batch.is_receipt {
+            queue.moved_at = queue.heard_at;
+        }
+        if batch.has_more {
+            queue.owes_receipt = true;
+            self.has_news.notify_one();
+        }
+    }
+
     /// Returns the batches to send. Each takes the frames that are waiting, so batches grow with the load,
-    /// and no timer delays them.
-    pub fn batches(self: Arc<Self>) -> impl Stream<Item = Batch> + Send {
-        futures::stream::unfold(SenderGuard(self), |outlet| async move {
+    /// and no timer delays them. Large frames are split once `may_split` is set.
+    pub fn batches(self: Arc<Self>, may_split: Arc<AtomicBool>) -> impl Stream<Item = Batch> + Send {
+        futures::stream::unfold((SenderGuard(self), may_split), |(outlet, may_split)| async move {
             if outlet.0.waiting_bytes().await? < BATCH_BYTES {
                 // A packet costs far more than the frames in it. Yielding lets this thread first run the tasks that
                 // are ready, which may add frames for the same peer. On an idle node it takes no time.
                 tokio::task::yield_now().await;
             }
-            Some((Batch { frames: outlet.0.take() }, outlet))
+            Some((outlet.0.take(may_split.load(Relaxed)), (outlet, may_split)))
         })
     }
 
-    /// Waits until a frame is queued, and returns the size of the queue. Returns `None` if no frame will come any more.
+    /// Waits until there is something to send, and returns the size of the queue. Returns `None` if no frame will come any more.
     async fn waiting_bytes(&self) -> Option<usize> {
         loop {
             match *self.queue.lock() {
                 Queue { bytes: bytes @ 1.., .. } => return Some(bytes),
                 Queue { is_closed: true, .. } => return None,
+                Queue { owes_receipt: true, .. } => return Some(0),
                 _ => {}
             }
             if timeout(IDLE_LIMIT, self.has_news.notified()).await.is_err() {
@@ -142,19 +175,39 @@ impl StreamEnd {
         }
     }
 
-    /// Removes the frames of the next batch from the queue.
-    fn take(&self) -> Vec<Bytes> {
+    /// Removes the next batch from the queue.
+    fn take(&self, may_split: bool) -> Batch {
         let mut queue = self.queue.lock();
-        let mut count = 0;
+        let mut batch = Batch { is_receipt: take(&mut queue.owes_receipt), ..Batch::default() };
         let mut bytes = 0;
-        while let Some(frame) = queue.frames.get(count).filter(|_| bytes < BATCH_BYTES) {
-            count += 1;
-            bytes += weight(frame);
+        while bytes < BATCH_BYTES
+            && let Some(mut frame) = queue.frames.pop_front()
+        {
+            let longest = if queue.is_mid_frame { PIECE_BYTES } else { BATCH_BYTES };
+            queue.is_mid_frame = may_split && frame.len() > longest;
+            if queue.is_mid_frame {
+                batch.piece = frame.split_to(PIECE_BYTES);
+                bytes += PIECE_BYTES;
+                queue.frames.push_front(frame);
+                break;
+            }
+            bytes += weight(&frame);
+            batch.frames.push(frame);
         }
         queue.bytes -= bytes;
         self.all_bytes.fetch_sub(bytes, Relaxed);
-        queue.frames.drain(..count).collect()
+        Batch { has_more: !queue.frames.is_empty(), ..batch }
     }
+}
+
+/// The frames that end in `batch`. `pieces` keeps the start of one that has not ended yet.
+fn whole_frames(mut batch: Batch, pieces: &mut Vec<Bytes>) -> Vec<Bytes> {
+    if let Some(end) = batch.frames.first_mut().filter(|_| !pieces.is_empty()) {
+        pieces.push(take(end));
+        *end = take(pieces).concat().into();
+    }
+    pieces.extend(Some(batch.piece).filter(|piece| !piece.is_empty()));
+    batch.frames
 }
 
 impl Drop for SenderGuard {
@@ -180,7 +233,7 @@ mod tests {
     async fn the_frames_of_ready_tasks_share_a_batch_and_no_time_passes() {
         let end = StreamEnd::new(Arc::default());
         let began = Instant::now();
-        let mut batches = Box::pin(end.clone().batches());
+        let mut batches = Box::pin(end.clone().batches(Arc::default()));
         for _ in 0..1000 {
             end.push(Bytes::new()).unwrap();
             let same_end = end.clone();
@@ -190,13 +243,34 @@ mod tests {
         assert_eq!(began.elapsed(), Duration::ZERO);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn both_ends_see_a_large_frame_move_and_it_arrives_whole_and_in_order() {
+        let [sender, receiver] = [(); 2].map(|()| StreamEnd::new(Arc::default()));
+        let lengths = [1, 5 << 20, BATCH_BYTES + 1, 0, 8 * PIECE_BYTES, BATCH_BYTES, 2];
+        let sent = lengths.map(|length| Bytes::from_iter((0..length).map(|at| (at % 251) as u8)));
+        sent.iter().for_each(|frame| sender.push(frame.clone()).unwrap());
+        let (mut arrived, mut pieces) = (Vec::new(), Vec::new());
+        while arrived.len() < sent.len() {
+            let batch = sender.take(true);
+            let bytes = batch.piece.len() + batch.frames.iter().map(Bytes::len).sum::<usize>();
+            tokio::time::advance(Duration::from_micros(bytes as u64)).await;
+            receiver.note_arrival(&batch);
+            sender.note_arrival(&receiver.take(true));
+            arrived.extend(whole_frames(batch, &mut pieces));
+            assert!(sender.is_moving_backlog() && receiver.is_moving_backlog());
+        }
+        assert!(arrived == sent && sender.all_bytes.load(Relaxed) == 0);
+        tokio::time::advance(MOVING_FOR).await;
+        assert!(!sender.is_moving_backlog() && !receiver.is_moving_backlog());
+    }
+
     #[test]
     fn a_peer_that_takes_nothing_costs_bounded_memory() {
         let end = StreamEnd::new(Arc::default());
         let frame = Bytes::from(vec![0; 1 << 20]);
         (0..1000).for_each(|_| end.push(frame.clone()).unwrap());
         assert_eq!(end.queue.lock().frames.len(), MAX_QUEUED_BYTES / 2 / frame.len());
-        assert_eq!(end.take().len(), 1);
+        assert_eq!(end.take(false).frames.len(), 1);
         end.close();
         assert!(end.push(frame).is_err());
     }
@@ -208,13 +282,13 @@ mod tests {
         let mut streams = Vec::new();
         let ends = Vec::from_iter((0..100).map(|_| StreamEnd::new(all_bytes.clone())));
         for end in &ends {
-            streams.push(end.clone().batches());
+            streams.push(end.clone().batches(Arc::default()));
             (0..5000).for_each(|_| end.push(frame.clone()).unwrap());
             assert!(end.queue.lock().bytes >= BATCH_BYTES);
         }
         let held = || ends.iter().map(|end| end.queue.lock().frames.len() * frame.len()).sum::<usize>();
         assert!(held() <= MAX_QUEUED_BYTES + ends.len() * BATCH_BYTES);
-        ends[0].take();
+        ends[0].take(false);
         drop(streams);
         assert_eq!((held(), all_bytes.load(Relaxed)), (0, 0));
     }
