@@ -37,7 +37,7 @@ use permissions::{Permission, is_repair, is_search, required_permission};
 use crate::App;
 use crate::audit::{AuditEntry, AuditRecord, MAX_PATH_BYTES, Priority};
 use crate::body::discard;
-use crate::listener::Streams;
+use crate::listener::{Streams, ThreadWait};
 use crate::observe::RequestId;
 use crate::reply::ErrorResponse;
 
@@ -100,6 +100,7 @@ pub async fn authorize(
     let flaw = user.clone().and_then(|_| check_length(&request)).err();
     let user = user.unwrap_or_default();
     let context = RequestContext::new(caller.account(user.as_deref()));
+    request.extensions().get().inspect(|&&ThreadWait(time)| context.add(Phase::Admission, time));
     let collection = collection_in(&mut request).await;
     // Requests for the cluster's status aren't logged, so that an operator can always see it.
     let record = match app.audit.as_ref().filter(|_| permission != Permission::Overview) {

@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -46,6 +46,10 @@ const MAX_CANCELLED_UNSEEN: usize = 1024;
 /// How long a graceful close may take. An HTTP/2 client that has stopped reading would never
 /// acknowledge it.
 const CLOSE_WITHIN: Duration = Duration::from_millis(500);
+
+/// How long a request waited for an async thread after its headers had been decoded.
+#[derive(Clone, Copy)]
+pub(crate) struct ThreadWait(pub Duration);
 
 /// What is needed to serve the requests of one client's connection.
 pub(super) struct Connection {
@@ -86,7 +90,9 @@ impl Connection {
             streams.stranger.note_request(&request);
             let pause = streams.stranger.pause();
             let (router, streams, socket) = (router.clone(), streams.clone(), socket.clone());
+            let decoded_at = Instant::now();
             async move {
+                request.extensions_mut().insert(ThreadWait(decoded_at.elapsed()));
                 // The request is now counted or refused, so the next ones may be decoded.
                 drop(pause);
                 answer(router, streams, socket, request).await

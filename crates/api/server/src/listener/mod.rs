@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use connection::Connection;
+pub(crate) use connection::ThreadWait;
 use stranger::Stranger;
 pub(crate) use streams::Streams;
 

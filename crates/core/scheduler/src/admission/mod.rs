@@ -1,12 +1,15 @@
 //! The admission queue of a coordinator. It keeps no more requests running than can end in time.
 //! The others wait here, or are refused before they have cost any shard anything.
 
+#[cfg(test)]
+mod clients;
 mod fading;
 mod load;
 #[cfg(test)]
 mod model;
 mod occupancy;
 mod policy;
+mod threads;
 mod usage;
 
 use std::sync::Arc;
@@ -62,10 +65,15 @@ impl Admission {
         self.policy.lock().coordinators = nodes.max(1);
     }
 
-    /// Fails with `overloaded` if [`Self::admit`] would at once. Call it before reading a search's body.
+    /// Fails with `overloaded` if [`Self::admit`] would at once. Call it before reading a search's body. Any
+    /// time that the search has spent in [`Phase::Admission`] by then is its wait for an async thread.
     pub fn shed(&self) -> Result<()> {
-        let request = Request { account: RequestContext::current().account, demand: Demand::Read, number: 0 };
-        let decision = self.lock_and_review().decide(request, Instant::now());
+        let context = RequestContext::current();
+        let request = Request { account: context.account, demand: Demand::Read, number: 0 };
+        let mut policy = self.lock_and_review();
+        policy.threads.note_wait(context.time_in(Phase::Admission), Instant::now());
+        let decision = policy.decide(request, Instant::now());
+        drop(policy);
         match decision {
             Decision::Run | Decision::Wait => Ok(()),
             Decision::Refuse => Err(self.refuse(request)),
@@ -87,7 +95,7 @@ impl Admission {
         if let Some(place) = permit.waits_at {
             let wait = async {
                 while timeout(REVIEW_INTERVAL, &mut admitted).await.is_err() {
-                    let queue_timeout = self.lock_and_review().queue_timeout(demand, Instant::now());
+                    let queue_timeout = self.lock_and_review().queue_timeout(request, Instant::now());
                     if admitted.is_empty() && place.since.elapsed() >= queue_timeout {
                         return Err(self.refuse(request));
                     }
@@ -148,7 +156,7 @@ impl Admission {
         if request.demand != Demand::Read {
             return Error::new(ErrorCode::Overloaded, "too many writes are waiting on this node");
         }
-        self.policy.lock().note_refused(Instant::now());
+        self.policy.lock().note_refused(request.account, Instant::now());
         let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
         Error::new(ErrorCode::Overloaded, message)
     }
@@ -219,7 +227,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn refusals_are_held_back_only_if_they_far_outnumber_the_answers() {
         let admission = congested().await;
-        let refuse = || admission.policy.lock().note_refused(Instant::now());
+        let refuse = || admission.policy.lock().note_refused(Account::default(), Instant::now());
         (0..300).for_each(|_| refuse());
         assert_eq!(admission.refusal_pause(), None);
         (0..3000).for_each(|_| refuse());

@@ -177,7 +177,7 @@ impl World {
     }
 
     fn refuse(&mut self, search: Search, now: Instant) {
-        self.policies[search.coordinator].note_refused(now);
+        self.policies[search.coordinator].note_refused(Account::default(), now);
         self.refused += usize::from(search.came >= micros(LEAD_IN) || self.run.lead_in <= 1.0);
     }
 
@@ -189,7 +189,7 @@ impl World {
                 continue;
             }
             let policy = &mut self.policies[search.coordinator];
-            if now - place.since < policy.queue_timeout(Demand::Read, now) {
+            if now - place.since < policy.queue_timeout(search.request(), now) {
                 self.waiting.push(Reverse((now + REVIEW_INTERVAL, search, place)));
             } else {
                 policy.dequeue(search.request(), place);
@@ -266,7 +266,7 @@ fn at_highest_rate((spread, delay): (f64, f64), cheap: f64) -> Run {
         may_refuse: false,
         stall: 0.0,
         slowdown: 0.0,
-        seconds: 15.0,
+        seconds: 30.0,
         stuck: 0.0,
         cheap,
         delay,

@@ -2,17 +2,18 @@
 //!
 //! There are three rules for searches. A *concurrency limit* keeps those that run from making each other
 //! late, and the rest wait. One that has waited too long to be in time is *overdue*, and lets the others go
-//! first. As in CoDel (Nichols and Jacobson, 2012), a queue that soon drains is a burst, and is served in
+//! first for a while. As in CoDel (Nichols and Jacobson, 2012), a queue that soon drains is a burst, and is served in
 //! full. One that stays is an overload, and starts *shedding*, in which a search that can't run at once is
-//! refused.
+//! refused. A queue or a refusal of a user who is far heavier than the others does not count against those.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::load::{LEAST_TAIL_FACTOR, Load};
 use super::occupancy::Occupancy;
+use super::threads::Threads;
 use super::usage::Usage;
 use crate::Account;
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD, Place};
@@ -29,6 +30,9 @@ const UNPROVEN_SEARCHES: f64 = 1600.0;
 /// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
 /// long by nature. It no longer counts against the limit.
 const LEASE_GOALS: u32 = 2;
+/// While the async threads are overloaded, only as many searches run as end in this share of the goal. Most of a
+/// search's time then passes before it is admitted and after it has ended.
+const RUNNING_GOALS_WHILE_BEHIND: f64 = 0.15;
 
 /// A queue is an overload once the backlog's lateness, times how long the queue has lasted, passes this. Both
 /// count in goals. So a large excess is shed at once, and a small one only if it stays.
@@ -38,14 +42,23 @@ const FULL_QUEUEING: f64 = 0.4;
 /// A few waiting searches may only be behind one that is costly. So a queue is not judged until its searches
 /// but the first, times the goals that it has lasted, come to this.
 const LEAST_EVIDENCE: f64 = 1.5;
-/// If no search ends for a whole goal, the cluster has stalled. For this many goals afterwards, a backlog of
-/// up to as many goals' work is no overload.
+/// If no search ends for a whole goal, the cluster has stalled. So it has after this share of a goal, if so many
+/// would usually have ended meanwhile.
+const SHORT_STALL_GOALS: f64 = 0.4;
+const SHORT_STALL_SEARCHES: f64 = 10.0;
+/// For this many goals after a stall, a backlog of up to as many goals' work is no overload.
 const STALL_GRACE_GOALS: u32 = 4;
 /// Shedding ends after this many goals without a refusal.
 const SHEDDING_HOLD_GOALS: u32 = 2;
 /// A search is overdue once it has waited this many goals. It is then refused if shedding has begun, and
 /// otherwise only at the timeout.
 const OVERDUE_GOALS: f64 = 0.25;
+/// An overdue search is passed only until it has waited this many goals. A pool of clients sends a new search for
+/// each answer, so the others would never run out.
+const PASSED_FOR_GOALS: f64 = 1.5;
+/// Once that has happened, a backlog that can be served in time is served in order, until no search has been
+/// overdue for this many goals.
+const IN_ORDER_GOALS: u32 = 2;
 const QUEUE_TIMEOUT_GOALS: f64 = 5.0;
 
 /// So many small writes may run on a coordinator, times the searches' headroom, within the two bounds. The
@@ -88,6 +101,7 @@ pub(super) enum Decision {
 pub(super) struct Policy<W> {
     pub load: Load,
     pub usage: Usage,
+    pub threads: Threads,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
     goal: Duration,
@@ -99,6 +113,18 @@ pub(super) struct Policy<W> {
     /// When a search last ended, or none was running.
     last_progress: Instant,
     last_stall: Option<Stall>,
+    in_order_until: Instant,
+    /// Heavy users are judged by the first, and the others by the second, which leaves the heavy ones out.
+    of_all: Pressure,
+    of_ordinary: Pressure,
+}
+
+/// The signs of an overload among the searches of some users.
+struct Pressure {
+    /// The numbers of the searches that wait.
+    waiting: BTreeSet<u64>,
+    /// Since when some have been waiting.
+    backlogged_since: Option<Instant>,
     shedding_until: Instant,
 }
 
@@ -113,10 +139,8 @@ struct Queue<W> {
     running: Occupancy,
     waiting: Occupancy,
     waiters: FairQueue<(Request, W)>,
-    /// These get only the room that no other waiter wants. Served in order, they would make all behind them late too.
+    /// These let other waiters pass. Served in order, they would make all behind them late too.
     overdue: FairQueue<(Request, W)>,
-    /// Since when the queue has not been empty.
-    backlogged_since: Option<Instant>,
 }
 
 impl Request {
@@ -132,9 +156,12 @@ impl Request {
 }
 
 impl<W> Queue<W> {
-    /// The waiters whose turn it is.
-    fn foremost(&mut self) -> &mut FairQueue<(Request, W)> {
-        if self.waiters.len() > 0 { &mut self.waiters } else { &mut self.overdue }
+    /// The waiters who could go next, in the order of their claims, each with whether it is overdue.
+    fn foremost(&self, passed_for: Duration, now: Instant) -> impl Iterator<Item = (Account, Place, bool)> {
+        let fresh = self.waiters.peek().map(|(account, place)| (account, place, false));
+        let overdue = self.overdue.peek().map(|(account, place)| (account, place, true));
+        let has_waited_enough = overdue.is_some_and(|(_, place, _)| now > place.since + passed_for);
+        if has_waited_enough { [overdue, fresh] } else { [fresh, overdue] }.into_iter().flatten()
     }
 
     /// Makes the next waiters overdue, for as long as they have waited more than `longest_wait`.
@@ -155,11 +182,12 @@ impl<W> Policy<W> {
             waiting: Occupancy::default(),
             waiters: FairQueue::default(),
             overdue: FairQueue::default(),
-            backlogged_since: None,
         };
+        let pressure = || Pressure { waiting: BTreeSet::new(), backlogged_since: None, shedding_until: now };
         Self {
             load: Load::new(goal, now),
             usage: Usage::new(goal, now),
+            threads: Threads::new(goal, now),
             coordinators: 1,
             goal,
             reads: queue(),
@@ -168,7 +196,9 @@ impl<W> Policy<W> {
             leases: VecDeque::new(),
             last_progress: now,
             last_stall: None,
-            shedding_until: now,
+            in_order_until: now,
+            of_all: pressure(),
+            of_ordinary: pressure(),
         }
     }
 
@@ -196,12 +226,22 @@ impl<W> Policy<W> {
 
     /// How many searches may be running ahead of this account's next one.
     fn search_limit(&self, account: Account, now: Instant) -> f64 {
-        let target = if self.is_shedding(now) { QUEUEING_TARGET_WHILE_SHEDDING } else { QUEUEING_TARGET };
+        let target =
+            if self.is_shedding(account, now) { QUEUEING_TARGET_WHILE_SHEDDING } else { QUEUEING_TARGET };
         let mean_target = target / self.load.tail_factor(now);
         let concurrency = self.load.concurrency_for(self.wait_of(account, now), mean_target, now);
         let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
-        let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
+        let most = if self.are_threads_overloaded(account, now) {
+            RUNNING_GOALS_WHILE_BEHIND * self.load.served_per_goal(now)
+        } else {
+            proven.max(UNPROVEN_SEARCHES / self.coordinators as f64)
+        };
         (concurrency * self.usage.limit_factor(account, now)).min(most).max(self.least_searches() as f64)
+    }
+
+    /// Whether the async threads have been behind for too long to be working off a burst.
+    fn are_threads_overloaded(&self, account: Account, now: Instant) -> bool {
+        self.threads.behind_for(now).is_some_and(|time| time > self.goal || self.is_shedding(account, now))
     }
 
     fn least_searches(&self) -> usize {
@@ -210,26 +250,39 @@ impl<W> Policy<W> {
 
     fn may_wait(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
         match demand {
-            Demand::Read => !self.is_shedding(now) && !self.has_standing_queue(account, now),
+            Demand::Read if self.are_threads_overloaded(account, now) => false,
+            Demand::Read => !self.is_shedding(account, now) && !self.has_standing_queue(account, now),
             Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
         }
     }
 
-    fn is_shedding(&self, now: Instant) -> bool {
-        now < self.shedding_until
+    fn pressure_on(&self, account: Account, now: Instant) -> &Pressure {
+        if self.usage.is_heavy(account, now) { &self.of_all } else { &self.of_ordinary }
+    }
+
+    /// The pressures to which a search of this account adds.
+    fn pressures_by(&mut self, account: Account, now: Instant) -> impl Iterator<Item = &mut Pressure> {
+        let of_ordinary = (!self.usage.is_heavy(account, now)).then_some(&mut self.of_ordinary);
+        of_ordinary.into_iter().chain([&mut self.of_all])
+    }
+
+    fn is_shedding(&self, account: Account, now: Instant) -> bool {
+        now < self.pressure_on(account, now).shedding_until
     }
 
     /// Whether the queue of searches is too long, for too long, to be a burst or the remains of a stall.
     fn has_standing_queue(&self, account: Account, now: Instant) -> bool {
-        let Some(since) = self.reads.backlogged_since else { return false };
+        let pressure = self.pressure_on(account, now);
+        let Some(since) = pressure.backlogged_since else { return false };
+        let waiting = pressure.waiting.len() as f64;
         let lasted_goals = (now - since).div_duration_f64(self.goal);
-        if f64::from(self.reads.waiting.total() - 1) * lasted_goals < LEAST_EVIDENCE {
+        if (waiting - 1.0) * lasted_goals < LEAST_EVIDENCE {
             return false;
         }
         // Until the cluster is full, the rate says little about how soon it could serve the backlog.
         let mean_target = (QUEUEING_TARGET / self.load.tail_factor(now)).min(FULL_QUEUEING);
         let is_full = self.wait_of(account, now) > self.load.target_wait(mean_target);
-        let backlog = f64::from(self.reads.running.total() + self.reads.waiting.total());
+        let backlog = f64::from(self.reads.running.total()) + waiting;
         let is_left_by_stall = self.last_stall.is_some_and(|stall| {
             now < stall.seen_at + self.goal * STALL_GRACE_GOALS
                 && backlog <= stall.served_per_goal * f64::from(STALL_GRACE_GOALS)
@@ -246,24 +299,29 @@ impl<W> Policy<W> {
     fn look_for_stall(&mut self, now: Instant) {
         if self.reads.running.total() == 0 {
             self.last_progress = now;
-        } else if now > self.last_progress + self.goal {
+        }
+        let goals = (now - self.last_progress).div_duration_f64(self.goal);
+        if goals > SHORT_STALL_GOALS {
             let served_per_goal = self.load.served_per_goal(self.last_progress);
-            self.last_stall = Some(Stall { seen_at: now, served_per_goal });
+            if goals > 1.0 || goals * served_per_goal > SHORT_STALL_SEARCHES {
+                self.last_stall = Some(Stall { seen_at: now, served_per_goal });
+            }
         }
     }
 
     /// After this long, a request that still waits is refused.
-    pub fn queue_timeout(&self, demand: Demand, now: Instant) -> Duration {
+    pub fn queue_timeout(&self, Request { account, demand, .. }: Request, now: Instant) -> Duration {
         match demand {
-            Demand::Read if self.is_shedding(now) => self.goal.mul_f64(OVERDUE_GOALS),
+            Demand::Read if self.is_shedding(account, now) => self.goal.mul_f64(OVERDUE_GOALS),
             Demand::Read => self.goal.mul_f64(QUEUE_TIMEOUT_GOALS),
             Demand::Write { .. } => WRITE_QUEUE_TIMEOUT,
         }
     }
 
     /// Call for each search that is refused.
-    pub fn note_refused(&mut self, now: Instant) {
-        self.shedding_until = now + self.goal * SHEDDING_HOLD_GOALS;
+    pub fn note_refused(&mut self, account: Account, now: Instant) {
+        let until = now + self.goal * SHEDDING_HOLD_GOALS;
+        self.pressures_by(account, now).for_each(|pressure| pressure.shedding_until = until);
         self.load.note_refused(now);
     }
 
@@ -290,8 +348,11 @@ impl<W> Policy<W> {
     }
 
     pub fn enqueue(&mut self, request: Request, waker: W, now: Instant) -> Place {
+        for pressure in self.pressures_by(request.account, now).filter(|_| request.demand == Demand::Read) {
+            pressure.backlogged_since.get_or_insert(now);
+            pressure.waiting.insert(request.number);
+        }
         let queue = self.queue_mut(request.demand);
-        queue.backlogged_since.get_or_insert(now);
         queue.waiting.add(request.account, 1);
         queue.waiters.push(request.account, Length::Short, now, (request, waker))
     }
@@ -302,7 +363,10 @@ impl<W> Policy<W> {
         let queue = self.queue_mut(request.demand);
         let waiter = queue.waiters.remove(account, place).or_else(|| queue.overdue.remove(account, place))?;
         queue.waiting.remove(account, 1);
-        queue.backlogged_since.take_if(|_| queue.waiting.total() == 0);
+        for pressure in [&mut self.of_all, &mut self.of_ordinary] {
+            pressure.waiting.remove(&waiter.0.number);
+            pressure.backlogged_since.take_if(|_| pressure.waiting.is_empty());
+        }
         Some(waiter)
     }
 
@@ -313,18 +377,30 @@ impl<W> Policy<W> {
             self.end(number);
         }
         self.reads.set_overdue_aside(self.goal.mul_f64(OVERDUE_GOALS), now);
-        let (next, place) = [Demand::Read, Demand::Write { bytes: 0 }].into_iter().find_map(|demand| {
-            let (account, place) = self.queue_mut(demand).foremost().peek()?;
-            let next = Request { account, demand, number: 0 };
-            self.may_run(next, now).then_some((next, place))
-        })?;
-        let was_overdue = self.queue(next.demand).waiters.len() == 0;
+        let passed_for = self.time_to_be_passed(now);
+        let candidates = [Demand::Read, Demand::Write { bytes: 0 }].into_iter().flat_map(|demand| {
+            let foremost = self.queue(demand).foremost(passed_for, now);
+            foremost.map(move |(account, place, is_overdue)| {
+                (Request { account, demand, number: 0 }, place, is_overdue)
+            })
+        });
+        let (next, place, was_overdue) = { candidates }.find(|&(next, ..)| self.may_run(next, now))?;
+        if was_overdue && now > place.since + passed_for {
+            self.in_order_until = now + self.goal * IN_ORDER_GOALS;
+        }
         let (request, waker) = self.dequeue(next, place)?;
         let Queue { waiters, overdue, .. } = self.queue_mut(request.demand);
         let came_from = if was_overdue { overdue } else { waiters };
         came_from.charge(request.account, Length::Short, MAX_LEAD * request.size());
         self.begin(request, now);
         Some(waker)
+    }
+
+    /// How long after it came an overdue search still lets newer ones pass.
+    fn time_to_be_passed(&self, now: Instant) -> Duration {
+        let backlog = f64::from(self.reads.running.total() + self.reads.waiting.total());
+        let is_in_order = now < self.in_order_until && backlog <= self.load.served_per_goal(now);
+        if is_in_order { Duration::ZERO } else { self.goal.mul_f64(PASSED_FOR_GOALS) }
     }
 
     pub fn waiting(&self, demand: Demand) -> usize {

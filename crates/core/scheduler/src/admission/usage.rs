@@ -10,6 +10,8 @@ use crate::Account;
 
 /// For how long a user's CPU time is remembered.
 const CPU_MEMORY: Duration = Duration::from_secs(5);
+/// A user is heavy with this many times the CPU time of a typical one.
+const HEAVY_FACTOR: f64 = 2.0;
 
 pub(super) struct Usage {
     goal: Duration,
@@ -61,6 +63,11 @@ impl Usage {
         let own = self.user(account).map_or(0.0, |user| user.cpu_seconds.value(now));
         let factor = 0.5 + typical / (typical + own);
         if factor.is_nan() { 1.0 } else { factor.min(1.0) }
+    }
+
+    pub fn is_heavy(&self, account: Account, now: Instant) -> bool {
+        let typical = self.typical_cpu_seconds.value(0.0, now);
+        self.user(account).is_some_and(|user| user.cpu_seconds.value(now) > HEAVY_FACTOR * typical)
     }
 
     fn user(&self, account: Account) -> Option<&User> {

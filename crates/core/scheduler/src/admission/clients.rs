@@ -1,0 +1,123 @@
+//! Admission in virtual time, before one core, with clients whose searches depend on their answers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_corpus::SeededRng;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, advance, sleep, sleep_until};
+
+use super::{Admission, Demand};
+use crate::{Account, Phase, RequestContext};
+
+const GOAL: Duration = Duration::from_secs(1);
+const USERS: u64 = 500;
+
+/// Users take turns at the core, and each user's searches run in order.
+struct Node {
+    admission: Arc<Admission>,
+    turns: Vec<Mutex<()>>,
+    core: Mutex<()>,
+}
+
+impl Node {
+    fn new() -> Arc<Self> {
+        let turns = (0..USERS).map(|_| Mutex::new(())).collect();
+        Arc::new(Self { admission: Admission::new(GOAL), turns, core: Mutex::new(()) })
+    }
+
+    /// Returns how long the search took, unless it was refused.
+    async fn search(&self, user: u64, cost: Duration) -> Option<Duration> {
+        let context = RequestContext::new(Account { key: 1, user, weight: 1 });
+        let came = Instant::now();
+        let permit = context.clone().scope(self.admission.admit(Demand::Read)).await.ok()?;
+        let began = Instant::now();
+        let _turn = self.turns[user as usize].lock().await;
+        let _core = self.core.lock().await;
+        sleep(cost).await;
+        [Phase::Work, Phase::Cpu].into_iter().for_each(|phase| context.add(phase, cost));
+        permit.report(&context, began.elapsed(), true);
+        Some(came.elapsed())
+    }
+}
+
+/// How long each search of a crowd took, at `load` times the core's rate and with a burst in every fifth second.
+async fn crowd(node: &Arc<Node>, load: f64, goals: f64) -> Vec<Option<Duration>> {
+    let (mut rng, start, mut searches) = (SeededRng::new(&[1]), Instant::now(), JoinSet::new());
+    let mut second: f64 = 0.0;
+    while second < goals {
+        let burst = if (second % 5.0).floor() == 2.0 { 1.5 } else { 0.875 };
+        second += rng.exponential() / (500.0 * load * burst);
+        sleep_until(start + GOAL.mul_f64(second)).await;
+        let (node, user) = (node.clone(), 1 + rng.below(USERS - 1));
+        searches.spawn(async move { node.search(user, GOAL / 500).await });
+    }
+    searches.join_all().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_with_300_deep_searches_in_flight_gets_nobody_else_refused() {
+    for load in [0.5, 0.7, 0.8, 0.9] {
+        let node = Node::new();
+        let _greedy = JoinSet::from_iter((0..300).map(|_| {
+            let node = node.clone();
+            async move {
+                loop {
+                    node.search(0, GOAL / 50).await;
+                    sleep(GOAL / 10).await;
+                }
+            }
+        }));
+        let others = crowd(&node, load, 30.0).await;
+        let refused = others.iter().filter(|took| took.is_none()).count();
+        let late = others.iter().flatten().filter(|&&took| took > GOAL).count();
+        assert!(refused == 0 && 100 * late < others.len(), "{refused} refused and {late} late at {load}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pool_of_clients_starves_none_of_its_searches() {
+    for clients in [70, 80, 90, 95, 100] {
+        let node = Node::new();
+        let end = Instant::now() + 30 * GOAL;
+        let pool = JoinSet::from_iter((0..clients).map(|client| {
+            let node = node.clone();
+            async move {
+                sleep(GOAL * client / clients).await;
+                while Instant::now() < end {
+                    let took = node.search(0, GOAL / 100).await;
+                    // The pool is in time once admission has seen that passing searches is no use.
+                    let is_settled = Instant::now() + 20 * GOAL > end && clients < 100;
+                    let limit = if is_settled { GOAL } else { 3 * GOAL };
+                    assert!(took.is_some_and(|took| took <= limit), "{took:?} among {clients}");
+                }
+            }
+        }));
+        pool.join_all().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_are_refused_once_they_keep_waiting_for_an_async_thread() {
+    for (wait, goals, is_overload) in [(GOAL / 3, 3, true), (GOAL / 3, 1, false), (GOAL / 100, 3, false)] {
+        let admission = Admission::new(GOAL);
+        let mut running = VecDeque::new();
+        let mut refused = 0;
+        // A thousand come in each goal, and each runs for a third of it, so admission sees no queue.
+        for _ in 0..1000 * goals {
+            advance(GOAL / 1000).await;
+            let context = RequestContext::new(Account::default());
+            context.add(Phase::Admission, wait);
+            match context.clone().scope(async { admission.shed() }).await {
+                Ok(()) => running.push_back((Instant::now(), admission.admit(Demand::Read).await.unwrap())),
+                Err(_) => refused += 1,
+            }
+            while let Some((_, permit)) = running.pop_front_if(|(began, _)| began.elapsed() >= GOAL / 3) {
+                permit.report(&context, Duration::ZERO, true);
+            }
+        }
+        assert_eq!(refused > 0, is_overload, "{wait:?} for {goals} goals");
+    }
+}

@@ -1,0 +1,13 @@
+# E: one user's deep searches got other users refused
+
+**How it showed.** Beside one user with 300 searches for the top 10,000 in flight, up to 11% of the others' searches were refused.
+
+**The cause.** That user's queue counted as everybody's, and each refusal started shedding for all, so the others could no longer wait out a burst.
+
+**The fix.** Admission keeps its signs of an overload twice: for all users, and for those who have had at most twice the typical CPU time. The
+latter are judged only by their own.
+
+**The test.** `a_user_with_300_deep_searches_in_flight_gets_nobody_else_refused` in `scheduler/src/admission/clients.rs`. Before, 229 of about 12,000 were refused at
+0.8 of the core's rate. Runs of `benchmarks/load.py` on a busy machine varied too much to confirm it: both programs missed from 0 to 31%.
+
+**The cost.** A burst that the heavy user's shedding used to cut short is now waited out, so some of its searches are late and not refused.
