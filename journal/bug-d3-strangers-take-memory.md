@@ -8,7 +8,7 @@ of 16 streams was looked at. The description was encoded for each request. The p
 
 **The fix.** Each port has a `transport::Lobby`, whose size follows from the memory limit. A connection sits in it until it has shown a key or
 a certificate. When it is full, the address that holds the most loses its oldest connection, so a flood from elsewhere does not evict a peer.
-A stranger is read 1 KiB at a time, and not while its requests are undecided or it takes no answers. It is charged for each byte and each
+A stranger is read 1 KiB at a time, not while its last requests have yet to start or it takes no answers, and only a little while a key is checked. It is charged for each byte and each
 HTTP/2 request (`server/src/listener/stranger.rs`). The description is encoded once.
 
 **The test.** `test_strangers_keep_a_node_within_its_memory_limit` in `tests/test_strangers_and_audit.py`, and `unfinished_handshakes_are_few_and_keep_no_peer_out`.

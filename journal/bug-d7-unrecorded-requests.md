@@ -13,4 +13,4 @@ a sync. A path that would be cut is refused.
 **The test.** Four in `tests/test_strangers_and_audit.py`, on a long user, padding, hang-ups and a full disk, and `a_change_begins_only_once_its_first_line_is_synced`.
 No test cuts the power.
 
-**The cost.** With an audit log, each change waits for one more sync, as does a rerun, which is logged as a change. Paths are limited to 4,096 bytes.
+**The cost.** With an audit log, each change waits for one more sync. Paths are limited to 4,096 bytes.

@@ -7,8 +7,9 @@
 
 **The fix.** Each request's wait for its first poll is measured, and counts in the phase `admission`. If the mean is over a twentieth of the goal for
 a whole goal, or while shedding, only 0.15 goals' worth of searches run and the rest are refused (`scheduler/src/admission/threads.rs`).
-On a busy machine, 61% to 98% of the rate was then served in time in four runs, against 16% and 45% in two of bcd56c1 between them.
+On a busy machine, 58% to 98% of the rate was then served in time in fifteen runs, against 16% and 45% in two of bcd56c1 among them.
 
 **The test.** `searches_are_refused_once_they_keep_waiting_for_an_async_thread` in `scheduler/src/admission/clients.rs`.
 
-**The cost.** The first second of such an overload is still answered late. A burst that keeps the async threads behind for over a goal is now shed.
+**The cost.** The first second of such an overload is not refused, and on that machine its backlog kept the median at 0.5 to 1.6 s.
+So many searches are still late. A burst that keeps the async threads behind for over a goal is now shed.
