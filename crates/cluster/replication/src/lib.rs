@@ -10,11 +10,12 @@
 //!
 //! Concurrent small writes share their calls and syncs (`group`), and replicas index them together
 //! (`replica::apply_batch`). `docs/explanation/safety/writes.md` argues why no acknowledged write is lost.
-//! This crate keeps two folders:
+//! This crate keeps two folders and a file:
 //!
 //! ```text
 //! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
 //! shards/12-3/             the index of shard 3 of collection 12
+//! followed                 which log these come from, so that no other can have them deleted (`unexplained`)
 //! ```
 
 mod exports;
@@ -38,6 +39,7 @@ mod status;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod unexplained;
 mod usage;
 mod write;
 
@@ -87,6 +89,8 @@ pub struct Replication {
     /// are wanted again.
     retired: Mutex<BTreeSet<CollectionId>>,
     has_retired: Notify,
+    /// The replicas whose folders are marked as unexplained.
+    unexplained: watch::Sender<BTreeSet<ShardRef>>,
     /// Signalled when a replica has a new checkpoint to report.
     progressed: Notify,
     /// Limits the bytes of the writes that this node is coordinating.
@@ -144,6 +148,7 @@ impl Replication {
             bases: Mutex::default(),
             retired: Mutex::default(),
             has_retired: Notify::new(),
+            unexplained: watch::Sender::default(),
             progressed: Notify::new(),
             coordinating: InFlightLimit::new(settings.memory_bytes),
             storing: InFlightLimit::new(settings.memory_bytes),

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
 use crate::space::free_bytes;
-use crate::{Replication, Settings};
+use crate::{Replication, Settings, unexplained};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ impl Replication {
         };
         let nonce = self.env.random();
         let incarnation = loop {
-            match self.register(nonce).await {
+            match self.register(nonce, &on_disk).await {
                 Ok(incarnation) => break incarnation,
                 // This is normal for a node that has just started and has yet to hear of a leader, and
                 // `/readyz` already says so.
@@ -53,6 +53,8 @@ impl Replication {
         tokio::spawn(self.clone().raise_version_once_supported());
         // From here on the cluster state includes the registration. It therefore also includes every commit
         // that counted on an earlier start of this node.
+        tokio::spawn(self.clone().keep_recording_history(incarnation, nonce));
+        tokio::spawn(self.clone().keep_reporting_unexplained(incarnation));
         tokio::spawn(self.clone().report_progress(incarnation));
         tokio::spawn(self.clone().keep_reporting_deletions());
         tokio::spawn(self.clone().keep_collecting_garbage());
@@ -63,14 +65,21 @@ impl Replication {
 
     async fn survey_disk(&self) -> io::Result<Vec<ShardRef>> {
         let disk = self.env.disk.clone();
-        let on_disk = self.env.blocking(move || replica::on_disk(&*disk)).await?;
+        let survey = move || {
+            let on_disk = replica::on_disk(&*disk)?;
+            io::Result::Ok((unexplained::marked(&*disk, on_disk.clone())?, on_disk))
+        };
+        let (marked, on_disk) = self.env.blocking(survey).await?;
+        self.unexplained.send_replace(marked);
         let _ = self.parts.set(PartStore::open(self.env.clone(), &self.settings).await?);
         Ok(on_disk)
     }
 
-    async fn register(&self, nonce: u64) -> Result<Incarnation> {
+    async fn register(&self, nonce: u64, on_disk: &[ShardRef]) -> Result<Incarnation> {
         let node = self.me();
-        let replaces = self.log.read_index().await?.incarnation(node);
+        let cluster_state = self.log.read_index().await?;
+        self.compare_disk_with_log(&cluster_state, on_disk).await?;
+        let replaces = cluster_state.incarnation(node);
         let supports = self.log.versions().newest;
         Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
     }

@@ -130,6 +130,14 @@ impl ClusterState {
         self.collections.get(&shard_ref.collection)?.shard(shard_ref.shard)
     }
 
+    /// Whether the shard exists, or a drop is recorded that may have been its collection's.
+    pub fn may_have_had(&self, shard_ref: ShardRef) -> bool {
+        match self.collections.get(&shard_ref.collection) {
+            Some(collection) => collection.shard(shard_ref.shard).is_some(),
+            None => self.dropped.values().any(|dropped| dropped.0 > shard_ref.collection.0),
+        }
+    }
+
     /// Every shard of every collection.
     pub fn shards(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
         self.collections.values().flat_map(|collection| collection.shards_with_refs())

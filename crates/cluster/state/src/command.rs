@@ -38,6 +38,12 @@ pub enum Command {
         #[serde(default)]
         supports: Version,
     },
+    /// Says whether a node keeps data that the log doesn't explain.
+    NoteUnexplained {
+        node: NodeId,
+        incarnation: Incarnation,
+        keeps: bool,
+    },
     /// Raises the cluster's version. It is refused unless every node supports the new one, and succeeds if
     /// the cluster has it already.
     RaiseVersion(Version),

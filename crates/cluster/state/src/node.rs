@@ -37,11 +37,32 @@ pub struct NodeState {
     /// The newest version that its program supported at its latest registration.
     #[serde(default)]
     pub(crate) supports: Version,
+    /// The nonces of its earlier registrations, oldest first. They are recorded from version 4 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) earlier_nonces: Vec<u64>,
+    /// Whether its disk has data that the log doesn't explain, and that no purge therefore reaches.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_unexplained: bool,
 }
 
 impl NodeState {
     /// Nodes in this zone only vote or coordinate, so that no scan can delay the log.
     const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
+
+    const EARLIER_NONCES: usize = 64;
+
+    /// Whether one of the node's recent starts registered with this nonce. That shows the node that the log
+    /// is the one which it followed then.
+    pub fn started_with(&self, nonce: u64) -> bool {
+        self.incarnation.is_some() && self.nonce == nonce || self.earlier_nonces.contains(&nonce)
+    }
+
+    pub(crate) fn remember_nonce(&mut self) {
+        if self.earlier_nonces.len() == Self::EARLIER_NONCES {
+            self.earlier_nonces.remove(0);
+        }
+        self.earlier_nonces.extend(self.incarnation.map(|_| self.nonce));
+    }
 
     pub(crate) fn takes_replicas(&self) -> bool {
         !self.draining && self.may_hold_replicas()

@@ -51,6 +51,14 @@ impl ClusterState {
         self.discarded_at
     }
 
+    /// The nodes on whose disks documents that were purged from the collection may still be. These include
+    /// the nodes that keep unexplained data, since nobody knows what is in that.
+    pub fn erasing(&self, collection: &Collection) -> BTreeSet<NodeId> {
+        let has_purged = collection.shards.iter().any(|shard| shard.last_purge > Snapshot(0));
+        let keepers = self.nodes().filter(|node| has_purged && node.keeps_unexplained);
+        keepers.map(|node| node.spec.id).chain(collection.erasing()).collect()
+    }
+
     pub fn signers(&self) -> impl Iterator<Item = (&PublicKey, &SignerRecord)> {
         self.signers.iter()
     }

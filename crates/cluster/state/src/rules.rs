@@ -33,6 +33,9 @@ impl ClusterState {
             Command::Register { node, replaces, nonce, supports } => {
                 self.register(at, *node, *replaces, *nonce, *supports)
             }
+            Command::NoteUnexplained { node, incarnation, keeps } => {
+                self.note_unexplained(at, *node, *incarnation, *keeps)
+            }
             Command::RaiseVersion(version) => self.raise_version(at, *version),
             Command::CreateCollection { spec, seen } => {
                 self.create_collection(at, spec, *seen, PlacementOrder::Ring)
@@ -91,13 +94,15 @@ impl ClusterState {
                 continue;
             }
             let node = match known {
-                Some(known) => NodeState { spec: spec.clone(), ..*known },
+                Some(known) => NodeState { spec: spec.clone(), ..known.clone() },
                 None => NodeState {
                     spec: spec.clone(),
                     incarnation: None,
                     draining: false,
                     nonce: 0,
                     supports: Version::V1,
+                    earlier_nonces: Vec::new(),
+                    keeps_unexplained: false,
                 },
             };
             Arc::make_mut(&mut self.nodes).insert(spec.id, Arc::new(node));
@@ -143,6 +148,9 @@ impl ClusterState {
             let repeated = node.incarnation.filter(|_| node.nonce == nonce);
             return repeated.map(|incarnation| incarnation.0).ok_or(Refusal::Outdated);
         }
+        if self.version >= Version::V4 {
+            self.node_mut(id).remember_nonce();
+        }
         let node = self.node_mut(id);
         node.incarnation = Some(Incarnation(at));
         node.nonce = nonce;
@@ -152,6 +160,20 @@ impl ClusterState {
         for shard_ref in held {
             self.shard_mut(shard_ref).holder_mut(id).expect("the node holds this shard").durable = None;
         }
+        Ok(at)
+    }
+
+    fn note_unexplained(
+        &mut self,
+        at: Snapshot,
+        id: NodeId,
+        incarnation: Incarnation,
+        keeps: bool,
+    ) -> Outcome {
+        if self.incarnation(id) != Some(incarnation) {
+            return Err(Refusal::Outdated);
+        }
+        self.node_mut(id).keeps_unexplained = keeps;
         Ok(at)
     }
 

@@ -38,7 +38,7 @@ pub trait Disk: Send + Sync {
 
     fn length(&self, path: &str) -> io::Result<u64>;
 
-    /// Renames a file within its folder, and replaces any file at `to`.
+    /// Renames a file or a subfolder within its folder, and replaces any file at `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     /// Removes a file, or a folder with all that is in it. It succeeds if there is nothing at `path`.

@@ -187,6 +187,24 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Folders exist here only in the paths of their files, so this is durable at once, as is all in the folder.
+    fn rename_folder(&self, from: &str, to: &str) -> io::Result<()> {
+        let state = &mut *self.0.lock();
+        let is_inside = |path: &str| below(from, path).is_some();
+        let moved: Vec<_> = state.files.extract_if(.., |path, _| is_inside(path)).collect();
+        if moved.is_empty() {
+            return Err(ErrorKind::NotFound.into());
+        }
+        state.synced_files.retain(|path, _| !is_inside(path));
+        state.unsynced.retain(|change| !is_inside(&change[0].0));
+        for (path, inode) in moved {
+            let path = path.replacen(from, to, 1);
+            state.synced_files.insert(path.clone(), inode.clone());
+            state.files.insert(path, inode);
+        }
+        Ok(())
+    }
+
     fn change_names(&self, change: Vec<(String, Option<Inode>)>) {
         let mut state = self.0.lock();
         apply(&mut state.files, &change);
@@ -261,6 +279,9 @@ impl Disk for MemoryDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         assert_eq!(folder_of(from), folder_of(to), "a rename stays in its folder");
         self.step(None)?;
+        if self.inode(from).is_err() {
+            return self.rename_folder(from, to);
+        }
         self.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(self.inode(from)?))]);
         Ok(())
     }

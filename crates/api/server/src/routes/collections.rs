@@ -147,7 +147,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         snapshot: collection.last_write,
         holds: collection.holds.keys().cloned().collect(),
         last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
-        erasing: collection.erasing().into_iter().filter_map(name_of).collect(),
+        erasing: cluster_state.erasing(collection).into_iter().filter_map(name_of).collect(),
         restoring: collection.is_restoring,
     }
 }

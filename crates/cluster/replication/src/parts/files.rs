@@ -14,7 +14,7 @@
 //! Leases are not stored. Once this start of the node has registered, no commit can count on what an earlier
 //! start confirmed, so every part that was found on disk is either committed or free to go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -26,8 +26,9 @@ use tideline_state::{ClusterState, ShardRef};
 use tokio::time::Instant;
 
 use super::{Lease, Part, Uncommitted};
+use crate::unexplained::KEPT;
 
-const FOLDER: &str = "parts";
+pub(crate) const FOLDER: &str = "parts";
 const MAGIC: &[u8; 4] = b"TLP1";
 const HEADER_BYTES: usize = 56;
 /// A full file is rewritten once less than one in this many of its bytes are still needed.
@@ -58,6 +59,8 @@ struct Tail {
 struct Catalog {
     entries: BTreeMap<Digest, Entry>,
     file_lengths: BTreeMap<u64, u64>,
+    /// The parts in the files that [`PartFiles::keep_all`] has set aside, which are never collected.
+    kept: BTreeMap<Digest, Entry>,
     /// The cluster state's `discarded_at` when the files were last known to hold no purged documents.
     swept_at: Snapshot,
 }
@@ -77,13 +80,19 @@ struct Entry {
 impl PartFiles {
     pub fn open(disk: Arc<dyn Disk>, file_bytes: u64, min_free_bytes: u64) -> io::Result<Self> {
         let mut catalog = Catalog::default();
-        for number in disk.list(FOLDER)?.iter().filter_map(|name| name.parse().ok()) {
-            let content = disk.map(&path_of(number))?;
-            catalog.entries.extend(scan(number, &content));
-            catalog.file_lengths.insert(number, content.len() as u64);
+        let mut last_number = 0;
+        for name in disk.list(FOLDER)? {
+            let Ok(number) = name.trim_end_matches(KEPT).parse() else { continue };
+            let path = format!("{FOLDER}/{name}");
+            if name.ends_with(KEPT) {
+                add_records(&*disk, &path, number, &mut catalog.kept)?;
+            } else {
+                add_records(&*disk, &path, number, &mut catalog.entries)?;
+                catalog.file_lengths.insert(number, disk.length(&path)?);
+            }
+            last_number = number;
         }
-        let number = catalog.file_lengths.last_key_value().map_or(0, |(&number, _)| number);
-        let tail = Mutex::new(Tail { number, file: None, length: 0 });
+        let tail = Mutex::new(Tail { number: last_number, file: None, length: 0 });
         Ok(Self { disk, file_bytes, min_free_bytes, tail, catalog: Mutex::new(catalog) })
     }
 
@@ -105,8 +114,35 @@ impl PartFiles {
         self.catalog.lock().entries.values().filter_map(describe).collect()
     }
 
+    /// The shards that have a part here which may be collected.
+    pub fn shards(&self) -> BTreeSet<ShardRef> {
+        self.catalog.lock().entries.values().map(|entry| entry.shard).collect()
+    }
+
+    /// Takes all files out of the reach of garbage collection, for good. Their parts can still be read.
+    pub fn keep_all(&self) -> io::Result<()> {
+        let tail = &mut *self.tail.lock();
+        tail.file = None;
+        let files = self.catalog.lock().file_lengths.clone();
+        for &number in files.keys() {
+            self.disk.rename(&path_of(number), &kept_path_of(number))?;
+            let Catalog { entries, file_lengths, kept, .. } = &mut *self.catalog.lock();
+            kept.extend(entries.extract_if(.., |_, entry| entry.file == number));
+            file_lengths.remove(&number);
+        }
+        if self.catalog.lock().kept.is_empty() { Ok(()) } else { self.disk.sync_folder(FOLDER) }
+    }
+
     /// Returns the part, or `None` if it is absent or damaged.
     pub fn read(&self, name: Digest) -> io::Result<Option<Part>> {
+        let kept = self.catalog.lock().kept.get(&name).copied();
+        match (self.read_unless_kept(name)?, kept) {
+            (None, Some(entry)) => self.read_from(&kept_path_of(entry.file), name, entry),
+            (part, _) => Ok(part),
+        }
+    }
+
+    fn read_unless_kept(&self, name: Digest) -> io::Result<Option<Part>> {
         let entry = || self.catalog.lock().entries.get(&name).copied();
         let Some(first) = entry() else { return Ok(None) };
         if let Some(part) = self.read_entry(name, first)? {
@@ -230,9 +266,13 @@ impl PartFiles {
         Ok(file)
     }
 
-    /// Returns `None` only if the part is surely not there or is damaged. After an error it may well be intact.
     fn read_entry(&self, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
-        match self.disk.read_at(&path_of(entry.file), entry.offset, entry.length) {
+        self.read_from(&path_of(entry.file), name, entry)
+    }
+
+    /// Returns `None` only if the part is surely not there or is damaged. After an error it may well be intact.
+    fn read_from(&self, path: &str, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
+        match self.disk.read_at(path, entry.offset, entry.length) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             bytes => Ok(Some(Part { shard: entry.shard, name, bytes: bytes? }).filter(Part::is_intact)),
         }
@@ -261,6 +301,21 @@ impl Catalog {
 
 fn path_of(number: u64) -> String {
     format!("{FOLDER}/{number:016}")
+}
+
+fn kept_path_of(number: u64) -> String {
+    path_of(number) + KEPT
+}
+
+/// Adds the records of a file to `entries`.
+fn add_records(
+    disk: &dyn Disk,
+    path: &str,
+    file: u64,
+    entries: &mut BTreeMap<Digest, Entry>,
+) -> io::Result<()> {
+    entries.extend(scan(file, &disk.map(path)?));
+    Ok(())
 }
 
 fn header(part: &Part) -> Vec<u8> {

@@ -1,12 +1,13 @@
 //! The async front of the log of parts. It runs the disk IO on blocking threads, and lets concurrent appends
 //! share a sync.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use tideline_model::{Digest, Error, Result, Snapshot};
 use tideline_runtime::{Env, is_shortage};
-use tideline_state::ClusterState;
+use tideline_state::{ClusterState, ShardRef};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -73,6 +74,16 @@ impl PartStore {
     pub async fn collect(&self, cluster_state: Arc<ClusterState>) -> io::Result<()> {
         let files = self.files.clone();
         self.env.blocking(move || files.collect(&cluster_state)).await
+    }
+
+    /// See [`PartFiles::keep_all`].
+    pub async fn keep_all(&self) -> io::Result<()> {
+        let files = self.files.clone();
+        self.env.blocking(move || files.keep_all()).await
+    }
+
+    pub fn shards(&self) -> BTreeSet<ShardRef> {
+        self.files.shards()
     }
 
     pub fn uncommitted(&self) -> Vec<Uncommitted> {

@@ -50,6 +50,10 @@ impl ReplicaDriver {
                 .map_err(|error| error.within("waiting to copy"))?,
         );
         let (peer, listing) = self.find_checkpoint(goal, through).await?;
+        if node.is_unexplained(self.replica.shard_ref) {
+            self.close().await;
+            node.set_aside(self.replica.shard_ref).await?;
+        }
         let space =
             self.reserve_space(goal, &listing).await.map_err(|error| error.within("waiting to copy"))?;
         tracing::info!(shard = %self.replica.shard_ref, %peer, write = %listing.durable, "copying");

@@ -116,6 +116,10 @@ impl ReplicaDriver {
         if self.replica.state.borrow().is_suspect {
             self.close().await;
         }
+        // A log that has lost its end may give a new collection the number of one that it has forgotten.
+        if self.replica.phase() == ReplicaPhase::Starting {
+            self.node.set_aside(self.replica.shard_ref).await?;
+        }
         let mut index = match self.open(goal, Files::Unchecked).await? {
             Some(index) if index.applied() >= goal.shard.trimmed.number => index,
             _ => {
@@ -184,9 +188,9 @@ impl ReplicaDriver {
                 .await;
             if digest != chain {
                 let error = Error::corrupt(format!("its content at write {number} is not what the log says"));
-                self.mark_damaged(&error).await;
-                return Err(Error { code: ErrorCode::ShardRejoining, ..error });
+                return self.reject_fork(error).await;
             }
+            self.node.mark_explained(self.replica.shard_ref).await?;
             tracing::debug!(shard = %self.replica.shard_ref, write = %number, "serving");
         }
         self.replica.state.send_modify(|state| {
@@ -211,12 +215,21 @@ impl ReplicaDriver {
             return Ok(());
         }
         let error = Error::corrupt(format!("it holds write {}, which the log does not", index.applied()));
+        self.reject_fork(error).await
+    }
+
+    /// Stops using files that are sound, but come from another history than the log's. They may be all that
+    /// is left of that history, so they are kept, unless they have just been copied from a peer.
+    async fn reject_fork(&self, error: Error) -> Result<()> {
+        if !self.holds_copy {
+            self.node.mark_unexplained(self.replica.shard_ref).await?;
+        }
         self.mark_damaged(&error).await;
         Err(Error { code: ErrorCode::ShardRejoining, ..error })
     }
 
     /// Deletes the replica's files, once an up-to-date cluster state has confirmed that this node no longer
-    /// holds the shard.
+    /// holds the shard. Files that the log doesn't explain are left where they are.
     async fn retire(&self) -> Result<()> {
         let cluster_state = self.node.log.read_index().await?;
         let shard_ref = self.replica.shard_ref;
@@ -224,6 +237,9 @@ impl ReplicaDriver {
             return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
         }
         self.close().await;
+        if self.node.is_unexplained(shard_ref) {
+            return Ok(());
+        }
         let disk = self.node.env.disk.clone();
         let folder = self.replica.folder();
         let removed = self.node.env.blocking(move || disk.remove(&folder)).await;

@@ -26,7 +26,7 @@ use crate::messages::Supply;
 use crate::removals::RemovalCharges;
 use crate::{ReplicaPhase, ReplicaStatus, Replication};
 
-const FOLDER: &str = "shards";
+pub(crate) const FOLDER: &str = "shards";
 /// The memory that a replica's tasks and state take before it holds any document.
 pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
 /// How long a search waits for a replica that has to fetch a part from its peers. That is long enough to ask
@@ -263,7 +263,7 @@ impl Replica {
     }
 
     fn folder(&self) -> String {
-        format!("{FOLDER}/{}-{}", self.shard_ref.collection, self.shard_ref.shard)
+        folder(self.shard_ref)
     }
 }
 
@@ -275,6 +275,10 @@ impl State {
     fn lacks_a_part_for(&self, needs: Snapshot) -> bool {
         self.sought.iter().any(|&write| self.applied() < write && write <= needs)
     }
+}
+
+pub(crate) fn folder(shard_ref: ShardRef) -> String {
+    format!("{FOLDER}/{}-{}", shard_ref.collection, shard_ref.shard)
 }
 
 /// Lists the replicas that have a folder on this disk.

@@ -7,4 +7,5 @@ mod groups;
 mod harness;
 mod memory;
 mod rejoining;
+mod unexplained;
 mod writing;

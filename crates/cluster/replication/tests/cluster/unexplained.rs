@@ -1,0 +1,110 @@
+//! Nodes that meet a log which has lost, or never had, what is on their disks.
+
+use std::time::Duration;
+
+use tideline_model::{Change, NodeId, Write};
+use tideline_replication::{ReplicaPhase, Settings};
+use tideline_runtime::{Disk, MemoryDisk};
+use tideline_state::Command;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, VOTER, until};
+
+async fn with_checkpoints() -> Cluster {
+    let mut cluster = Cluster::new().await;
+    cluster.write(20).await;
+    cluster.await_collection_of_parts().await;
+    sleep(Duration::from_secs(10)).await;
+    cluster
+}
+
+/// The content of every file whose path contains `pattern`.
+fn contents(disk: &MemoryDisk, pattern: &str) -> Vec<bytes::Bytes> {
+    let files = disk.files().into_iter().filter(|(path, _)| path.contains(pattern));
+    files.map(|(path, _)| disk.read(&path).unwrap().unwrap()).collect()
+}
+
+fn assert_kept(disk: &MemoryDisk, earlier: &[bytes::Bytes]) {
+    let now = contents(disk, "");
+    assert!(!earlier.is_empty() && earlier.iter().all(|file| now.contains(file)), "files were deleted");
+}
+
+/// Stops all nodes, and starts them again with the voter on another disk.
+async fn restart_with_log(cluster: &Cluster, log: MemoryDisk) {
+    let disks = [1, 2, 3, SPARE].map(|node| (node, cluster.kill(node)));
+    cluster.kill(VOTER);
+    cluster.start(VOTER, log);
+    disks.into_iter().for_each(|(node, disk)| cluster.start(node, disk));
+    sleep(Duration::from_secs(20)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_and_parts_outlast_an_empty_log_and_serve_again_under_their_own() {
+    let checkpoint_age = Duration::from_secs(3600);
+    let mut cluster = Cluster::with(Settings { checkpoint_age, ..Settings::small() }, 3).await;
+    cluster.write(4).await;
+    cluster.await_collection_of_parts().await;
+    cluster.write(1).await;
+    sleep(Duration::from_secs(2)).await;
+    let own_log = cluster.node(VOTER).disk.copy();
+    let [segments, parts] = [".segment", "parts/"].map(|it| contents(&cluster.node(1).disk, it));
+    for _ in 0..2 {
+        restart_with_log(&cluster, MemoryDisk::default()).await;
+        assert_kept(&cluster.node(1).disk, &segments);
+        assert_kept(&cluster.node(1).disk, &parts);
+    }
+    restart_with_log(&cluster, own_log).await;
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_moved_in_a_lost_stretch_of_the_log_is_kept() {
+    let cluster = with_checkpoints().await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    let placed_at = cluster.collection("cases").shards[0].placed_at;
+    let shard = cluster.shard(0);
+    cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
+    until("the move ends", || cluster.collection("cases").shards[0].moving.is_none()).await;
+    sleep(Duration::from_secs(5)).await;
+    let segments = contents(&cluster.node(SPARE).disk, ".segment");
+    restart_with_log(&cluster, old_log).await;
+    cluster.start(SPARE, cluster.kill(SPARE));
+    sleep(Duration::from_secs(5)).await;
+    assert_kept(&cluster.node(SPARE).disk, &segments);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_of_another_history_is_set_aside_and_named_after_a_purge_until_it_is_deleted() {
+    let mut other = Cluster::new().await;
+    other.write(30).await;
+    sleep(Duration::from_secs(20)).await;
+    let disk = other.node(1).disk.copy();
+    let segments = contents(&disk, ".segment");
+    let mut cluster = with_checkpoints().await;
+    assert_eq!(cluster.shard(0), other.shard(0), "the same numbers stand for other things");
+    cluster.replace_disk(1, disk.clone()).await;
+    cluster.check().await;
+    assert_kept(&disk, &segments);
+
+    cluster.try_write(Write { changes: vec![Change::Purge("d1".into())] }, None).await.unwrap();
+    let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(erasing(), [NodeId(1)].into());
+    let kept = disk.files().into_iter().filter(|(path, _)| path.contains(".kept"));
+    kept.for_each(|(path, _)| disk.remove(&path).unwrap());
+    until("nothing is left", || erasing().is_empty()).await;
+    assert!(cluster.node(1).replication.status().replicas.iter().all(|it| it.phase == ReplicaPhase::Serving));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_still_gives_up_a_collection_that_was_dropped() {
+    let cluster = with_checkpoints().await;
+    let old = cluster.node(1).disk.copy();
+    for _ in 0..3 {
+        cluster.replace_disk(1, cluster.node(1).disk.copy()).await;
+    }
+    cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
+    cluster.replace_disk(1, old.clone()).await;
+    until("all is deleted", || contents(&old, "/").is_empty()).await;
+}
