@@ -62,8 +62,10 @@ impl<'a> QuorumTracker<'a> {
     fn quorum_error(&self, shard: ShardId) -> Error {
         let refusal = |node| Some((node, self.replies.get(&node)?.as_ref().err()?));
         let refusals = self.shard(shard).holders().filter_map(|replica| refusal(replica.node));
-        let rank =
-            |code| [ErrorCode::DiskFull, ErrorCode::MemoryFull, ErrorCode::Overloaded].map(|it| it == code);
+        let rank = |code| {
+            [ErrorCode::CorruptData, ErrorCode::DiskFull, ErrorCode::MemoryFull, ErrorCode::Overloaded]
+                .map(|it| it == code)
+        };
         let (node, cause) = refusals.max_by_key(|(_, error)| rank(error.code)).expect("some node refused");
         let name = &self.collection.name;
         let message =

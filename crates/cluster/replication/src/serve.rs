@@ -75,6 +75,7 @@ impl Replication {
         let incarnation = self.await_incarnation().await?;
         let deadline = Instant::now() + LAG_PATIENCE;
         for replica in parts.iter().filter_map(|part| self.replica(part.shard)) {
+            replica.require_not_lost()?;
             replica.await_lag_within(self.settings.max_lag, deadline).await?;
         }
         let decode_part =

@@ -51,6 +51,8 @@ pub struct Settings {
     /// How much is kept instead while a replica may be copying, so that its copy is not already out of date
     /// when it ends. This stays below the length at which a queue refuses writes.
     pub keep_for_copies: Backlog,
+    /// For how long parts that may hold purged documents are kept for a live replica that may be copying.
+    pub keep_purged_for_copies: Duration,
     /// Lowers the length at which a queue refuses writes, so that a simulation can reach it.
     pub max_pending: Option<usize>,
     /// A replica writes a checkpoint once its unsaved writes exceed this, or the oldest of them is
@@ -88,6 +90,7 @@ impl Default for Settings {
             apply_delay: Duration::from_secs(1),
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
             keep_for_copies: Backlog { writes: ShardState::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
+            keep_purged_for_copies: Duration::from_secs(4 * 3600),
             max_pending: None,
             checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
@@ -116,6 +119,7 @@ impl Settings {
             apply_delay: Duration::from_millis(200),
             keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
             keep_for_copies: Backlog { writes: 1024, bytes: 64 * MIB },
+            keep_purged_for_copies: Duration::from_secs(60),
             checkpoint_after: Backlog { writes: 3, bytes: MIB },
             checkpoint_age: Duration::from_secs(2),
             maintenance_interval: Duration::from_millis(200),

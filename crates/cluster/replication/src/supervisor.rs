@@ -1,6 +1,7 @@
 //! The node-wide background tasks. They register the node, start its replicas, report their checkpoints to
 //! the log, and delete the parts that are no longer needed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +60,7 @@ impl Replication {
         tokio::spawn(self.clone().keep_reporting_deletions());
         tokio::spawn(self.clone().keep_collecting_garbage());
         tokio::spawn(self.clone().keep_expiring_parts());
+        tokio::spawn(self.clone().keep_trimming_purges());
         tokio::spawn(self.clone().keep_scrubbing());
         self.keep_replica_table(incarnation, on_disk).await;
     }
@@ -221,6 +223,37 @@ impl Replication {
         peers.any(|peer| {
             peer.durable.is_none_or(|it| it < shard.trimmed.number && self.log.seems_alive(peer.node))
         })
+    }
+
+    /// The log keeps the parts before a purge while a straggler may need them. This ends that wait if the
+    /// straggler is down, or takes too long.
+    async fn keep_trimming_purges(self: Arc<Self>) {
+        let mut changes = self.log.changes();
+        let mut kept_since = BTreeMap::<ShardRef, Instant>::new();
+        loop {
+            let cluster_state = changes.borrow_and_update().clone();
+            let held = self.replica_table.borrow().replicas.keys().copied().collect::<Vec<_>>().into_iter();
+            let keeping =
+                held.filter(|&it| cluster_state.shard(it).is_some_and(|it| it.keeps_purged_parts()));
+            kept_since =
+                keeping.map(|it| (it, kept_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
+            let is_due = |&(&shard, since): &(&ShardRef, &Instant)| {
+                let mut stragglers = cluster_state.shard(shard).into_iter().flat_map(|it| it.stragglers());
+                since.elapsed() > self.settings.keep_purged_for_copies
+                    || !stragglers.any(|it| self.log.seems_alive(it))
+            };
+            let due: Vec<_> =
+                kept_since.iter().filter(is_due).map(|it| *it.0).take(REPLICAS_PER_REPORT).collect();
+            if !due.is_empty()
+                && let Err(error) = self.log.commit(Command::TrimPurged(due)).await
+            {
+                self.env.failures.report("report_progress", &error);
+            }
+            sleep(self.settings.maintenance_interval).await;
+            if kept_since.is_empty() && changes.changed().await.is_err() {
+                return;
+            }
+        }
     }
 
     async fn keep_expiring_parts(self: Arc<Self>) {

@@ -317,5 +317,5 @@ impl Replication {
 /// Whether a retry can fail with this code before it reaches the log, although an earlier try took effect.
 fn may_follow_a_successful_try(code: ErrorCode) -> bool {
     use ErrorCode::*;
-    matches!(code, ShardUnavailable | DiskFull | MemoryFull | Forbidden | NotFound)
+    matches!(code, ShardUnavailable | DiskFull | MemoryFull | Forbidden | NotFound | CorruptData)
 }

@@ -84,6 +84,9 @@ pub enum Command {
         seen: Snapshot,
         shards: Vec<ShardRef>,
     },
+    /// Gives up waiting for these shards' stragglers, and trims the writes up to each one's last purge if a
+    /// majority have it.
+    TrimPurged(Vec<ShardRef>),
     /// Starts moving a replica to another node, in place of any move that is under way. The move ends by
     /// itself, once reports show that `from` is no longer needed.
     MoveReplica {
@@ -178,6 +181,7 @@ impl Command {
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
+            Self::TrimPurged(shards) => shards.len() / 3,
             Self::AddNodes(nodes) => nodes.len(),
             Self::CreateCollection { spec, .. } | Self::BeginRestore { spec, .. } => {
                 spec.schema.attributes.len()

@@ -57,6 +57,7 @@ impl ClusterState {
                 self.report(at, *node, *incarnation, progress, *keep)
             }
             Command::ReportDeleted { node, seen, shards } => Ok(self.forget_holder(at, *node, *seen, shards)),
+            Command::TrimPurged(shards) => Ok(self.trim_purged(at, shards)),
             Command::MoveReplica { shard, placed_at, from, to } => {
                 self.start_move(at, *shard, *placed_at, *from, *to)
             }
@@ -351,7 +352,7 @@ impl ClusterState {
             return Err(Refusal::Outdated);
         }
         let mut effective = self.position;
-        let notes_former_holders = self.version >= Version::V4;
+        let has_version_4 = self.version >= Version::V4;
         for &CheckpointProgress { shard: shard_ref, since, durable } in progress {
             let replica = self.shard(shard_ref).and_then(|shard| shard.holder(node));
             if !replica.is_some_and(|replica| replica.since == since && replica.durable < Some(durable)) {
@@ -361,18 +362,15 @@ impl ClusterState {
             shard.holder_mut(node).expect("the node holds this shard").durable = Some(durable);
             let moving = shard.moving;
             shard.try_to_end_move(at);
-            if notes_former_holders && shard.moving != moving {
+            if has_version_4 && shard.moving != moving {
                 shard.note_former_holders(at, moving);
             }
-            let was_trimmed = shard.trimmed.number;
-            shard.trim(keep);
-            let trimmed_a_purge = was_trimmed < shard.last_purge && shard.last_purge <= shard.trimmed.number;
+            // If each purge were trimmed at once, a copy that takes longer would always be out of date.
+            let hurries_purges = !has_version_4 || shard.stragglers().next().is_none();
             if shard.placed_at == at {
                 self.placed_at = at;
             }
-            if trimmed_a_purge {
-                self.discarded_at = at;
-            }
+            self.trim(at, shard_ref, keep, hurries_purges);
             effective = at;
         }
         Ok(effective)
@@ -388,6 +386,26 @@ impl ClusterState {
             }
         }
         effective
+    }
+
+    fn trim_purged(&mut self, at: Snapshot, shards: &[ShardRef]) -> Snapshot {
+        let mut effective = self.position;
+        for &shard_ref in shards {
+            if self.shard(shard_ref).is_some_and(|shard| shard.keeps_purged_parts()) {
+                self.trim(at, shard_ref, Backlog { writes: u64::MAX, bytes: u64::MAX }, true);
+                effective = at;
+            }
+        }
+        effective
+    }
+
+    fn trim(&mut self, at: Snapshot, shard_ref: ShardRef, keep: Backlog, hurries_purges: bool) {
+        let shard = self.shard_mut(shard_ref);
+        let was_trimmed = shard.trimmed.number;
+        shard.trim(keep, hurries_purges);
+        if was_trimmed < shard.last_purge && shard.last_purge <= shard.trimmed.number {
+            self.discarded_at = at;
+        }
     }
 
     fn start_move(

@@ -242,14 +242,29 @@ impl ShardState {
         }
     }
 
+    /// The holders that may be copying a peer: those that have not reported since they started, and those
+    /// that lack writes which have been trimmed.
+    pub fn stragglers(&self) -> impl Iterator<Item = NodeId> {
+        self.holders().filter(|it| it.durable < Some(self.trimmed.number)).map(|it| it.node)
+    }
+
+    /// Whether parts that may hold purged documents are kept only so that a straggler can catch up.
+    pub fn keeps_purged_parts(&self) -> bool {
+        self.trimmed.number < self.last_purge && self.has_saved_last_purge()
+    }
+
+    fn has_saved_last_purge(&self) -> bool {
+        self.has_quorum(|replica| replica.durable >= Some(self.last_purge))
+    }
+
     /// Removes the writes that every replica has in its checkpoint.
     ///
     /// A write that only a majority have is kept for the stragglers, as long as the queue is within `keep`.
     /// Writes up to a purge are the exception, and go as soon as a majority have the purge, because their
-    /// parts may hold the purged documents.
-    pub(crate) fn trim(&mut self, keep: Backlog) {
+    /// parts may hold the purged documents. That exception applies only if `hurries_purges`.
+    pub(crate) fn trim(&mut self, keep: Backlog, hurries_purges: bool) {
         let mut backlog = self.backlog_after(Snapshot(0));
-        let has_purged = self.has_quorum(|replica| replica.durable >= Some(self.last_purge));
+        let has_purged = hurries_purges && self.has_saved_last_purge();
         while let Some(&PendingWrite { link, bytes, .. }) = self.pending.front() {
             let holds = |replica: &ReplicaAssignment| replica.durable >= Some(link.number);
             let is_pressing = backlog.exceeds(keep) || has_purged && link.number <= self.last_purge;

@@ -54,7 +54,7 @@ impl Command {
             Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
             Command::RaiseReplicas { .. } | Command::AddReplica { .. } => Version::V3,
             Command::ReportDeleted { .. } => Version::V4,
-            Command::NoteUnexplained { .. } => Version::V4,
+            Command::NoteUnexplained { .. } | Command::TrimPurged(_) => Version::V4,
         }
     }
 

@@ -7,8 +7,8 @@ use tideline_model::{Error, ErrorCode};
 
 /// A folder of append-only files, with paths like `shards/3/manifest`. Subfolders are created as they are needed.
 ///
-/// After a power loss, a file keeps the bytes before its last `sync`, and may keep any prefix of the rest. In
-/// the same way, a folder keeps the creations, renames and removals before its last `sync_folder`, and may
+/// After a power loss, a file keeps the bytes before its last `sync`. It may keep any prefix of the rest, with
+/// zeros in place of any of its sectors. A folder keeps the creations, renames and removals before its last `sync_folder`, and may
 /// keep any prefix of the rest. After a failed `append` or `sync`, only the bytes that were synced earlier
 /// can be relied on.
 pub trait Disk: Send + Sync {
@@ -20,6 +20,8 @@ pub trait Disk: Send + Sync {
 
     /// Returns the whole file, aligned to at least 64 bytes and memory-mapped unless it is small. The bytes
     /// stay valid if the file is removed, but the file must not be cut by `reopen` while they are in use.
+    /// Touching a page that the device can't read kills the process, so a file from before the start must be
+    /// read in another way first.
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
     /// Like `map`, for a file that is read in small pieces in no order. Touching a page does not read its neighbours.

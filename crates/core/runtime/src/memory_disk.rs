@@ -14,6 +14,9 @@ use rustix::io::Errno;
 
 use crate::disk::{Disk, File, folder_of};
 
+/// A device writes this many bytes whole or not at all.
+const SECTOR_BYTES: usize = 512;
+
 /// A way in which a [`MemoryDisk`] can be told to fail.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskFault {
@@ -65,6 +68,30 @@ struct Content {
     synced: usize,
     /// The ranges that a failed sync has dropped. As on Linux, they can still be read, but no later sync saves them.
     dropped: Vec<Range<usize>>,
+    /// The offset of a byte that the device fails to read.
+    unreadable: Option<usize>,
+}
+
+impl Content {
+    /// What a power loss leaves. The length and each unsynced sector reach the device in any order, and a
+    /// sector that didn't reads as zeros.
+    fn after_power_loss(&self, rng: &mut ChaCha8Rng) -> Vec<u8> {
+        let mut bytes = self.bytes.clone();
+        self.dropped.iter().for_each(|dropped| bytes[dropped.clone()].fill(0));
+        if self.synced == bytes.len() {
+            return bytes;
+        }
+        let some_length = rng.random_range(self.synced..=bytes.len());
+        bytes.truncate([self.synced, some_length, bytes.len()][rng.random_range(0..3)]);
+        let lost_share = [0.0, 0.1, 0.5, 1.0][rng.random_range(0..4)];
+        for sector in self.synced / SECTOR_BYTES..bytes.len().div_ceil(SECTOR_BYTES) {
+            if rng.random_bool(lost_share) {
+                let end = bytes.len().min((sector + 1) * SECTOR_BYTES);
+                bytes[self.synced.max(sector * SECTOR_BYTES)..end].fill(0);
+            }
+        }
+        bytes
+    }
 }
 
 impl MemoryDisk {
@@ -104,13 +131,7 @@ impl MemoryDisk {
                 apply(&mut files, change);
             }
         }
-        Self::holding(&files, state.capacity_bytes, |content| {
-            let mut bytes = content.bytes.clone();
-            content.dropped.iter().for_each(|dropped| bytes[dropped.clone()].fill(0));
-            let longest = if rng.random_bool(0.5) { content.synced } else { bytes.len() };
-            bytes.truncate(rng.random_range(content.synced..=longest));
-            bytes
-        })
+        Self::holding(&files, state.capacity_bytes, |content| content.after_power_loss(&mut rng))
     }
 
     /// Returns a separate disk with all that this one holds, synced or not.
@@ -134,6 +155,12 @@ impl MemoryDisk {
         self.0.lock().files[path].lock().bytes[(bit / 8) as usize] ^= 1 << (bit % 8);
     }
 
+    /// Makes reads of the byte at `offset` fail, or no reads if it is `None`. Mapping the file then panics,
+    /// since a real process dies when it touches that page.
+    pub fn set_unreadable(&self, path: &str, offset: Option<usize>) {
+        self.0.lock().files[path].lock().unreadable = offset;
+    }
+
     fn holding(
         files: &BTreeMap<String, Inode>,
         capacity_bytes: Option<u64>,
@@ -141,7 +168,7 @@ impl MemoryDisk {
     ) -> Self {
         let copies = files.iter().map(|(path, inode)| {
             let bytes = kept(&inode.lock());
-            (path.clone(), Arc::new(Mutex::new(Content { synced: bytes.len(), bytes, dropped: Vec::new() })))
+            (path.clone(), Arc::new(Mutex::new(Content { synced: bytes.len(), bytes, ..Content::default() })))
         });
         let files: BTreeMap<_, _> = copies.collect();
         Self(Arc::new(Mutex::new(State {
@@ -257,6 +284,7 @@ impl Disk for MemoryDisk {
             return Err(Errno::NOMEM.into());
         }
         let inode = self.inode(path)?;
+        assert!(inode.lock().unreadable.is_none(), "SIGBUS in the map of {path}");
         let bytes = &inode.lock().bytes;
         let mut padded = vec![0; bytes.len() + 64];
         let start = padded.as_ptr().align_offset(64);
@@ -268,6 +296,10 @@ impl Disk for MemoryDisk {
         self.take_descriptor()?;
         let inode = self.inode(path)?;
         let content = inode.lock();
+        if content.unreadable.is_some_and(|at| at.checked_sub(offset as usize).is_some_and(|at| at < length))
+        {
+            return Err(Errno::IO.into());
+        }
         let rest = content.bytes.get(offset as usize..).unwrap_or_default();
         Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
     }

@@ -72,13 +72,25 @@ impl CheckpointImport {
         Ok(Self { folder, listing, missing, appending: None, arrivals: Vec::new() })
     }
 
-    /// Estimates how many bytes an import of `listing` would write. It looks only at the lengths of
-    /// the files that are here, not at their contents.
-    pub fn bytes_to_fetch(disk: Arc<dyn Disk>, folder: &str, listing: &FileListing) -> u64 {
+    /// Estimates how many bytes an import of `listing` would write. Unless the folder `is_damaged`, it
+    /// looks only at the lengths of the files that are here, not at their contents.
+    pub fn bytes_to_fetch(disk: Arc<dyn Disk>, folder: &str, listing: &FileListing, is_damaged: bool) -> u64 {
         let folder = Folder::new(disk, folder);
         let length = |name: String| folder.disk.length(&folder.path_of(&name)).unwrap_or(0);
-        let present = |file: &SegmentFile| length(file.name(SEGMENT)).max(length(file.name(PART)));
+        let check = |file: &SegmentFile| {
+            FileCheck::new(*file).finish(&*folder.disk, &folder.path_of(&file.name(SEGMENT)))
+        };
+        let whole = |file: &SegmentFile| {
+            if is_damaged && check(file).is_err() { 0 } else { length(file.name(SEGMENT)) }
+        };
+        let present = |file: &SegmentFile| whole(file).max(length(file.name(PART)));
         listing.files.iter().map(|file| file.length.saturating_sub(present(file))).sum()
+    }
+
+    /// How many bytes [`Self::discard_old_files`] would free.
+    pub fn old_bytes(disk: Arc<dyn Disk>, folder: &str) -> u64 {
+        let names = disk.list(folder).unwrap_or_default().into_iter().filter(|name| name.ends_with(SEGMENT));
+        names.filter_map(|name| disk.length(&format!("{folder}/{name}")).ok()).sum()
     }
 
     /// Deletes the partial files of interrupted imports.

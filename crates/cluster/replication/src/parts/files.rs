@@ -9,7 +9,8 @@
 //! | 4 | CRC-32 of the above |
 //! | length | the part |
 //!
-//! A file is never appended to after a restart or a failure, so only its last record can be torn.
+//! A file is never appended to after a restart or a failure, so only the records of its last append can be
+//! torn. They may have their headers and their full length all the same.
 //!
 //! Leases are not stored. Once this start of the node has registered, no commit can count on what an earlier
 //! start confirmed, so every part that was found on disk is either committed or free to go.
@@ -21,10 +22,11 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 use tideline_model::{CollectionId, Digest, ShardId, Snapshot};
-use tideline_runtime::{Disk, File};
+use tideline_runtime::{Disk, File, is_shortage};
 use tideline_state::{ClusterState, ShardRef};
 use tokio::time::Instant;
 
+use super::reader::FileReader;
 use super::{Lease, Part, Uncommitted};
 use crate::unexplained::KEPT;
 
@@ -308,13 +310,24 @@ fn kept_path_of(number: u64) -> String {
 }
 
 /// Adds the records of a file to `entries`.
+///
+/// A part that is there already may have been copied to this file just before a power loss. Garbage
+/// collection deletes the record that loses, so the later one wins only if the device has it intact.
 fn add_records(
     disk: &dyn Disk,
     path: &str,
     file: u64,
     entries: &mut BTreeMap<Digest, Entry>,
 ) -> io::Result<()> {
-    entries.extend(scan(file, &disk.map(path)?));
+    for (name, entry) in scan(file, FileReader::open(disk, path)?)? {
+        let is_intact = || match disk.read_uncached(path, entry.offset, entry.length) {
+            Err(error) if is_shortage(&error) => Err(error),
+            read => Ok(read.is_ok_and(|bytes| Digest::of(&bytes) == name)),
+        };
+        if !entries.contains_key(&name) || is_intact()? {
+            entries.insert(name, entry);
+        }
+    }
     Ok(())
 }
 
@@ -328,25 +341,27 @@ fn header(part: &Part) -> Vec<u8> {
     header
 }
 
-/// Returns the shard, name and length of the record at the start of `bytes`, or `None` if no complete record
-/// starts there.
+/// Returns the shard, name and length of the record at the start of `bytes`, or `None` if no header starts
+/// there.
 fn parse_header(bytes: &[u8]) -> Option<(ShardRef, Digest, usize)> {
     let (covered, mut checksum) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
     let mut fields = covered.strip_prefix(MAGIC)?;
     let shard =
         ShardRef { collection: CollectionId(fields.get_u64_le()), shard: ShardId(fields.get_u32_le()) };
     let length = fields.get_u32_le() as usize;
-    let is_sound = checksum.get_u32_le() == crc32fast::hash(covered) && HEADER_BYTES + length <= bytes.len();
+    let is_sound = checksum.get_u32_le() == crc32fast::hash(covered);
     is_sound.then_some((shard, Digest(fields.try_into().ok()?), length))
 }
 
 /// Finds a file's records. After damage it searches byte by byte for the next header, so only the damaged
 /// records are lost.
-fn scan(file: u64, content: &[u8]) -> Vec<(Digest, Entry)> {
+fn scan(file: u64, mut content: FileReader) -> io::Result<Vec<(Digest, Entry)>> {
     let mut entries = Vec::new();
     let mut at = 0;
-    while at < content.len() {
-        let Some((shard, name, length)) = parse_header(&content[at..]) else {
+    while at < content.length {
+        let header = parse_header(content.read(at, HEADER_BYTES)?);
+        let Some((shard, name, length)) = header.filter(|it| at + HEADER_BYTES + it.2 <= content.length)
+        else {
             at += 1;
             continue;
         };
@@ -355,7 +370,7 @@ fn scan(file: u64, content: &[u8]) -> Vec<(Digest, Entry)> {
         entries.push((name, Entry { shard, file, offset, length, lease, overdue_at: Instant::now() }));
         at += HEADER_BYTES + length;
     }
-    entries
+    Ok(entries)
 }
 
 #[cfg(test)]

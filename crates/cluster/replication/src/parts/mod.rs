@@ -6,6 +6,7 @@
 mod abandoned;
 mod files;
 mod lease;
+mod reader;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};

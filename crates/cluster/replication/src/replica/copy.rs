@@ -54,10 +54,13 @@ impl ReplicaDriver {
             self.close().await;
             node.set_aside(self.replica.shard_ref).await?;
         }
-        let space =
-            self.reserve_space(goal, &listing).await.map_err(|error| error.within("waiting to copy"))?;
+        let space = self
+            .reserve_space(goal, peer, &listing)
+            .await
+            .map_err(|error| error.within("waiting to copy"))?;
         tracing::info!(shard = %self.replica.shard_ref, %peer, write = %listing.durable, "copying");
         self.close().await;
+        self.replica.state.send_modify(|state| state.loss = None);
         let held_up = |error: Error| {
             let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
             let code = if is_shortage { error.code } else { ErrorCode::ShardRejoining };
@@ -102,19 +105,24 @@ impl ReplicaDriver {
 
     /// Reserves disk space for the whole copy. If there is not enough, any half-copied files are deleted, so
     /// that they don't block the other copies while this one waits.
-    async fn reserve_space(&self, goal: &Goal, listing: &FileListing) -> Result<Charge> {
-        let env = &self.node.env;
+    async fn reserve_space(&mut self, goal: &Goal, peer: NodeId, listing: &FileListing) -> Result<Charge> {
+        let env = self.node.env.clone();
+        let is_damaged = self.replica.state.borrow().is_damaged;
         let space = self.node.space.clone();
         let disk = env.disk.clone();
         let folder = self.replica.folder();
         let wanted = listing.clone();
         let reserve = move || {
-            let bytes = CheckpointImport::bytes_to_fetch(disk.clone(), &folder, &wanted);
+            let bytes = CheckpointImport::bytes_to_fetch(disk.clone(), &folder, &wanted, is_damaged);
             space.reserve_disk(bytes).inspect_err(|_| CheckpointImport::abandon(disk, &folder))
         };
         let reserved = env.blocking(reserve).await;
         if reserved.is_err() && self.must_discard_old_files(goal, listing).await? {
-            tracing::warn!(shard = %self.replica.shard_ref, "deleting out-of-date files, to make room for a copy");
+            if let Err(error) = self.prove_sound(goal, peer, listing).await {
+                self.rotation += 1;
+                return Err(Error::new(ErrorCode::ShardRejoining, format!("checking node {peer}: {error}")));
+            }
+            tracing::warn!(shard = %self.replica.shard_ref, "deleting damaged or outdated files, to make room for a copy");
             self.close().await;
             let disk = env.disk.clone();
             let folder = self.replica.folder();
@@ -123,20 +131,44 @@ impl ReplicaDriver {
         reserved
     }
 
-    /// Whether the copy fits only if the old files are deleted first, and those are of no use to anyone.
+    /// Whether the copy fits only if the old files are deleted first, and those are damaged or of no use to anyone.
     ///
     /// A write is trimmed only when a majority have it in their checkpoints. Files that end before a trimmed
-    /// write are not part of that majority, so nothing depends on them. Damaged files are never given up in
-    /// this way, since they may be all that is left.
+    /// write are not part of that majority, so nothing depends on them.
     async fn must_discard_old_files(&self, goal: &Goal, listing: &FileListing) -> Result<bool> {
-        let outdated = self.replica.index().filter(|index| index.applied() < goal.shard.trimmed.number);
+        let is_outdated = self.replica.index().is_some_and(|it| it.applied() < goal.shard.trimmed.number);
+        let is_damaged = self.replica.state.borrow().is_damaged;
         // It waits first, since another job that ends, or a garbage collection of parts, may yet free enough.
         let has_waited = self.failures >= FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
-        let Some(index) = outdated.filter(|_| has_waited) else { return Ok(false) };
-        let old_bytes = index.export().listing().bytes();
-        let space = self.node.space.clone();
-        let usable_bytes = self.node.env.blocking(move || space.usable_bytes()).await?;
-        Ok(old_bytes > 0 && listing.bytes() <= usable_bytes + old_bytes)
+        if !(has_waited && (is_outdated || is_damaged)) {
+            return Ok(false);
+        }
+        let (space, disk, folder) =
+            (self.node.space.clone(), self.node.env.disk.clone(), self.replica.folder());
+        let measure = move || (space.usable_bytes(), CheckpointImport::old_bytes(disk, &folder));
+        let (usable_bytes, old_bytes) = self.node.env.blocking(measure).await;
+        Ok(old_bytes > 0 && listing.bytes() <= usable_bytes? + old_bytes)
+    }
+
+    /// Proves that the peer's checkpoint is sound, by reading all of it without storing any. Until then the
+    /// old files may be all that is left of the shard.
+    async fn prove_sound(&self, goal: &Goal, peer: NodeId, listing: &FileListing) -> Result<()> {
+        // Only a replica whose content has matched the hash chain reports to the log.
+        if goal.shard.holder(peer).is_none_or(|holder| holder.durable.is_none()) {
+            return Err(Error::new(ErrorCode::ShardRejoining, "it is rejoining too"));
+        }
+        for file in &listing.files {
+            let mut hasher = blake3::Hasher::new();
+            while hasher.count() < file.length {
+                let place = (file.digest, hasher.count());
+                let chunk = self.node.clone().fetch_chunk(peer, self.replica.shard_ref, place).await?;
+                hasher = self.node.env.blocking(move || hasher.update(&chunk).clone()).await;
+            }
+            if Digest(hasher.finalize().into()) != file.digest {
+                return Err(Error::corrupt(format!("its file {} is damaged", file.digest)));
+            }
+        }
+        Ok(())
     }
 
     /// Fetches the listed files chunk by chunk, and installs them once all have passed their checks.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Goal, Replica, ReplicaPhase};
 use crate::Replication;
@@ -25,6 +25,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a missing part is searched for, while some peer doesn't answer, before a whole copy is tried instead.
 const FAILURES_BEFORE_COPY: u32 = 5;
+/// Files that have failed their check are read again after this long, and after ten times as long as the
+/// check took. A cable or a controller may have been at fault.
+const RECHECK_AFTER: Duration = Duration::from_secs(10);
 
 /// What a replica's task remembers from one attempt to the next.
 pub(super) struct ReplicaDriver {
@@ -39,6 +42,8 @@ pub(super) struct ReplicaDriver {
     pub holds_copy: bool,
     /// How many attempts in a row have failed.
     pub failures: u32,
+    /// When to look at damaged files again, unless a copy has replaced them by then.
+    pub recheck_at: Option<Instant>,
 }
 
 /// Whether the files must be checked against their checksums when they are opened.
@@ -60,6 +65,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
         rotation,
         holds_copy: false,
         failures: 0,
+        recheck_at: None,
     };
     let maintenance = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
@@ -150,8 +156,10 @@ impl ReplicaDriver {
 
     /// Opens the index if it isn't open yet, after checking every byte of its files. Returns `None` if they
     /// are damaged.
-    pub(super) async fn open(&self, goal: &Goal, files: Files) -> Result<Option<Arc<Index>>> {
-        if self.replica.index().is_some() || self.replica.state.borrow().is_damaged {
+    pub(super) async fn open(&mut self, goal: &Goal, files: Files) -> Result<Option<Arc<Index>>> {
+        let began = Instant::now();
+        let was_damaged = self.replica.state.borrow().is_damaged;
+        if self.replica.index().is_some() || was_damaged && self.recheck_at.is_none_or(|at| began < at) {
             return Ok(self.replica.index());
         }
         let disk = self.node.env.disk.clone();
@@ -160,13 +168,24 @@ impl ReplicaDriver {
         let settings = self.node.settings.index;
         let bases = self.node.bases_of(self.replica.shard_ref.collection);
         let open = move || {
-            let index = Index::open(disk, &folder, schema, settings)?.sharing(bases);
-            while files == Files::Unchecked && !index.scrub(u64::MAX)? {}
-            Ok::<_, Error>(Arc::new(index))
+            if files == Files::Unchecked {
+                Index::check_files(disk.clone(), &folder)?;
+            }
+            Ok::<_, Error>(Arc::new(Index::open(disk, &folder, schema, settings)?.sharing(bases)))
         };
         match self.node.run_limited(&self.node.work_limits.checking, 0, open).await {
-            Ok(index) => self.replica.state.send_modify(|state| state.index = Some(index)),
-            Err(error) if error.code == ErrorCode::CorruptData => self.mark_damaged(&error).await,
+            Ok(index) => {
+                self.recheck_at = None;
+                self.replica
+                    .state
+                    .send_modify(|state| (state.index, state.is_damaged) = (Some(index), false));
+            }
+            Err(error) if error.code == ErrorCode::CorruptData => {
+                self.recheck_at = Some(Instant::now() + RECHECK_AFTER + 10 * began.elapsed());
+                if !was_damaged {
+                    self.mark_damaged(&error).await;
+                }
+            }
             Err(error) => return Err(error),
         }
         self.replica.update_memory();
@@ -197,6 +216,7 @@ impl ReplicaDriver {
             if !state.is_suspect {
                 state.phase = ReplicaPhase::Serving;
                 state.since = Some(goal.since);
+                state.loss = None;
             }
         });
         self.node.progressed.notify_one();
@@ -275,6 +295,7 @@ impl ReplicaDriver {
             ReplicaPhase::Lost(_) if is_lost => {}
             _ if is_lost => {
                 tracing::error!(%shard, %error, "no replica can supply this one");
+                self.replica.state.send_modify(|state| state.loss = Some(error.clone()));
                 self.replica.set_phase(ReplicaPhase::Lost(error.clone()));
             }
             ReplicaPhase::Starting | ReplicaPhase::Lost(_) | ReplicaPhase::Copying { .. } => {

@@ -66,6 +66,9 @@ struct State {
     index: Option<Arc<Index>>,
     /// The files were found damaged. They are left as they are until a copy has replaced them.
     is_damaged: bool,
+    /// Why the shard was found lost. Unlike the phase, this stays while a peer is out of reach, until the
+    /// data has turned up.
+    loss: Option<Error>,
     /// A read has failed a checksum since the index was opened, so the files must be checked again.
     is_suspect: bool,
     /// The `since` of the last goal that the replica reached.
@@ -94,6 +97,7 @@ impl Replica {
             phase,
             index: None,
             is_damaged: false,
+            loss: None,
             is_suspect: false,
             since: None,
             disk_error: None,
@@ -194,6 +198,11 @@ impl Replica {
     /// can still store their parts.
     fn lags_by(&self, limit: Backlog) -> bool {
         self.phase() == ReplicaPhase::Serving && self.status().lag.exceeds(limit)
+    }
+
+    /// Fails with `corrupt_data` if the shard is lost, since a write to it could then never be read.
+    pub fn require_not_lost(&self) -> Result<()> {
+        self.state.borrow().loss.clone().map_or(Ok(()), |cause| Err(cause.within(self.shard_ref)))
     }
 
     /// Waits until the replica lags by no more than `limit`, and fails if it still does at the deadline.

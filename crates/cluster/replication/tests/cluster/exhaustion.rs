@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tideline_model::{Change, Document, ErrorCode, NodeId, Write};
+use tideline_model::{Change, Document, ErrorCode, NodeId, Snapshot, Write};
 use tideline_replication::{ReplicaPhase, Settings};
-use tideline_runtime::DiskFault;
+use tideline_runtime::{DiskFault, MemoryDisk};
 use tideline_state::Command;
 use tideline_transport::Service::{Copy, Replication};
 use tokio::time::sleep;
@@ -156,6 +156,70 @@ async fn a_node_with_room_for_one_more_shard_copies_them_in_turn() {
 #[tokio::test(start_paused = true)]
 async fn a_node_with_room_for_no_more_shards_gives_up_its_outdated_files() {
     rejoin_with_free_percent(20).await;
+}
+
+/// Flips a bit in each of the disk's segments.
+fn damage(disk: &MemoryDisk) {
+    let segments = disk.files().into_iter().filter(|(path, _)| path.ends_with(".segment"));
+    segments.for_each(|(path, length)| disk.flip_bit(&path, length * 4));
+}
+
+/// Restarts node 3 on a disk that has no room for a copy of a shard.
+fn start_without_room(cluster: &Cluster, disk: &MemoryDisk) {
+    disk.set_capacity(Some(disk.used_bytes() * 120 / 100 + RESERVE_BYTES));
+    cluster.start(3, disk.clone());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_replica_rejoins_although_the_copy_does_not_fit_beside_it() {
+    let cluster = with_bulky_shards().await;
+    let disk = cluster.node(3).disk.copy();
+    cluster.kill(3);
+    damage(&disk);
+    start_without_room(&cluster, &disk);
+    cluster.await_ready().await;
+    assert_eq!(cluster.view(3, 0).await.unwrap().digest(), cluster.view(1, 0).await.unwrap().digest());
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_files_stay_while_the_copy_that_would_replace_them_can_not_be_read() {
+    let mut cluster = with_bulky_shards().await;
+    let disk = cluster.node(3).disk.copy();
+    cluster.kill(3);
+    cluster.try_write(purge_in_both_shards(), None).await.unwrap();
+    until("the others have erased", || cluster.collection("cases").erasing() == [NodeId(3)].into()).await;
+    let segments = || disk.files().into_iter().filter(|(path, _)| path.ends_with(".segment")).count();
+    let before = segments();
+    cluster.spoil_chunks(true);
+    start_without_room(&cluster, &disk);
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(segments(), before);
+    cluster.spoil_chunks(false);
+    cluster.await_ready().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_catches_up_while_purges_come_faster_than_it_can_copy() {
+    let settings = Settings { copy_bytes_per_second: 50_000, ..with_small_disks() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    cluster.try_write(bulky(600), None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    let disk = cluster.kill(3);
+    for number in 0..100 {
+        cluster.try_write(purge(&format!("d{number}")), None).await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+        if number == 10 {
+            cluster.start(3, disk.clone());
+        }
+    }
+    assert!(cluster.node(3).replication.is_ready(), "it never caught up");
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+    cluster.await_collection_of_parts().await;
+    for shard in 0..2 {
+        let [own, peers] = [cluster.view(3, shard).await.unwrap(), cluster.view(1, shard).await.unwrap()];
+        assert_eq!(own.chain(), peers.chain());
+        assert_eq!(own.history(Snapshot(0), usize::MAX), peers.history(Snapshot(0), usize::MAX));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -38,6 +38,8 @@ struct NetworkState {
     /// Calls with one of these senders, receivers and services are held back, and arrive once they are released.
     held: watch::Sender<BTreeSet<(u32, u32, Service)>>,
     copied_bytes: AtomicU64,
+    /// Whether large pieces of files arrive with a flipped bit, as from a peer whose damage nobody has noticed.
+    spoils_chunks: AtomicBool,
     /// How many calls each node has made to each service.
     calls: Mutex<BTreeMap<(u32, Service), u64>>,
 }
@@ -79,10 +81,14 @@ impl Network for TestNetwork {
                 Service::Log => peer.log.handle(from, request).await?,
                 _ => peer.replication.handle(from, request).await?,
             };
+            let mut reply = reply.to_vec();
+            if service == Service::Copy && reply.len() > 4096 && network_state.spoils_chunks.load(Relaxed) {
+                reply[2048] ^= 1;
+            }
             network_state
                 .copied_bytes
                 .fetch_add(if service == Service::Copy { reply.len() as u64 } else { 0 }, Relaxed);
-            (!peer.is_dead.load(Relaxed)).then_some(reply)
+            (!peer.is_dead.load(Relaxed)).then_some(reply.into())
         });
         timeout(limit, delivery).await.ok().and_then(|reply| reply.unwrap()).ok_or(NoReply::Lost)
     }
@@ -178,6 +184,10 @@ impl Cluster {
         self.network_state
             .held
             .send_modify(|held| to.into_iter().for_each(|to| _ = held.remove(&(from, to, service))));
+    }
+
+    pub fn spoil_chunks(&self, spoils: bool) {
+        self.network_state.spoils_chunks.store(spoils, Relaxed);
     }
 
     pub fn copied_bytes(&self) -> u64 {

@@ -8,7 +8,7 @@ use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_transport::Service::{Copy, Log, Replication};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SPARE, VOTER, until};
+use crate::harness::{Cluster, SPARE, VOTER, sample, until};
 
 async fn with_checkpoints(settings: Settings, replicas: u32) -> Cluster {
     let mut cluster = Cluster::with(settings, replicas).await;
@@ -228,4 +228,45 @@ async fn a_shortage_of_descriptors_is_not_taken_for_damage() {
     cluster.write(2).await;
     cluster.check().await;
     assert_eq!(cluster.copied_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_with_an_unreadable_block_is_never_mapped_but_replaced() {
+    let cluster = with_checkpoints(Settings::small(), 3).await;
+    let disk = cluster.kill(1);
+    let path = damage(&cluster, &disk);
+    disk.set_unreadable(&path, Some(0));
+    cluster.start(1, disk);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_shard_takes_no_writes_and_comes_back_when_its_file_can_be_read_again() {
+    let mut cluster = with_checkpoints(Settings::small(), 1).await;
+    let disk = cluster.node(1).disk.clone();
+    let [path, _] = [(); 2].map(|()| damage(&cluster, &disk));
+    disk.set_unreadable(&path, Some(0));
+    cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
+    for _ in 0..100 {
+        assert_eq!(cluster.try_write(sample(0), None).await.unwrap_err().code, ErrorCode::CorruptData);
+        sleep(Duration::from_millis(300)).await;
+    }
+    disk.set_unreadable(&path, None);
+    cluster.await_ready().await;
+    cluster.write(1).await;
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_all_replicas_have_lost_takes_no_writes_but_answers_a_repeated_one() {
+    let mut cluster = Cluster::new().await;
+    let number = cluster.try_write(sample(0), Some("a")).await;
+    (1..=3).for_each(|node| _ = cluster.kill(node));
+    (1..=3).for_each(|node| cluster.start(node, MemoryDisk::default()));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.try_write(sample(1), None).await.unwrap_err().code, ErrorCode::CorruptData);
+    assert_eq!(cluster.try_write(sample(0), Some("a")).await, number);
+    cluster.kill(3);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.try_write(sample(1), None).await.unwrap_err().code, ErrorCode::CorruptData);
 }

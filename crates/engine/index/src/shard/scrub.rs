@@ -1,10 +1,13 @@
 //! The scrub, which reads files back a little at a time, to find damage before a search does.
 
+use std::sync::Arc;
+
 use tideline_model::{Digest, Error, Result};
+use tideline_runtime::Disk;
 
 use crate::ShardStore;
 use crate::file_check::FileCheck;
-use crate::folder::{SEGMENT, SegmentFile};
+use crate::folder::{Folder, SEGMENT, SegmentFile};
 use crate::segment::check_open;
 
 /// How far the current pass over all files has come. A pass takes the files in the order of their
@@ -16,6 +19,16 @@ pub(crate) struct ScrubProgress {
 }
 
 impl ShardStore {
+    /// Checks every byte of the checkpoint in `folder`. This must come before [`Self::open`], which maps the
+    /// files: touching a mapped block that the device can't read kills the process.
+    pub fn check_files(disk: Arc<dyn Disk>, folder: &str) -> Result<()> {
+        let folder = Folder::new(disk, folder);
+        let check = |file: SegmentFile| {
+            FileCheck::new(file).finish(&*folder.disk, &folder.path_of(&file.name(SEGMENT)))
+        };
+        folder.listing()?.files.into_iter().try_for_each(check)
+    }
+
     /// Checks up to `max_bytes` more of the shard's files. Returns true if that completed a pass
     /// over all of them, in which case the next call starts a new pass.
     pub fn scrub(&self, max_bytes: u64) -> Result<bool> {

@@ -112,3 +112,30 @@ fn a_sweep_that_cannot_read_a_needed_part_keeps_its_file() {
     files.collect(&cluster_state).unwrap();
     assert_eq!(readable(&open(&disk.copy())), [0]);
 }
+
+#[test]
+fn a_torn_copy_of_a_part_never_takes_the_place_of_the_intact_one() {
+    let cluster_state = after_a_drop();
+    let needed: Vec<_> = (0..10).map(|fill| part(fill, 99)).collect();
+    for (steps, seed) in (0..6).flat_map(|steps| (0..100).map(move |seed| (steps, seed))) {
+        let disk = MemoryDisk::default();
+        let files = open(&disk);
+        files.append(&[&needed[..], &[part(10, 20)]].concat(), Instant::now()).unwrap();
+        disk.set_fault(DiskFault::StopAfter(steps));
+        _ = files.collect(&cluster_state);
+        let files = open(&disk.after_power_loss(seed));
+        files.collect(&cluster_state).unwrap();
+        assert_eq!(readable(&files), Vec::from_iter(0..10), "{steps} steps, seed {seed}");
+    }
+}
+
+#[test]
+fn an_unreadable_block_costs_only_the_records_in_it() {
+    let disk = MemoryDisk::default();
+    let parts: Vec<_> = (0..100).map(|fill| part(fill, 1)).collect();
+    open(&disk).append(&parts, Instant::now()).unwrap();
+    disk.set_unreadable(&path_of(1), Some(5000));
+    let files = open(&disk);
+    let is_read = |fill: &u8| files.read(part(*fill, 1).0.name).is_ok_and(|part| part.is_some());
+    assert!((0..26).chain(53..100).all(|fill| is_read(&fill)));
+}
