@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! authority.pem, authority.key     issue certificates to new nodes; no node needs the key
+//! last-node                        the highest number given to a node, which is never given again
 //! root.key, monitor.key            API keys, of which nodes have only the hashes
 //! n1/node.toml                     one folder a node, which can be copied to its machine
 //! n1/authority.pem, node.pem, node.key, https.pem, https.key
 //! n1/marks/, n1/data/, n1/audit/   made by the node itself
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::net::Ipv4Addr;
@@ -24,6 +26,7 @@ use crate::node_file::read;
 use crate::{Access, Member, NodeFile, Seed};
 
 const HTTPS_CERTIFICATE: &str = "https.pem";
+const LAST_NODE: &str = "last-node";
 const OWNER_ONLY: u32 = 0o600;
 pub(crate) const ANYONE_READS: u32 = 0o644;
 
@@ -53,6 +56,8 @@ pub struct ClusterFolder {
     path: PathBuf,
     authority: Authority,
     nodes: Vec<NodeFile>,
+    /// The highest number that a node has had. Its folder, like any other, may have been deleted since.
+    last_number: usize,
 }
 
 impl ClusterFolder {
@@ -66,7 +71,7 @@ impl ClusterFolder {
         ensure!(!sites.is_empty(), "a cluster needs at least one node");
         ensure!(!Self::exists(path), "{} holds a cluster already", path.display());
         let path = std::path::absolute(path)?;
-        let mut folder = Self { path, authority: Authority::generate()?, nodes: Vec::new() };
+        let mut folder = Self { path, authority: Authority::generate()?, nodes: Vec::new(), last_number: 0 };
         let voters = (0..voters_among(sites.len())).map(|index| sites[index].member(index));
         let seeds: Vec<Seed> =
             voters.map(|Member { id, peer_address, .. }| Seed { id, peer_address }).collect();
@@ -84,11 +89,17 @@ impl ClusterFolder {
         let path = std::path::absolute(path)?;
         let certificate = read(&path.join("authority.pem"))?;
         let key = read(&path.join("authority.key"))?;
-        let mut folder = Self { path, authority: Authority { certificate, key }, nodes: Vec::new() };
-        while folder.nodes.is_empty() || folder.config_path(folder.nodes.len()).exists() {
-            folder.nodes.push(NodeFile::load(&folder.config_path(folder.nodes.len()))?);
-        }
-        Ok(folder)
+        let numbers = numbers_in(&path)?;
+        let configs = numbers.iter().map(|number| path.join(format!("n{number}/node.toml")));
+        let nodes: Vec<_> =
+            configs.filter(|it| it.exists()).map(|it| NodeFile::load(&it)).collect::<Result<_>>()?;
+        ensure!(!nodes.is_empty(), "{} has no node's folder: copy one back from its host", path.display());
+        // An earlier program recorded no number.
+        let recorded = path.join(LAST_NODE).exists().then(|| read(&path.join(LAST_NODE))).transpose()?;
+        let recorded = recorded.map(|text| text.trim().parse()).transpose().context(LAST_NODE)?;
+        let seeds = nodes.iter().flat_map(|file| &file.seeds).map(|seed| seed.id.0 as usize);
+        let last_number = numbers.into_iter().chain(seeds).chain(recorded).max().unwrap_or_default();
+        Ok(Self { path, authority: Authority { certificate, key }, nodes, last_number })
     }
 
     /// Writes the files of one more node, and returns its index. The node joins the cluster when it
@@ -108,7 +119,7 @@ impl ClusterFolder {
     }
 
     pub fn config_path(&self, index: usize) -> PathBuf {
-        self.path.join(name_of(index)).join("node.toml")
+        self.path.join(format!("n{}/node.toml", self.nodes[index].node.id))
     }
 
     /// A client of one node, which uses the root key if the cluster has one.
@@ -140,10 +151,11 @@ impl ClusterFolder {
     /// Writes one node's folder. If `access` names any certificate, the node gets its own for
     /// HTTPS.
     fn write_node(&mut self, seeds: Vec<Seed>, mut access: Access, site: &Site) -> Result<()> {
-        let index = self.nodes.len();
-        let mut node = site.member(self.nodes.len());
+        let mut node = site.member(self.last_number);
         let folder = self.path.join(&node.name);
         create_folder(&folder)?;
+        self.last_number += 1;
+        replace(&self.path.join(LAST_NODE), &format!("{}\n", self.last_number), ANYONE_READS)?;
         if access.tls_certificate.is_some() {
             let https = self.authority.issue_for_https(&site.host)?;
             replace(
@@ -172,8 +184,9 @@ impl ClusterFolder {
         replace(&folder.join(&file.authority), &credentials.authority, ANYONE_READS)?;
         replace(&folder.join(&file.certificate), &credentials.certificate, ANYONE_READS)?;
         replace(&folder.join(&file.key), &credentials.key, OWNER_ONLY)?;
-        replace(&self.config_path(index), &toml::to_string(&file)?, ANYONE_READS)?;
-        self.nodes.push(NodeFile::load(&self.config_path(index))?);
+        let config_path = folder.join("node.toml");
+        replace(&config_path, &toml::to_string(&file)?, ANYONE_READS)?;
+        self.nodes.push(NodeFile::load(&config_path)?);
         Ok(())
     }
 }
@@ -196,6 +209,15 @@ impl Site {
             zone: self.zone.clone(),
         }
     }
+}
+
+/// The numbers of the nodes that have a folder in `path`.
+fn numbers_in(path: &Path) -> Result<BTreeSet<usize>> {
+    let entries = fs::read_dir(path)?.collect::<Result<Vec<_>, _>>()?;
+    Ok(entries
+        .iter()
+        .filter_map(|entry| entry.file_name().to_str()?.strip_prefix('n')?.parse().ok())
+        .collect())
 }
 
 fn name_of(index: usize) -> String {
@@ -277,6 +299,20 @@ mod tests {
             assert!(file.access.root_key_hash.is_some() && file.node.url.starts_with("https:"));
             assert_eq!(file.access.tls_key, Some(file.key.with_file_name("https.key")));
         }
+    }
+
+    #[test]
+    fn a_new_node_never_gets_the_number_of_one_whose_folder_was_deleted() {
+        let root = tempfile::tempdir().unwrap();
+        ClusterFolder::found(root.path(), &Vec::from_iter((0..4).map(site)), Security::Loopback).unwrap();
+        for name in ["n2", "n4"] {
+            fs::remove_dir_all(root.path().join(name)).unwrap();
+        }
+        let mut folder = ClusterFolder::open(root.path()).unwrap();
+        (4..6).for_each(|number| _ = folder.add(&site(number)).unwrap());
+        let reopened = ClusterFolder::open(root.path()).unwrap();
+        assert_eq!(Vec::from_iter(reopened.nodes().iter().map(|file| file.node.id.0)), [1, 3, 5, 6]);
+        assert_eq!(NodeFile::load(&reopened.config_path(1)).unwrap().node.machine, "host-2");
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_consensus::Log;
-use tideline_model::{NodeId, Result};
+use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::{Disk, Env};
 use tideline_signature::SecretKey;
 use tideline_state::Command;
@@ -53,7 +53,13 @@ impl ReceiptSigner {
             Some(key) => key,
             None => self.replace().await,
         };
-        if self.log.cluster_state().signer(&key.public()).is_none() {
+        let cluster_state = self.log.cluster_state();
+        if cluster_state.signer(&key.public()).is_none() {
+            // The log would refuse the key as `not_found`, which a client takes for a final answer to its search.
+            if cluster_state.node(self.me).is_none() {
+                let message = format!("node {} is waiting for its place in the cluster", self.me);
+                return Err(Error::new(ErrorCode::NoQuorum, message));
+            }
             self.log.commit(Command::AddSigner { key: key.public(), node: self.me }).await??;
         }
         Ok(key)

@@ -36,10 +36,15 @@ impl RealDisk {
 }
 
 fn make_folder(folder: &Path) -> io::Result<()> {
+    make_folder_with(folder, &|parent| fs::File::open(parent)?.sync_all())
+}
+
+fn make_folder_with(folder: &Path, sync: &dyn Fn(&Path) -> io::Result<()>) -> io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
-    make_folder(parent)?;
+    make_folder_with(parent, sync)?;
     fs::create_dir_all(folder)?;
-    fs::File::open(parent)?.sync_all()
+    // A folder that exists is taken to be durable, so one that may not be must go again.
+    sync(parent).inspect_err(|_| _ = fs::remove_dir(folder))
 }
 
 fn sync_tree(path: &Path) -> io::Result<()> {
@@ -199,6 +204,14 @@ mod tests {
         let open: Vec<Bytes> = (0..80_000).map(|_| disk.map("small").unwrap()).collect();
         assert!(open.iter().all(|bytes| **bytes == [7; 100] && bytes.as_ptr().addr() % 64 == 0));
         assert!(fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().count() < 1000);
+    }
+
+    #[test]
+    fn a_new_folder_is_synced_again_after_a_failure() {
+        let root = tempfile::tempdir().unwrap();
+        for _ in 0..2 {
+            make_folder_with(&root.path().join("parts"), &|_| Err(ErrorKind::Other.into())).unwrap_err();
+        }
     }
 
     #[test]
