@@ -7,6 +7,7 @@ mod check;
 mod clients;
 mod cluster;
 mod faults;
+mod holds;
 mod links;
 mod load;
 mod machine;
@@ -25,6 +26,7 @@ use tideline_node::Settings;
 use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
+use crate::holds::RefusedDrops;
 pub use crate::links::run_with_broken_links;
 pub use crate::load::{BusyCluster, Outcomes, Pace, Senders};
 use crate::replica_growth::ReplicaGrowth;
@@ -57,6 +59,8 @@ pub enum Scenario {
     Shortages,
     /// The collection begins with two replicas, and is given up to five.
     MoreReplicas,
+    /// Drops are refused under legal holds, which are then released.
+    RefusedDrops,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -74,11 +78,13 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     let rng = SeededRng::new(&[seed, 0]);
     let mut cluster = match scenario {
         Scenario::Shortages => shortages::limited_cluster(rng),
-        Scenario::Ordinary | Scenario::MoreReplicas => Cluster::new(rng, Settings::small()),
+        _ => Cluster::new(rng, Settings::small()),
     };
     let mut shortages = (scenario == Scenario::Shortages).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
     let mut growth =
         (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));
+    let mut drops =
+        (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(SeededRng::new(&[seed, 16])));
     let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
     let replicas =
         cluster.usual_replicas().min(if growth.is_some() { ReplicaGrowth::FIRST_REPLICAS } else { u32::MAX });
@@ -89,6 +95,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         faults.step(&mut cluster);
         shortages.iter_mut().for_each(|shortages| shortages.step(&mut cluster));
         growth.iter_mut().for_each(|growth| growth.step(&cluster));
+        drops.iter_mut().for_each(|drops| drops.step(&mut cluster));
         clients.step(&cluster)?;
         retention
             .iter_mut()
@@ -118,6 +125,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
             Some(_) => {}
         }
     }
+    drops.iter().try_for_each(|drops| drops.check(&cluster))?;
     let record = clients.into_record();
     record.check()?;
     Ok(Summary { faults: faults.injected, trace: cluster.network.trace, ..record.summary() })

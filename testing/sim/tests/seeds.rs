@@ -23,6 +23,13 @@ fn a_collection_that_gains_replicas_keeps_every_promise() {
 }
 
 #[test]
+fn late_copies_of_refused_drops_take_no_effect() {
+    let failures: Vec<String> =
+        (0..30).into_par_iter().filter_map(|seed| run(seed, Scenario::RefusedDrops).err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| {
         assert_eq!(run(seed, Scenario::Ordinary), run(seed, Scenario::Ordinary), "seed {seed}")

@@ -9,7 +9,7 @@ use tideline_launcher::{Access, Member, NodeFile};
 use tideline_node::{Config, Node};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
-use tideline_state::NodeSpec;
+use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
 
 use crate::http;
@@ -56,7 +56,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, url, data = %file.data.display(), "starting");
     let config = Config {
         me: NodeSpec { id, name: name.clone(), address: peer_address, url, machine, zone },
-        voters: file.seeds.len(),
+        voters: file.seeds.len().max(SAFE_VOTERS),
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
         bootstrap_disk: Arc::new(bootstrap_disk),
         engine: Engine::new(tuning.threads()),

@@ -15,8 +15,8 @@ pub struct Config {
     /// The founding voters and their addresses, which must be the same on every node. Once the cluster is
     /// founded, they are merely the nodes that a starting node asks first.
     pub seeds: BTreeMap<NodeId, String>,
-    /// How many voters the cluster should grow to: 3 or 5. A cluster that was founded by a single voter keeps
-    /// only that one. See [`tideline_state::plan_voters`].
+    /// How many voters the cluster should grow to: 3 or 5, or 1 if its only voter must stay alone.
+    /// See [`tideline_state::plan_voters`].
     pub voters: usize,
     /// Holds the bootstrap state, which says that the cluster has been founded and when its voters last
     /// changed. With more than one voter it must survive the loss of the data folder. A lone node may pass

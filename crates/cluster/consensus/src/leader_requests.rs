@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
-use tideline_state::{ClusterState, Command, Outcome};
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot, Version};
+use tideline_state::{ClusterState, Command, Outcome, Refusal};
 use tideline_transport::NoReply;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -47,7 +47,7 @@ struct PendingRequest {
 
 impl Log {
     /// Commits a command and returns its outcome. This node's cluster state is then at least as new as the
-    /// one that gave the outcome. The command may be delivered to the log more than once.
+    /// one that gave the outcome. A refusal is final. Before version 4 the command may be applied more than once.
     ///
     /// This fails with `no_quorum`, `disk_full`, `memory_full`, `overloaded` or `conflict` only if the command
     /// is surely not in the log. In any other case it fails with `outcome_unknown`.
@@ -62,8 +62,19 @@ impl Log {
             self.require_version_for(command).await?;
         }
         let count = commands.len();
-        let outcomes = self.run(LeaderRequest::Commit(commands.into_iter().map(Arc::new).collect())).await?;
+        let (commands, awaited) = if self.cluster_state().version() >= Version::V4 {
+            let (commands, awaited) = self.tickets.issue(&self.context, commands);
+            (commands, Some(awaited))
+        } else {
+            (commands, None)
+        };
+        let pending =
+            PendingRequest::new(LeaderRequest::Commit(commands.into_iter().map(Arc::new).collect()));
+        let outcomes = self.run_pending(&pending).await?;
         assert_eq!(outcomes.len(), count, "each command has an outcome");
+        if awaited.is_none() && pending.unsure.into_inner() > 0 {
+            return Ok(outcomes.into_iter().map(|outcome| outcome.map_err(doubted)).collect());
+        }
         Ok(outcomes)
     }
 
@@ -104,17 +115,19 @@ impl Log {
         Ok((outcome, self.context.tail.update_from(position)))
     }
 
-    /// Takes a request to the leader, and starts again whenever a new leader becomes known.
     pub(crate) async fn run(&self, request: LeaderRequest) -> Result<Vec<Outcome>> {
+        self.run_pending(&PendingRequest::new(request)).await
+    }
+
+    /// Takes a request to the leader, and starts again whenever a new leader becomes known.
+    async fn run_pending(&self, pending: &PendingRequest) -> Result<Vec<Outcome>> {
         self.require_a_log()?;
-        let pending =
-            PendingRequest { request, ends_at: Instant::now() + RETRY_WINDOW, unsure: AtomicUsize::new(0) };
         let mut leaders = self.context.liveness.leader.subscribe();
         let error = loop {
             let leader = *leaders.borrow_and_update();
             let ending = tokio::select! {
                 biased;
-                ending = self.race(leader, &pending) => ending,
+                ending = self.race(leader, pending) => ending,
                 _ = leaders.changed() => None,
             };
             match ending {
@@ -124,7 +137,7 @@ impl Log {
                 None => {}
             }
         };
-        if pending.is_read() || pending.unsure.into_inner() == 0 {
+        if pending.is_read() || pending.unsure.load(Relaxed) == 0 {
             return Err(error);
         }
         Err(Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {error}")))
@@ -248,7 +261,22 @@ impl Log {
     }
 }
 
+/// What to make of the refusal of a command that has no ticket, and of which other copies are on their way.
+fn doubted(refusal: Refusal) -> Refusal {
+    match refusal {
+        // The state never goes back to one that would accept these.
+        Refusal::Expired | Refusal::Outdated | Refusal::Overtaken(_) => refusal,
+        Refusal::TooFewCopies(_) | Refusal::Other(_) => {
+            Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {refusal}")).into()
+        }
+    }
+}
+
 impl PendingRequest {
+    fn new(request: LeaderRequest) -> Self {
+        Self { request, ends_at: Instant::now() + RETRY_WINDOW, unsure: AtomicUsize::new(0) }
+    }
+
     fn is_read(&self) -> bool {
         matches!(self.request, LeaderRequest::Read)
     }

@@ -28,6 +28,7 @@ mod routes;
 mod state_machine;
 mod store;
 mod tail;
+mod tickets;
 mod tree;
 mod types;
 mod version;
@@ -65,6 +66,7 @@ pub struct Log {
     /// The callers of [`Self::read_index`] that are waiting for the next read.
     readers: mpsc::Sender<leader_requests::ReadWaiter>,
     routes: routes::LeaderRoutes,
+    tickets: tickets::Tickets,
 }
 
 /// What a node has heard about the cluster. It may be out of date, so nothing but reports and routing may depend on it.
@@ -88,6 +90,7 @@ impl Log {
             voter: Default::default(),
             readers,
             routes: Default::default(),
+            tickets: Default::default(),
         });
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));

@@ -11,11 +11,12 @@ mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use signer::ReceiptSigner;
-use tideline_consensus::Log;
+use tideline_consensus::{Log, LogStatus};
 use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
@@ -23,7 +24,12 @@ use tideline_scan::Engine;
 use tideline_search::Searcher;
 use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Handler, Network, Service};
+use tokio::time::{sleep, timeout};
 pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
+
+/// How long a removal waits for the leader to take the node's vote.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(20);
+const VOTE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a node is started with. The first four fields are explained in [`tideline_consensus::Config`].
 pub struct Config {
@@ -175,9 +181,25 @@ impl Node {
         self.commit(Command::DrainNode { node: self.node_named(name).await?, draining }).await.map(drop)
     }
 
-    /// Removes a node for good. This is refused while the node holds a replica.
+    /// Removes a node for good, and returns once it has lost its vote, so that it may be stopped. This is
+    /// refused while the node holds a replica, or if the other voters could not go on without it.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
-        self.commit(Command::RemoveNode(self.node_named(name).await?)).await.map(drop)
+        let node = self.node_named(name).await?;
+        let LogStatus { voters, silent, .. } = self.log.status();
+        let others = voters.iter().filter(|&&id| id != node && !silent.contains(&id)).count();
+        if voters.contains(&node) && 2 * others < voters.len() {
+            let message =
+                format!("node {name} votes, and too few other voters are up: add a node, or drain it first");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        self.commit(Command::RemoveNode(node)).await?;
+        let has_no_vote = async {
+            while self.log.status().voters.contains(&node) {
+                sleep(VOTE_POLL_INTERVAL).await;
+            }
+        };
+        let message = || format!("node {name} is removed, but still votes: keep it running for now");
+        timeout(VOTE_TIMEOUT, has_no_vote).await.map_err(|_| Error::new(ErrorCode::OutcomeUnknown, message()))
     }
 
     pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {

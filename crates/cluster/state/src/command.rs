@@ -9,7 +9,9 @@ use tideline_model::{
 };
 use tideline_signature::PublicKey;
 
-use crate::{ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, ShardRef};
+use crate::{
+    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, ShardRef, Ticket,
+};
 
 /// One record of the log.
 ///
@@ -164,6 +166,11 @@ pub enum Command {
     /// From now on, every commit whose `expires` is at most this position is refused. The parts of those
     /// writes can then be deleted.
     Expire(Snapshot),
+    /// Wraps another command, so that its later copies change nothing and get the outcome of the first.
+    Once {
+        ticket: Ticket,
+        command: Box<Command>,
+    },
 }
 
 impl Command {
@@ -177,6 +184,7 @@ impl Command {
     pub fn rough_bytes(&self) -> usize {
         const BYTES_PER_ITEM: usize = 200;
         let items = match self {
+            Self::Once { command, .. } => return command.rough_bytes(),
             Self::Commit(commit) | Self::Purge(commit) => commit.parts.len(),
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
@@ -220,7 +228,7 @@ pub struct CheckpointProgress {
 /// the write's number, for a creation the collection's id, and for a registration the incarnation.
 pub type Outcome = Result<Snapshot, Refusal>;
 
-/// Why a command changed nothing. Another delivery of the same command may have had an effect.
+/// Why a command changed nothing. Unless it had a [`Ticket`], another delivery of it may have an effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("shard {0} has the write on too few of its current replicas")]

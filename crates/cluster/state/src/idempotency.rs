@@ -9,6 +9,7 @@ use serde_bytes::ByteArray;
 use tideline_model::{Error, ErrorCode, Snapshot};
 
 use crate::commit::shorten;
+use crate::tickets::TicketTable;
 use crate::{ClusterState, Command, Commit, IdempotencyHash, Outcome};
 
 /// The least time between two ticks. If the leader's timer is slow or starts again, keys only last longer.
@@ -24,6 +25,8 @@ pub(crate) const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdempotencyTable {
     generations: VecDeque<Arc<Generation>>,
+    #[serde(default, skip_serializing_if = "TicketTable::is_empty")]
+    tickets: TicketTable,
 }
 
 /// The keys that were first used within one hour.
@@ -39,9 +42,16 @@ struct Generation {
 }
 
 impl IdempotencyTable {
-    /// Like [`ClusterState::apply`], except that a commit with a known key changes nothing and gets its first
-    /// outcome again.
+    /// Like [`ClusterState::apply`], except that a command with a known ticket, or a commit with a known key,
+    /// changes nothing and gets its first outcome again.
     pub fn apply(&mut self, state: &mut ClusterState, at: Snapshot, command: &Command) -> Outcome {
+        if let Command::Once { ticket, command } = command {
+            return self.tickets.recall(ticket).unwrap_or_else(|| {
+                let outcome = self.apply(state, at, command);
+                self.tickets.remember(ticket, outcome.clone());
+                outcome
+            });
+        }
         if let Command::Commit(commit) | Command::Purge(commit) = command
             && let Some(outcome) = self.recall(commit)
         {

@@ -27,6 +27,7 @@ mod replica_count;
 mod retention;
 mod rules;
 mod shard;
+mod tickets;
 mod version;
 
 pub use cluster_state::ClusterState;
@@ -37,6 +38,7 @@ pub use credentials::{ApiKey, SignerRecord};
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
-pub use rebalance::{Health, plan_moves, plan_voters};
+pub use rebalance::{Health, SAFE_VOTERS, plan_moves, plan_voters};
 
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};
+pub use tickets::Ticket;

@@ -6,10 +6,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Version};
 
 use crate::placement::crowding;
 use crate::{ClusterState, Command, Move, Placer, ReplicaAssignment, ShardRef, ShardState};
+
+/// With fewer voters than this, the loss of one voter's disk stops the cluster.
+pub const SAFE_VOTERS: usize = 3;
 
 /// What the leader has heard of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,16 +26,20 @@ pub enum Health {
 }
 
 /// Returns the set of voters to change to next. At most one voter that is dead or leaving is replaced, and
-/// the set grows to `count` if there are enough live nodes.
+/// the set grows to `count`, or else to three, if there are enough live nodes. If nobody can replace a voter
+/// that has left, the set shrinks.
 ///
-/// A lone voter stays alone. If it came back with an old disk, it would believe that it was still the only
-/// voter, and would never ask the others.
+/// Before version 4 a lone voter stays alone. If it came back with an old disk, an earlier program would
+/// believe that it was still the only voter, and would never ask the others.
 pub fn plan_voters(
     state: &ClusterState,
     health: impl Fn(NodeId) -> Health,
     voters: &BTreeSet<NodeId>,
     count: usize,
 ) -> BTreeSet<NodeId> {
+    if voters.len() == 1 && (count == 1 || state.version() < Version::V4) {
+        return voters.clone();
+    }
     let is_unfit = |&&id: &&NodeId| health(id) == Health::Dead || is_leaving(state, id);
     let leaver = voters.iter().filter(is_unfit).max_by_key(|&&id| health(id));
     let staying: Vec<NodeId> = voters.iter().filter(|&id| Some(id) != leaver).copied().collect();
@@ -45,8 +52,24 @@ pub fn plan_voters(
         }
         Some(BTreeSet::from_iter(chosen))
     };
-    let planned = fill(count.max(voters.len())).or_else(|| fill(voters.len()));
-    planned.filter(|_| voters.len() > 1).unwrap_or_else(|| voters.clone())
+    let planned = [count, SAFE_VOTERS, 0].into_iter().find_map(|size| fill(size.max(voters.len())));
+    planned.or_else(|| without_a_leaver(state, &health, voters)).unwrap_or_else(|| voters.clone())
+}
+
+/// Takes the vote from one node that has been removed, or that has been drained and is not needed to make three.
+/// The change could never be committed unless a majority of the rest are alive.
+fn without_a_leaver(
+    state: &ClusterState,
+    health: impl Fn(NodeId) -> Health,
+    voters: &BTreeSet<NodeId>,
+) -> Option<BTreeSet<NodeId>> {
+    let is_drained = |id| is_leaving(state, id) && state.shards_on(id).next().is_none();
+    let has_left =
+        |&&id: &&NodeId| state.removed_nodes.contains(&id) || voters.len() > SAFE_VOTERS && is_drained(id);
+    let leaver = voters.iter().filter(has_left).max_by_key(|&&id| health(id))?;
+    let rest = voters - &BTreeSet::from([*leaver]);
+    let alive = rest.iter().filter(|&&id| health(id) == Health::Alive).count();
+    (2 * alive > rest.len()).then_some(rest)
 }
 
 /// Returns the commands that cancel hopeless moves and start new ones, so that at most `limit` are under way.
@@ -333,6 +356,21 @@ mod tests {
         assert!(matches!(cancellation, Command::CancelMove { .. }));
         apply(&mut state, cancellation);
         assert_eq!(settle(&mut state, with(Health::Dead, &[1, 2])), [0, 0, 12, 12, 12, 12]);
+    }
+
+    #[test]
+    fn only_a_removal_leaves_fewer_than_three_voters() {
+        let mut state = ClusterState::default();
+        add_nodes(&mut state, 1..=4);
+        let ids = |ids: &[u32]| ids.iter().copied().map(NodeId).collect();
+        [3, 4]
+            .into_iter()
+            .for_each(|id| apply(&mut state, Command::DrainNode { node: NodeId(id), draining: true }));
+        assert_eq!(plan_voters(&state, |_| Health::Alive, &ids(&[1, 2, 3, 4]), 5), ids(&[1, 2, 3]));
+        assert_eq!(plan_voters(&state, |_| Health::Alive, &ids(&[1, 2, 3]), 5), ids(&[1, 2, 3]));
+        apply(&mut state, Command::RemoveNode(NodeId(3)));
+        assert_eq!(plan_voters(&state, with(Health::Silent, &[2]), &ids(&[1, 2, 3]), 5), ids(&[1, 2, 3]));
+        assert_eq!(plan_voters(&state, |_| Health::Alive, &ids(&[1, 2, 3]), 5), ids(&[1, 2]));
     }
 
     #[test]

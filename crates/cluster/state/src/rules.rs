@@ -27,6 +27,7 @@ impl ClusterState {
     pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
         assert!(at > self.position, "command {at} comes after position {}", self.position);
         let effective = match command {
+            Command::Once { command, .. } => self.apply(at, command),
             Command::AddNodes(specs) => self.add_nodes(at, specs),
             Command::DrainNode { node, draining } => self.drain_node(at, *node, *draining),
             Command::RemoveNode(node) => self.remove_node(at, *node),
@@ -128,6 +129,9 @@ impl ClusterState {
         if let held @ 1.. = self.shards_on(node).count() {
             let message = format!("node {name} still holds {held} replicas: drain it first");
             return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
+        if self.version >= Version::V4 && self.nodes.len() == 1 {
+            return Err(Error::new(ErrorCode::Conflict, format!("node {name} is the last one")).into());
         }
         Arc::make_mut(&mut self.nodes).remove(&node);
         Arc::make_mut(&mut self.removed_nodes).insert(node);

@@ -53,8 +53,10 @@ impl Command {
             Command::RaiseVersion(_) => Version::V1,
             Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
             Command::RaiseReplicas { .. } | Command::AddReplica { .. } => Version::V3,
-            Command::ReportDeleted { .. } => Version::V4,
-            Command::NoteUnexplained { .. } | Command::TrimPurged(_) => Version::V4,
+            Command::ReportDeleted { .. }
+            | Command::NoteUnexplained { .. }
+            | Command::TrimPurged(_)
+            | Command::Once { .. } => Version::V4,
         }
     }
 

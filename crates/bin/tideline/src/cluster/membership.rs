@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tideline_api::ClusterBody;
+use tideline_model::Version;
+use tideline_state::SAFE_VOTERS;
 
 use crate::connection::ConnectionArguments;
 
@@ -52,8 +55,22 @@ pub async fn drain(Drain { node, cancel, connection }: Drain) -> Result<()> {
             println!("{node} holds {left} replicas");
         }
     }
+    while is_vote_moving(&client.cluster().await?, &node) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
     println!("Next: tideline cluster remove {node} --url {}", connection.url);
     Ok(())
+}
+
+/// Whether the drained node still has a vote that the leader is going to take. One of only three votes stays
+/// until there is a node to give it to, or its holder is removed.
+fn is_vote_moving(cluster: &ClusterBody, node: &str) -> bool {
+    let voters = || cluster.nodes.iter().filter(|status| status.voter);
+    let has_heir = cluster.nodes.iter().any(|status| !status.voter && status.alive && !status.draining);
+    let can_move = has_heir || voters().count() > SAFE_VOTERS;
+    cluster.version >= Version::V4.0
+        && can_move
+        && voters().any(|status| status.name == node && status.draining)
 }
 
 pub async fn remove(Remove { node, connection }: Remove) -> Result<()> {

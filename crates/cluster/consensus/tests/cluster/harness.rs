@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_consensus::{Config, Log, Settings};
-use tideline_model::{NodeId, Result, Snapshot, VersionRange};
+use tideline_model::{NodeId, Result, Snapshot, Version, VersionRange};
 use tideline_runtime::{Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Network, NoReply, Service};
@@ -32,6 +32,8 @@ struct NetworkState {
     slow_links: BTreeMap<NodeId, Duration>,
     /// Each call's sender and receiver.
     calls: Vec<(NodeId, NodeId)>,
+    /// The requests of the calls since this was set, each with its sender and receiver.
+    recorded: Option<Vec<(NodeId, NodeId, Bytes)>>,
 }
 
 struct TestNetwork {
@@ -72,6 +74,7 @@ impl Network for TestNetwork {
 
     async fn call(&self, to: NodeId, _: Service, request: Bytes, limit: Duration) -> Result<Bytes, NoReply> {
         self.network_state.lock().calls.push((self.me, to));
+        self.network_state.lock().recorded.iter_mut().for_each(|it| it.push((self.me, to, request.clone())));
         let exchange = async {
             sleep(self.latency(self.me)).await;
             self.carry(to, request.len()).await;
@@ -174,6 +177,19 @@ impl Cluster {
         self.network_state.lock().slow_links.insert(NodeId(node), Duration::from_secs(1) / bytes_per_second);
     }
 
+    pub fn record_calls(&self) {
+        self.network_state.lock().recorded = Some(Vec::new());
+    }
+
+    /// Delivers a late copy of each call that `node` has made since [`Self::record_calls`].
+    pub fn repeat_calls_by(&self, node: u32) {
+        let recorded = self.network_state.lock().recorded.take().unwrap_or_default();
+        for (from, to, request) in recorded.into_iter().filter(|(from, ..)| from.0 == node) {
+            let log = self.log(to.0);
+            tokio::spawn(async move { log.handle(from, request).await });
+        }
+    }
+
     pub fn calls_by(&self, node: u32) -> Vec<u32> {
         self.network_state
             .lock()
@@ -207,6 +223,18 @@ impl Cluster {
 
     pub async fn wait_ready(&self) {
         self.wait_for("readiness", |log| log.is_ready()).await;
+    }
+
+    /// Registers every running node, as its replicas would, and raises the cluster's version.
+    pub async fn raise_version(&self, version: Version) {
+        let running = self.network_state.lock().running.clone();
+        for (&node, (_, log)) in &running {
+            let register = Command::Register { node, replaces: None, nonce: 0, supports: version };
+            log.commit(register).await.unwrap().unwrap();
+        }
+        for (_, log) in running.values() {
+            log.require_version(version, "the test").await.unwrap();
+        }
     }
 
     /// Commits a new collection through `node`.

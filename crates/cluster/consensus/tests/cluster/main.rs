@@ -2,8 +2,10 @@
 
 mod delays;
 mod harness;
+mod late_copies;
 mod slow_links;
 mod upgrades;
+mod votes;
 
 use std::time::Duration;
 

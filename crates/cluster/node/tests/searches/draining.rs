@@ -53,3 +53,26 @@ async fn a_drain_that_overtakes_a_creation_costs_it_no_replica() {
     drained.unwrap().unwrap();
     assert_eq!(created.map(|it| it.replicas).map_err(|error| error.code), Err(ErrorCode::NoQuorum));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_ends_only_when_the_vote_has_gone_and_spares_the_last_voter() {
+    let cluster = Cluster::start(1, 3).await;
+    let node = &cluster.nodes[0];
+    node.drop_collection(CASES).await.unwrap();
+    for (name, voters_left) in [("n3", 2), ("n2", 1)] {
+        node.remove_node(name).await.unwrap();
+        assert_eq!(node.log.status().voters.len(), voters_left);
+    }
+    assert_eq!(node.remove_node("n1").await.unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_no_member_sends_its_clients_to_another() {
+    let cluster = Cluster::of(4, 1, 3).await;
+    let [node, .., outsider] = &cluster.nodes[..] else { unreachable!() };
+    node.drop_collection(CASES).await.unwrap();
+    node.remove_node("n4").await.unwrap();
+    node.rotate_signers().await.unwrap();
+    outsider.log.read_index().await.unwrap();
+    assert!(outsider.signer.key().await.err().unwrap().code.is_retryable());
+}

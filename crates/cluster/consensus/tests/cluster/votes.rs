@@ -1,0 +1,56 @@
+//! The set of voters follows the cluster as it grows and shrinks.
+
+use tideline_model::{NodeId, Version};
+use tideline_state::Command;
+
+use crate::harness::Cluster;
+
+async fn await_voters(cluster: &Cluster, voters: &[u32]) {
+    let are_voters = |log: &std::sync::Arc<tideline_consensus::Log>| {
+        log.status().voters.iter().map(|node| node.0).eq(voters.iter().copied())
+    };
+    cluster.wait_for("the voters", are_voters).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_nodes_lose_their_votes_although_nobody_takes_them() {
+    let mut cluster = Cluster::ready(5, 5, 0).await;
+    cluster.create(1, "kept").await.unwrap();
+    for node in [4, 5] {
+        cluster.log(1).commit(Command::RemoveNode(NodeId(node))).await.unwrap().unwrap();
+    }
+    cluster.crash(5);
+    await_voters(&cluster, &[1, 2, 3]).await;
+    [3, 4].into_iter().for_each(|node| cluster.crash(node));
+    cluster.start(3);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_grows_from_one_node_to_three_outlasts_the_first_one() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.voters = 3;
+    (1..=3).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    cluster.raise_version(Version::V4).await;
+    await_voters(&cluster, &[1, 2, 3]).await;
+    cluster.create(2, "kept").await.unwrap();
+    cluster.crash(1);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_voter_hands_its_vote_on_when_it_is_drained() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.voters = 3;
+    (1..=2).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    cluster.raise_version(Version::V4).await;
+    cluster.log(2).commit(Command::DrainNode { node: NodeId(1), draining: true }).await.unwrap().unwrap();
+    await_voters(&cluster, &[2]).await;
+    cluster.crash(1);
+    cluster.create(2, "kept").await.unwrap();
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.expect_collections(1).await;
+}
