@@ -8,7 +8,9 @@ on another route to the leader, then destroyed the collection. Any refusal whose
 **Fix.** From version 4, `Log::commit` wraps every command in `Command::Once`, with a ticket that is new for each sending. The voters
 remember each ticket's outcome while its sender may be waiting, and ignore the ticket afterwards. The client's idempotency key
 has no part in this, so a refused write can be sent again. Before version 4, a refusal becomes `outcome_unknown` if another
-try is still on its way.
+try is still on its way. The simulation then showed that the network's own repeats are enough, so before version 4 the log's
+refusal of a drop, a purge, a removal or a write to a full queue is always `outcome_unknown`. The node checks the first three
+itself before it sends anything, so clients still get their 409.
 
 **Tests.** `consensus/tests/cluster/late_copies.rs`, and the simulation's scenario `refused-drops`.
 

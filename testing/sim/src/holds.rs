@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_corpus::SeededRng;
-use tideline_model::{ErrorCode, Result, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, Result, Snapshot};
 use tideline_node::Node;
 use tideline_state::{CollectionSpec, Command};
 
@@ -69,7 +69,9 @@ async fn try_to_drop(
     let name = spec.name.clone();
     let created = node.log.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await??;
     node.place_hold(&name, HOLD.into()).await?;
-    if node.drop_collection(&name).await.is_err_and(|error| error.code == ErrorCode::Conflict) {
+    // The drop goes straight to the log, as it would if the hold had come just after the node's own check.
+    let outcome = node.log.commit(Command::DropCollection(CollectionId(created.0))).await?;
+    if outcome.is_err_and(|refusal| Error::from(refusal).code == ErrorCode::Conflict) {
         spared.lock().insert((name.clone(), created));
     }
     node.release_hold(&name, HOLD.into()).await

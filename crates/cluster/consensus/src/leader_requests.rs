@@ -68,14 +68,18 @@ impl Log {
         } else {
             (commands, None)
         };
-        let pending =
-            PendingRequest::new(LeaderRequest::Commit(commands.into_iter().map(Arc::new).collect()));
+        let commands: Vec<_> = commands.into_iter().map(Arc::new).collect();
+        let pending = PendingRequest::new(LeaderRequest::Commit(commands.clone()));
         let outcomes = self.run_pending(&pending).await?;
         assert_eq!(outcomes.len(), count, "each command has an outcome");
-        if awaited.is_none() && pending.unsure.into_inner() > 0 {
-            return Ok(outcomes.into_iter().map(|outcome| outcome.map_err(doubted)).collect());
+        if awaited.is_some() {
+            return Ok(outcomes);
         }
-        Ok(outcomes)
+        let has_other_tries = pending.unsure.into_inner() > 0;
+        let judge = |(outcome, command): (Outcome, Arc<Command>)| {
+            outcome.map_err(|refusal| doubted(refusal, &command, has_other_tries))
+        };
+        Ok(outcomes.into_iter().zip(commands).map(judge).collect())
     }
 
     /// A linearizable read: returns a cluster state that includes every command that was committed before this call.
@@ -261,15 +265,26 @@ impl Log {
     }
 }
 
-/// What to make of the refusal of a command that has no ticket, and of which other copies are on their way.
-fn doubted(refusal: Refusal) -> Refusal {
-    match refusal {
+/// Turns the refusal of a command that has no ticket into an unknown outcome, if a late copy may overturn it.
+///
+/// The network itself may have made such a copy. That is rare, so it counts only where it would do lasting harm.
+fn doubted(refusal: Refusal, command: &Command, has_other_tries: bool) -> Refusal {
+    use Command::{Commit, DropCollection, Purge, RemoveNode};
+    let is_doubtful = match &refusal {
         // The state never goes back to one that would accept these.
-        Refusal::Expired | Refusal::Outdated | Refusal::Overtaken(_) => refusal,
-        Refusal::TooFewCopies(_) | Refusal::Other(_) => {
-            Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {refusal}")).into()
+        Refusal::Expired | Refusal::Outdated | Refusal::Overtaken(_) => false,
+        Refusal::TooFewCopies(_) => has_other_tries,
+        Refusal::Other(error) => {
+            let is_lasting = matches!(
+                (command, error.code),
+                (DropCollection(_) | Purge(_) | RemoveNode(_), ErrorCode::Conflict)
+                    | (Commit(_) | Purge(_), ErrorCode::Overloaded)
+            );
+            is_lasting || has_other_tries
         }
-    }
+    };
+    let unknown = Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {refusal}"));
+    if is_doubtful { unknown.into() } else { refusal }
 }
 
 impl PendingRequest {

@@ -173,7 +173,10 @@ impl Node {
     }
 
     pub async fn drop_collection(&self, name: &str) -> Result<()> {
-        self.commit(Command::DropCollection(self.collection(name).await?.id)).await.map(drop)
+        let collection = self.collection(name).await?;
+        // Before version 4, only a command that was never sent is refused for sure.
+        collection.require_no_hold()?;
+        self.commit(Command::DropCollection(collection.id)).await.map(drop)
     }
 
     /// Starts or stops draining a node. Its replicas and its vote move to other nodes in the background.
@@ -185,6 +188,7 @@ impl Node {
     /// refused while the node holds a replica, or if the other voters could not go on without it.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         let node = self.node_named(name).await?;
+        self.log.cluster_state().require_removable(node)?;
         let LogStatus { voters, silent, .. } = self.log.status();
         let others = voters.iter().filter(|&&id| id != node && !silent.contains(&id)).count();
         if voters.contains(&node) && 2 * others < voters.len() {

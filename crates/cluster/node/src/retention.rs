@@ -22,6 +22,8 @@ impl Node {
         if ids.is_empty() {
             return Err(Error::invalid("ids: name at least one"));
         }
+        // Before version 4, only a command that was never sent is refused for sure.
+        self.collection(collection).await?.require_no_hold()?;
         let write = Write { changes: ids.into_iter().map(Change::Purge).collect() };
         self.replication.write(collection, write, None).await
     }

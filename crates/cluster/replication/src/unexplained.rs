@@ -26,11 +26,11 @@ use tideline_runtime::Disk;
 use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::{Instant, sleep};
 
+use crate::parts::KEPT;
 use crate::{Replication, parts, replica};
 
 const FOLLOWED: &str = "followed";
 const MARK: &str = "unexplained";
-pub(crate) const KEPT: &str = ".kept";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// While no replica comes or goes, `followed` is written no more often than this.
 const RECORD_INTERVAL: Duration = Duration::from_secs(10);

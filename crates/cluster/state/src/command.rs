@@ -9,9 +9,7 @@ use tideline_model::{
 };
 use tideline_signature::PublicKey;
 
-use crate::{
-    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, ShardRef, Ticket,
-};
+use crate::{ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, ShardRef};
 
 /// One record of the log.
 ///
@@ -198,6 +196,17 @@ impl Command {
         };
         (1 + items) * BYTES_PER_ITEM
     }
+}
+
+/// Names one sending of a command. A client that sends its request again gets a new ticket, and so a new verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    pub sender: NodeId,
+    /// A random number that the sender draws at each start.
+    pub session: u64,
+    pub number: u64,
+    /// The sender no longer waits for the outcome of any ticket before this one.
+    pub oldest: u64,
 }
 
 /// Consecutive writes of an archive, under their old numbers. Each part of the commit holds one shard's

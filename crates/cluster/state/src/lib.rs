@@ -32,7 +32,7 @@ mod version;
 
 pub use cluster_state::ClusterState;
 pub use collection::{Ancestor, Collection, CollectionSpec, Origin, SnapshotRange};
-pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch};
+pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, Ticket};
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, PartCopies};
 pub use credentials::{ApiKey, SignerRecord};
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
@@ -41,4 +41,3 @@ pub use placement::Placer;
 pub use rebalance::{Health, SAFE_VOTERS, plan_moves, plan_voters};
 
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};
-pub use tickets::Ticket;

@@ -125,18 +125,24 @@ impl ClusterState {
         if self.removed_nodes.contains(&node) {
             return Ok(self.position);
         }
-        let name = &self.known_node(node)?.spec.name;
-        if let held @ 1.. = self.shards_on(node).count() {
-            let message = format!("node {name} still holds {held} replicas: drain it first");
-            return Err(Error::new(ErrorCode::Conflict, message).into());
-        }
-        if self.version >= Version::V4 && self.nodes.len() == 1 {
-            return Err(Error::new(ErrorCode::Conflict, format!("node {name} is the last one")).into());
-        }
+        self.require_removable(node)?;
         Arc::make_mut(&mut self.nodes).remove(&node);
         Arc::make_mut(&mut self.removed_nodes).insert(node);
         self.forget_holder(at, node, at, &self.shards_lost_by(node, at));
         Ok(at)
+    }
+
+    /// Fails with `conflict` if [`Command::RemoveNode`] would.
+    pub fn require_removable(&self, node: NodeId) -> Result<(), Error> {
+        let name = &self.known_node(node)?.spec.name;
+        if let held @ 1.. = self.shards_on(node).count() {
+            let message = format!("node {name} still holds {held} replicas: drain it first");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        if self.version >= Version::V4 && self.nodes.len() == 1 {
+            return Err(Error::new(ErrorCode::Conflict, format!("node {name} is the last one")));
+        }
+        Ok(())
     }
 
     /// Gives a node a new incarnation. A duplicate of its latest registration gets the same incarnation again.

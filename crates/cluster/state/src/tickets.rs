@@ -8,21 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 
-use crate::{Outcome, Refusal};
+use crate::{Outcome, Refusal, Ticket};
 
 /// How many starts of each node are remembered. No message outlives that many restarts of its sender.
 const SESSIONS_KEPT: usize = 16;
-
-/// Names one sending of a command. A client that sends its request again gets a new ticket, and so a new verdict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ticket {
-    pub sender: NodeId,
-    /// A random number that the sender draws at each start.
-    pub session: u64,
-    pub number: u64,
-    /// The sender no longer waits for the outcome of any ticket before this one.
-    pub oldest: u64,
-}
 
 /// The outcomes that some sender may still be waiting for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Copies a checkpoint from one replica to another, file by file.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -48,6 +49,8 @@ pub struct CheckpointImport {
     /// The files that are not verified yet, each with the number of its bytes that have arrived.
     /// They are fetched from the end of this list.
     missing: Vec<(SegmentFile, u64)>,
+    /// The files that still begin with what an earlier import left. A power loss may have zeroed some of that.
+    resumed: BTreeSet<Digest>,
     appending: Option<(Box<dyn File>, FileCheck)>,
     arrivals: Vec<(String, SegmentFile)>,
 }
@@ -69,7 +72,9 @@ impl CheckpointImport {
             let last_byte = file.length.checked_sub(1).ok_or_else(|| Error::corrupt("an empty segment"))?;
             missing.push((file, present.min(last_byte)));
         }
-        Ok(Self { folder, listing, missing, appending: None, arrivals: Vec::new() })
+        let resumed =
+            missing.iter().filter(|(_, present)| *present > 0).map(|(file, _)| file.digest).collect();
+        Ok(Self { folder, listing, missing, resumed, appending: None, arrivals: Vec::new() })
     }
 
     /// Estimates how many bytes an import of `listing` would write. Unless the folder `is_damaged`, it
@@ -122,6 +127,16 @@ impl CheckpointImport {
     /// `corrupt_data` means that the whole file failed its check and has to be fetched from the
     /// start.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        let appended = self.append_and_check(bytes);
+        let starts_over = self.wanted().filter(|&(_, offset)| offset == 0 && appended.is_err());
+        let was_resumed = starts_over.is_some_and(|(file, _)| self.resumed.remove(&file));
+        // The fault may lie with this disk, so the peer is not blamed, and simply asked again.
+        appended.or_else(|error| {
+            if was_resumed && error.code == ErrorCode::CorruptData { Ok(()) } else { Err(error) }
+        })
+    }
+
+    fn append_and_check(&mut self, bytes: &[u8]) -> Result<()> {
         let wanted = self.missing.last_mut().filter(|(file, at)| bytes.len() as u64 <= file.length - at);
         let (file, present) = wanted.ok_or_else(|| Error::corrupt("more bytes than the listing has"))?;
         let disk = &*self.folder.disk;

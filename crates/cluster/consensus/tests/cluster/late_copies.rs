@@ -8,9 +8,11 @@ use tokio::time::sleep;
 
 use crate::harness::Cluster;
 
-/// Has a drop refused under a hold while its first copy is still on its way, and then releases the hold.
+const DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(1500)];
+
+/// Has a drop refused under a hold while its first try is held up by `delay`, releases the hold, and repeats each try.
 /// Returns the refusal, and whether the collection has survived.
-async fn drop_under_a_hold(version: Version) -> (ErrorCode, bool) {
+async fn drop_under_a_hold(version: Version, delay: Duration) -> (ErrorCode, bool) {
     let cluster = Cluster::ready(3, 3, 0).await;
     let leader = cluster.log(cluster.leader());
     cluster.raise_version(version).await;
@@ -21,7 +23,7 @@ async fn drop_under_a_hold(version: Version) -> (ErrorCode, bool) {
         leader.commit(Command::PlaceHold { collection, label: label.clone() }).await.unwrap().unwrap();
 
     cluster.record_calls();
-    cluster.delay(asked, Duration::from_millis(1500));
+    cluster.delay(asked, delay);
     let log = cluster.log(asked);
     let dropping = tokio::spawn(async move { log.commit(Command::DropCollection(collection)).await });
     sleep(Duration::from_micros(100)).await;
@@ -37,10 +39,14 @@ async fn drop_under_a_hold(version: Version) -> (ErrorCode, bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_is_final() {
-    assert_eq!(drop_under_a_hold(Version::V4).await, (ErrorCode::Conflict, true));
+    for delay in DELAYS {
+        assert_eq!(drop_under_a_hold(Version::V4, delay).await, (ErrorCode::Conflict, true));
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn before_version_4_a_refusal_that_a_copy_may_overturn_is_an_unknown_outcome() {
-    assert_eq!(drop_under_a_hold(Version::V3).await, (ErrorCode::OutcomeUnknown, false));
+    for delay in DELAYS {
+        assert_eq!(drop_under_a_hold(Version::V3, delay).await, (ErrorCode::OutcomeUnknown, false));
+    }
 }

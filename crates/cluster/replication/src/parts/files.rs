@@ -28,9 +28,10 @@ use tokio::time::Instant;
 
 use super::reader::FileReader;
 use super::{Lease, Part, Uncommitted};
-use crate::unexplained::KEPT;
 
 pub(crate) const FOLDER: &str = "parts";
+/// Ends the name of whatever has been set aside because the log doesn't explain it.
+pub(crate) const KEPT: &str = ".kept";
 const MAGIC: &[u8; 4] = b"TLP1";
 const HEADER_BYTES: usize = 56;
 /// A full file is rewritten once less than one in this many of its bytes are still needed.
