@@ -178,6 +178,11 @@ impl Command {
         if commit.purges { Self::Purge(commit) } else { Self::Commit(commit) }
     }
 
+    /// The command itself, whether or not it is wrapped in [`Self::Once`].
+    pub fn without_ticket(&self) -> &Self {
+        if let Self::Once { command, .. } = self { command } else { self }
+    }
+
     /// Estimates the command's encoded size, for callers that fill a message of limited size with commands.
     pub fn rough_bytes(&self) -> usize {
         const BYTES_PER_ITEM: usize = 200;

@@ -26,7 +26,7 @@ impl Voter {
     pub(super) async fn require_room_for_keys(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<()> {
         let memory = &self.context.env.memory;
         let Err(full) = memory.reserve(0, Purpose::Maintenance) else { return Ok(()) };
-        let adds_key = |it: &Arc<Command>| matches!(&**it, Command::Commit(it) if it.expires > Snapshot(0));
+        let adds_key = |it: &Arc<Command>| matches!(it.without_ticket(), Command::Commit(it) if it.expires > Snapshot(0));
         if !commands.iter().any(adds_key) {
             return Ok(());
         }
