@@ -201,6 +201,8 @@ impl Replication {
     /// table until its folder is deleted.
     async fn keep_reporting_deletions(self: Arc<Self>) {
         let mut replica_table = self.replica_table.subscribe();
+        // The table may be complete before this task begins, and an earlier start may have left a deletion unreported.
+        replica_table.mark_changed();
         while replica_table.changed().await.is_ok() {
             sleep(self.settings.maintenance_interval).await;
             let Some(seen) = replica_table.borrow_and_update().placed_at else { continue };
