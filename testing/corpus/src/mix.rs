@@ -57,7 +57,7 @@ impl Corpus {
         let mut search = Search::top(k, self.query(class, &mut rng));
         search.filter = class.in_one_matter.then(|| Filter::In {
             attribute: "matter".to_owned(),
-            values: vec![matter_name(self.matters.draw(&mut rng))],
+            values: [matter_name(self.matters.draw(&mut rng))].into(),
         });
         (class, search)
     }

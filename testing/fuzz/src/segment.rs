@@ -136,5 +136,7 @@ fn tally(view: &View, filter: Option<&Filter>, attribute: &str, period: Option<P
     let source = TallySource::Attribute(attribute.to_owned());
     let columns = vec![TallyColumn { source, period, selection: TallySelection::Commonest(3) }];
     let query = TallyQuery { filter: filter.cloned(), columns, ..TallyQuery::default() };
-    Ok(run_steps(view.tally(&query, &mut Pacer::default(), &|| false), &|| false)?.swap_remove(0).counts)
+    Ok(run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false)?
+        .swap_remove(0)
+        .counts)
 }

@@ -174,7 +174,7 @@ impl FilterBody {
         Ok(match self {
             Self::Eq(entry) => {
                 let (attribute, value) = only(entry, path, "eq")?;
-                Filter::In { attribute, values: vec![value.into()] }
+                Filter::In { attribute, values: [value.into()].into() }
             }
             Self::In(entry) => {
                 let (attribute, values) = only(entry, path, "in")?;

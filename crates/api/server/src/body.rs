@@ -7,11 +7,13 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream, Bytes};
 use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_model::{Error, ErrorCode, Result};
+use tideline_model::{Error, ErrorCode, Held, Result};
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined, spawn_sized};
 use tideline_scheduler::{Lane, Phase, Scheduler, charged, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
+
+use crate::weighing::reserve_for_parsing;
 
 /// The time allowed for a whole body, so that a sender that stalls can't keep its memory for ever.
 const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
@@ -48,6 +50,9 @@ pub struct BodyMemory {
     /// Estimates the memory that a chunk of JSON takes once it is parsed. `journal/http-api.md` has
     /// the measurements.
     weigh: fn(&[u8]) -> usize,
+    /// The node's memory account, if a large body is weighed again as a whole before it is parsed.
+    /// Its share can be less than it takes, so a search must find the rest there.
+    memory_for_parsing: Option<Memory>,
     max_body_bytes: usize,
     scheduler: Scheduler,
 }
@@ -56,6 +61,7 @@ pub struct BodyMemory {
 pub struct BodyReservation {
     permits: OwnedSemaphorePermit,
     memory: Option<Charge>,
+    parsed: Held,
 }
 
 impl BodyMemory {
@@ -75,7 +81,10 @@ impl BodyMemory {
     /// The memory for all other requests. Their text is parsed into terms and expressions, so the
     /// estimate assumes the worst case for every byte.
     pub fn for_searches_and_settings(memory: &Memory, scheduler: Scheduler) -> Self {
-        Self::new(memory, scheduler, |json| 40 * json.len())
+        Self {
+            memory_for_parsing: Some(memory.clone()),
+            ..Self::new(memory, scheduler, |json| 40 * json.len())
+        }
     }
 
     fn new(memory: &Memory, scheduler: Scheduler, weigh: fn(&[u8]) -> usize) -> Self {
@@ -86,6 +95,7 @@ impl BodyMemory {
             max_share_bytes: bytes / 4 * 3,
             memory: None,
             weigh,
+            memory_for_parsing: None,
             max_body_bytes: MAX_BODY_BYTES,
             scheduler,
         }
@@ -102,10 +112,16 @@ impl BodyMemory {
         body: Body,
         parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
     ) -> Result<(T, BodyReservation)> {
-        let (bytes, share) = timed(Phase::Body, self.receive(body)).await?;
+        let (bytes, mut share) = timed(Phase::Body, self.receive(body)).await?;
         // The closure owns the reservation, because parsing continues even if the client hangs up.
         let length = bytes.len();
-        let work = move || Ok((parse(&bytes)?, share));
+        let memory = self.memory_for_parsing.clone().filter(|_| length > INLINE_BYTES);
+        let work = move || {
+            if let Some(memory) = memory {
+                share.parsed = reserve_for_parsing(&bytes, &memory)?;
+            }
+            Ok((parse(&bytes)?, share))
+        };
         timed(Phase::Body, sized(&self.scheduler, length, work)).await
     }
 
@@ -124,7 +140,7 @@ impl BodyMemory {
     async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, BodyReservation)> {
         let mut received = Received::default();
         let memory = self.memory.as_ref().map(|memory| memory.charge(0));
-        let mut share = BodyReservation { permits: self.take(0)?, memory };
+        let mut share = BodyReservation { permits: self.take(0)?, memory, parsed: Held::default() };
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
             if received.length + chunk.len() > self.max_body_bytes {

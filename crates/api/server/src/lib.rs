@@ -17,6 +17,7 @@ mod reply;
 mod responses;
 mod routes;
 mod shedding;
+mod weighing;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -58,8 +58,12 @@ fn release_pages_of_this_thread() {
     unsafe { libmimalloc_sys::mi_collect(false) }
 }
 
-#[allow(unsafe_code)]
 async fn release_free_pages() {
+    joined(tokio::task::spawn_blocking(release_free_pages_now)).await;
+}
+
+#[allow(unsafe_code)]
+pub fn release_free_pages_now() {
     // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
-    joined(tokio::task::spawn_blocking(|| unsafe { libmimalloc_sys::mi_collect(true) })).await;
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use tideline_node::Settings;
 use tideline_runtime::{Env, available_memory_bytes};
 
-use crate::process::return_memory_promptly_when_short;
+use crate::process::{release_free_pages_now, return_memory_promptly_when_short};
 
 const LEAST_MEMORY_LIMIT: ByteSize = ByteSize::mb(16);
 
@@ -46,7 +46,7 @@ impl Tuning {
         let env = Env::real(data).with_context(|| format!("can't open {}", data.display()))?;
         env.memory.set_limit(self.memory_limit());
         tideline_runtime::keep_a_bulk_thread();
-        tokio::spawn(env.memory.clone().keep_measuring());
+        tokio::spawn(env.memory.clone().keep_measuring(release_free_pages_now));
         tokio::spawn(return_memory_promptly_when_short(env.memory.clone()));
         Ok(env)
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use tideline_model::{
-    AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result,
-    Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery,
+    AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, Held, NodeId, Query, RankKey, Ranking,
+    Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery,
 };
 use tideline_protocol::{
     Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
@@ -39,6 +39,9 @@ pub(crate) struct Coordinator<'a> {
     pub salvage: Option<&'a Salvage>,
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
     pub access_filter: Option<&'a AccessFilter>,
+    pub is_rerun: bool,
+    /// Where the search reserves the memory that it works in.
+    pub room: Room,
 }
 
 /// What a receipt remembers of a snapshot that its shards no longer know, because of a purge.
@@ -85,13 +88,22 @@ impl<'a> Coordinator<'a> {
             random,
             salvage: None,
             access_filter: None,
+            is_rerun: false,
+            room: searcher.env.memory.room_for_one_search(),
         })
     }
 
     /// The same request's coordinator for the whole of the newest snapshot.
     pub fn at_newest(&self) -> Self {
         let collection = self.collection.clone();
-        Self { snapshot: collection.last_write, collection, scope: None, salvage: None, ..*self }
+        Self {
+            snapshot: collection.last_write,
+            collection,
+            scope: None,
+            salvage: None,
+            room: self.room.clone(),
+            ..*self
+        }
     }
 
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
@@ -122,7 +134,11 @@ impl<'a> Coordinator<'a> {
                     Some(sort) => sort.rank_key_of_hit(search.after_sort.as_ref(), &after.id),
                     None => after.clone(),
                 });
-                self.ranked(ShardQuery { after, ..query }).await
+                let query = ShardQuery { after, ..query };
+                match search.query.sort() {
+                    Some(sort) => self.sorted(sort, query).await,
+                    None => self.ranked(query).await,
+                }
             }
         }
     }
@@ -143,7 +159,7 @@ impl<'a> Coordinator<'a> {
         Ok(Winners { keys, count, statistics: text.statistics })
     }
 
-    async fn ranked(&self, query: ShardQuery) -> Result<Winners> {
+    pub async fn ranked(&self, query: ShardQuery) -> Result<Winners> {
         if let Some(salvage) = self.salvage {
             return self.salvaged(query, salvage).await;
         }
@@ -196,8 +212,12 @@ impl<'a> Coordinator<'a> {
             None => Task::ScanWhole(query.clone()),
         };
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
+        let _encoded = self.room.hold(task.value_bytes())?;
         let ranker = Ranker::new(self.plan(&task, targets), goal);
-        timed(Phase::Scan, self.searcher.rounds.run(self.trace, ranker, strategy)).await
+        let (ranked, held) =
+            timed(Phase::Scan, self.searcher.rounds.run(self.trace, &self.room, ranker, strategy)).await?;
+        self.keep(held);
+        Ok(ranked)
     }
 
     async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
@@ -233,6 +253,16 @@ impl<'a> Coordinator<'a> {
         task: &Task,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
     ) -> Result<BTreeMap<ShardId, T>> {
+        Ok(self.gather_held(task, shards).await?.0)
+    }
+
+    /// Like [`Self::gather`], and returns the memory that is reserved for the answers.
+    pub async fn gather_held<T: DeserializeOwned>(
+        &self,
+        task: &Task,
+        shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
+    ) -> Result<(BTreeMap<ShardId, T>, Held)> {
+        let _encoded = self.room.hold(task.value_bytes())?;
         // A term report is long work, which should keep all nodes busy.
         let strategy =
             if let Task::Terms(_) = task { Strategy::PreferredReplicas } else { Strategy::FewNodes };
@@ -242,15 +272,22 @@ impl<'a> Coordinator<'a> {
             Task::Fetch(_) => Phase::Fetch,
             _ => Phase::OtherRounds,
         };
-        let answers = timed(phase, self.searcher.rounds.run(self.trace, Gather::new(plan), strategy)).await?;
+        let (answers, held) =
+            timed(phase, self.searcher.rounds.run(self.trace, &self.room, Gather::new(plan), strategy))
+                .await?;
         let garbled = |shard| {
             Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
                 .at([shard])
         };
-        answers
+        let decoded = answers
             .into_iter()
-            .map(|(shard, bytes)| Ok((shard, decode(&bytes).ok_or_else(|| garbled(shard))?)))
-            .collect()
+            .map(|(shard, bytes)| Ok((shard, decode(&bytes).ok_or_else(|| garbled(shard))?)));
+        Ok((decoded.collect::<Result<_>>()?, held))
+    }
+
+    /// Keeps memory reserved until the search ends.
+    pub fn keep(&self, held: Held) {
+        self.trace.held.lock().push(held);
     }
 
     pub fn every_shard(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {

@@ -1,35 +1,30 @@
 //! Documents by id, at both ends. Only a search's winners are ever fetched.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tideline_index::View;
 use tideline_model::{
-    DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
+    DocId, Document, Error, ErrorCode, Hit, Include, Pacer, RankKey, Result, Search, ShardId, Snapshot,
+    highlights_in_steps,
 };
 use tideline_protocol::Task;
-use tideline_runtime::Env;
-use tideline_scheduler::{Lane, Phase, timed};
+use tideline_scheduler::{Phase, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::coordinator::Coordinator;
+use crate::turns::in_turns;
 
 /// With `Settings::fetch_bytes`, this keeps a large export from filling the streams that other
 /// searches share.
 const IDS_A_SHARD_AND_ROUND: usize = 512;
 /// A highlight's range, and what the reply adds to it.
 const HIGHLIGHT_BYTES: usize = 64;
-/// A short turn of highlighting ends after this much text, or after some milliseconds' worth of steps.
-const TURN_TEXT_BYTES: usize = 256 << 10;
-const TURN_STEPS: u64 = 1 << 20;
 
-/// The memory and the threads for the documents that a coordinator collects.
+/// The memory for the documents that a coordinator collects.
 pub(crate) struct ContentMemory {
     for_one: usize,
     free: Arc<Semaphore>,
-    /// One text can take minutes to highlight, and writes need the threads for long turns too.
-    long_highlighting: Semaphore,
 }
 
 /// One answer's part of the [`ContentMemory`].
@@ -38,18 +33,10 @@ pub(crate) struct Reservation {
     held: OwnedSemaphorePermit,
 }
 
-/// Hits, of which the first `done` have their highlights.
-struct Highlighting {
-    hits: Vec<Hit>,
-    done: usize,
-    search: Search,
-    reservation: Reservation,
-}
-
 impl ContentMemory {
     pub fn new(for_one: usize) -> Self {
         let free = Semaphore::new(2 * for_one).into();
-        Self { for_one, free, long_highlighting: Semaphore::new(Lane::SPARE_LONG_THREADS) }
+        Self { for_one, free }
     }
 
     pub fn reserve(&self) -> Reservation {
@@ -82,52 +69,19 @@ impl Reservation {
     }
 }
 
-impl Highlighting {
-    /// A long turn does the next hit. A short one does as many as it can, which may be none.
-    async fn take_turn(mut self, env: &Env, lane: Lane) -> Result<Self> {
-        // A turn that has begun would outlive a search that is dropped, so it watches this to know when to stop.
-        let waiting = Arc::new(());
-        let waiter = Arc::downgrade(&waiting);
-        let (max_steps, end) = match lane {
-            Lane::Short | Lane::Batch => (TURN_STEPS, self.done + self.hits_for_short_turn()),
-            Lane::Long => (u64::MAX, self.done + 1),
-        };
-        let work = move || {
-            let steps = Cell::new(0);
-            let must_stop = || steps.replace(steps.get() + 1) >= max_steps || waiter.strong_count() == 0;
-            while let Some(hit) = self.hits[..end].get_mut(self.done)
-                && let Ok(marked) = highlights(text_of(hit), &self.search, &must_stop)
-            {
-                self.reservation.grow(HIGHLIGHT_BYTES * marked.len())?;
-                hit.highlights = marked;
-                self.done += 1;
-            }
-            Ok(self)
-        };
-        env.compute_in(lane, work).await
+/// One text can take minutes to highlight, so this is done in short turns like any other long work.
+async fn highlighted(
+    mut hits: Vec<Hit>,
+    search: Search,
+    mut reservation: Reservation,
+    mut pace: Pacer,
+) -> Result<Vec<Hit>> {
+    for hit in &mut hits {
+        let marked = highlights_in_steps(text_of(hit), &search, &mut pace).await?;
+        reservation.grow(HIGHLIGHT_BYTES * marked.len())?;
+        hit.highlights = marked;
     }
-
-    fn hits_for_short_turn(&self) -> usize {
-        let mut bytes = 0;
-        let fits = |hit: &&Hit| {
-            bytes += text_of(hit).len();
-            bytes <= TURN_TEXT_BYTES
-        };
-        self.hits[self.done..].iter().take_while(fits).count()
-    }
-
-    async fn finish(mut self, env: &Env, memory: &ContentMemory) -> Result<Vec<Hit>> {
-        while self.done < self.hits.len() {
-            let done_before = self.done;
-            self = self.take_turn(env, Lane::Short).await?;
-            if self.done == done_before {
-                let _place = memory.long_highlighting.acquire().await.expect("it is never closed");
-                self = self.take_turn(env, Lane::Long).await?;
-                assert!(self.done > done_before, "highlighting stopped while its search was waiting");
-            }
-        }
-        Ok(self.hits)
-    }
+    Ok(hits)
 }
 
 fn text_of(hit: &Hit) -> &str {
@@ -170,8 +124,8 @@ impl Coordinator<'_> {
         if !search.include.highlights {
             return Ok(hits);
         }
-        let highlighting = Highlighting { hits, done: 0, search, reservation };
-        timed(Phase::Highlight, highlighting.finish(&self.searcher.env, &self.searcher.content_memory)).await
+        let work = highlighted(hits, search, reservation, Pacer::within(&self.room));
+        timed(Phase::Highlight, in_turns(&self.searcher.env, work)).await
     }
 
     /// Those of the documents that exist at the snapshot.

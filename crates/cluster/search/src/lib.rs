@@ -23,6 +23,7 @@ mod requests;
 mod retry_budget;
 mod rounds;
 mod routes;
+mod sorted;
 mod stragglers;
 mod tally;
 mod trace;
@@ -41,7 +42,7 @@ use tideline_model::{
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
-use tideline_runtime::Env;
+use tideline_runtime::{BULK_BYTES, Env};
 use tideline_scan::Engine;
 use tideline_scheduler::{Admission, Demand, RequestContext};
 use tideline_transport::{Network, decode, decode_first, encode};
@@ -58,6 +59,9 @@ use rounds::Rounds;
 use routes::Route;
 use trace::Trace;
 use worker::Worker;
+
+/// A page of a tally has at most one value for so many bytes of the memory limit.
+const LIMIT_BYTES_A_VALUE: u64 = 8 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -108,9 +112,11 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Keeps one answer's documents within a quarter of the node's memory.
+    /// Keeps one answer's documents within a quarter of the node's memory. A small node also asks for
+    /// smaller pages of values, since a page can be reserved only once it has arrived.
     pub fn fit_memory(&mut self, limit_bytes: u64) {
         self.content_bytes = (limit_bytes / 4).min(self.content_bytes as u64) as usize;
+        self.tally_sizes.page = (limit_bytes / LIMIT_BYTES_A_VALUE).min(self.tally_sizes.page.into()) as u32;
     }
 
     /// Limits that a few small searches reach.
@@ -143,11 +149,19 @@ pub struct Options {
     /// already. This only refuses a snapshot that shows what they hide now, and keeps the statistics of
     /// terms that lie wholly beyond the filter out of the answer.
     pub grant: Option<Grant>,
+    /// The search has been answered before, so no limit that has come since may refuse it.
+    pub is_rerun: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false, grant: None }
+        Self {
+            timeout: Duration::from_secs(30),
+            request_id: None,
+            is_watched: false,
+            grant: None,
+            is_rerun: false,
+        }
     }
 }
 
@@ -228,6 +242,7 @@ impl Searcher {
         let tolerates_slow_nodes = self.admission.is_overloaded();
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes, ..Trace::default() };
         let grant = options.grant.take();
+        let is_rerun = options.is_rerun;
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
@@ -236,6 +251,7 @@ impl Searcher {
             coordinator.check_snapshot(grant.as_ref()).await?;
             coordinator.salvage = salvage;
             coordinator.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
+            coordinator.is_rerun = is_rerun;
             coordinator.answer(search).await.inspect(|_| admitted.is_served = true)
         };
         let answer = self.supervise(&trace, options, work).await;
@@ -345,6 +361,9 @@ impl Searcher {
 
     pub fn frame(&self, peer: NodeId, bytes: &[u8]) {
         let direct = Origin { node: peer, route: Route::Direct };
+        // Decoding copies the frame. It can't be refused unread, but asking for room frees what can be freed.
+        let copy = (bytes.len() >= BULK_BYTES as usize)
+            .then(|| self.env.memory.room_for_searches().hold(bytes.len()));
         let (origin, frame) = match decode(bytes) {
             Some(Frame::Relayed { from, to }) if from == peer && to != self.network.me() => {
                 return self.relay.pass(to, bytes);
@@ -355,6 +374,7 @@ impl Searcher {
             }
             other => (direct, other),
         };
+        drop(copy);
         match frame {
             Some(Frame::Order(attempt, order)) => self.worker.handle_order(origin, attempt, order),
             Some(Frame::Reply(attempt, reply)) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_consensus::Log;
-use tideline_model::{CutoffChange, NodeId, Result};
+use tideline_model::{CutoffChange, Error, Held, NodeId, Result, Room};
 use tideline_protocol::{
     AttemptFault, AttemptId, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan, ShardTarget,
     Spent, TICK,
@@ -31,6 +31,11 @@ use crate::trace::Trace;
 const INBOX_EVENTS: usize = 65_536;
 const EVENTS_A_STEP: usize = 256;
 const CHECK_LIMIT: Duration = Duration::from_secs(2);
+/// A reply is held this many times: as it came, and decoded. The first is soon dropped, which leaves
+/// room for what is made of the second.
+const REPLY_COPIES: usize = 2;
+/// What a hit takes beside its id while it is proved, fused and answered.
+const HIT_BYTES: usize = 128;
 
 enum Event {
     Reply {
@@ -48,6 +53,14 @@ enum Event {
     /// The last link of that route to the node broke.
     Unreachable(NodeId, Route),
     RelayLost(NodeId),
+    /// There was no memory for a reply.
+    NoRoom(Error),
+}
+
+/// Where a round's replies wait, and the memory that they have taken.
+struct Inbox {
+    events: mpsc::Sender<Event>,
+    held: Held,
 }
 
 /// The rounds that this node coordinates.
@@ -60,7 +73,7 @@ pub(crate) struct Rounds {
     peers: Peers,
     budget: RetryBudget,
     nodes_per_backup: usize,
-    inboxes: Mutex<BTreeMap<RoundId, mpsc::Sender<Event>>>,
+    inboxes: Mutex<BTreeMap<RoundId, Inbox>>,
 }
 
 /// A round under way. Dropping it cancels whatever it still waits for.
@@ -77,6 +90,10 @@ struct Running<'a, R: Round> {
     last_spent: Spent,
     /// `None` if this round sends no backup requests, or has already decided about them.
     backups: Option<Backups>,
+    /// The memory of the requests that it has sent, each of which has a copy of the task.
+    held: Held,
+    /// Set once memory was lacking, which ends the round.
+    shortage: Option<Error>,
 }
 
 struct Path {
@@ -140,7 +157,9 @@ impl Rounds {
         // Asking a slow node again would tell nothing, and add to its queue.
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let began = Instant::now();
-        let answers = timeout(CHECK_LIMIT, self.run(&trace, Gather::new(plan), Strategy::FewNodes)).await;
+        let answers =
+            timeout(CHECK_LIMIT, self.run(&trace, &Room::default(), Gather::new(plan), Strategy::FewNodes))
+                .await;
         self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
     }
 
@@ -161,9 +180,17 @@ impl Rounds {
         self.outbox.send(probes);
     }
 
-    pub async fn run<R: Round>(&self, trace: &Trace, mut round: R, strategy: Strategy) -> Result<R::Output> {
+    /// Returns the round's output, and the memory that was reserved for it as the replies came.
+    pub async fn run<R: Round>(
+        &self,
+        trace: &Trace,
+        room: &Room,
+        mut round: R,
+        strategy: Strategy,
+    ) -> Result<(R::Output, Held)> {
         let (sender, mut inbox) = mpsc::channel(INBOX_EVENTS);
-        self.inboxes.lock().insert(round.dispatch().round(), sender);
+        let id = round.dispatch().round();
+        self.inboxes.lock().insert(id, Inbox { events: sender, held: room.held() });
         self.budget.earn(round.dispatch().shard_count());
         let mut running = Running {
             rounds: self,
@@ -175,16 +202,22 @@ impl Rounds {
             began: Instant::now(),
             last_spent: Spent::default(),
             backups: Backups::for_round(strategy, trace.tolerates_slow_nodes),
+            held: room.held(),
+            shortage: None,
         };
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
         loop {
             if let Some(outcome) = running.round.advance() {
-                return outcome;
+                let held = self.inboxes.lock().remove(&id).map(|inbox| inbox.held).unwrap_or_default();
+                return Ok((outcome?, held));
             }
             running.consider_backups();
             running.flush();
+            if let Some(error) = running.shortage.take() {
+                return Err(error);
+            }
             // Replies first, so that no node is called silent while its reply waits in the inbox.
             tokio::select! {
                 biased;
@@ -198,8 +231,15 @@ impl Rounds {
         if !matches!(reply, Reply::Spent(_)) {
             self.peers.heard_from(from);
         }
-        if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
-            inbox.try_send(Event::Reply { from, attempt, reply, bytes }).ok();
+        if let Some(inbox) = self.inboxes.lock().get_mut(&attempt.round) {
+            let needed = match &reply {
+                Reply::Hits(_, hits, _) | Reply::Ended(_, hits, _) => {
+                    REPLY_COPIES * bytes + HIT_BYTES * hits.len()
+                }
+                Reply::Answer(..) => REPLY_COPIES * bytes,
+                _ => 0,
+            };
+            inbox.receive(needed, Event::Reply { from, attempt, reply, bytes });
         } else if let Reply::Running(_) = reply {
             self.outbox.routes().probe_answered(from, attempt.round, Instant::now());
         }
@@ -207,8 +247,9 @@ impl Rounds {
 
     pub fn deliver_batch(&self, from: NodeId, attempt: AttemptId, batch: ReplyBatch, bytes: usize) {
         self.peers.heard_from(from);
-        if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
-            inbox.try_send(Event::Batch { from, attempt, batch, bytes }).ok();
+        if let Some(inbox) = self.inboxes.lock().get_mut(&attempt.round) {
+            let needed = REPLY_COPIES * bytes + HIT_BYTES * batch.hits();
+            inbox.receive(needed, Event::Batch { from, attempt, batch, bytes });
         }
     }
 
@@ -227,7 +268,7 @@ impl Rounds {
 
     fn tell_all(&self, event: impl Fn() -> Event) {
         for inbox in self.inboxes.lock().values() {
-            inbox.try_send(event()).ok();
+            inbox.events.try_send(event()).ok();
         }
     }
 
@@ -243,9 +284,17 @@ impl Rounds {
     }
 }
 
+impl Inbox {
+    /// Only the shards know how large their replies will be, so each is reserved as it arrives.
+    fn receive(&mut self, needed_bytes: usize, event: Event) {
+        self.events.try_send(self.held.add(needed_bytes).map_or_else(Event::NoRoom, |()| event)).ok();
+    }
+}
+
 impl<R: Round> Running<'_, R> {
     fn take(&mut self, event: Event) {
         match event {
+            Event::NoRoom(error) => self.shortage = Some(error),
             Event::Unreachable(node, route) => {
                 if self.latest_route_to(node) == Some(route) {
                     self.round.dispatch().link_lost(node);
@@ -325,6 +374,15 @@ impl<R: Round> Running<'_, R> {
 
     fn send(&mut self, mut orders: Vec<(NodeId, AttemptId, Order)>) {
         let outbox = &self.rounds.outbox;
+        let copies =
+            orders.iter().filter(|(node, ..)| *node != self.rounds.me).map(|(.., order)| match order {
+                Order::Ask(ask) => ask.task.len(),
+                _ => 0,
+            });
+        if let Err(error) = self.held.add(copies.sum()) {
+            self.shortage = Some(error);
+            orders.retain(|(.., order)| !matches!(order, Order::Ask(_)));
+        }
         self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {
             Order::Ask(ask) => Some((*node, ask.shard_requests.len() as i32)),
             _ => None,
@@ -343,7 +401,7 @@ impl<R: Round> Running<'_, R> {
         }
         drop(routes);
         // An attempt whose route has broken is left to its lease.
-        let route_of = |attempt: AttemptId| self.paths[attempt.number as usize].route;
+        let route_of = |attempt: AttemptId| self.paths.get(attempt.number as usize)?.route;
         outbox
             .send(orders.into_iter().filter_map(|(node, id, order)| Some((route_of(id)?, node, id, order))));
     }

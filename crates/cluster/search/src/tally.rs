@@ -5,17 +5,15 @@ use std::sync::Arc;
 
 use tideline_index::View;
 use tideline_model::{
-    Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
-    TallyQuery, TallySource, Value,
+    Bucket, Counts, Error, ErrorCode, Facet, Filter, Held, Query, Related, Result, Room, Search, Tally,
+    TallyColumn, TallyQuery, TallySource, Value,
 };
-use tideline_postings::{Pacer, run_steps};
+use tideline_postings::Pacer;
 use tideline_protocol::{FacetCount, TallySizes, Task, add_page, first_page};
 use tideline_runtime::Env;
-use tideline_scheduler::Lane;
 
 use crate::coordinator::Coordinator;
 use crate::fetch::Reservation;
-use crate::reply_channel::ReplyChannel;
 use crate::turns::in_turns;
 
 /// Adding up no more values than this takes less time than a change of threads.
@@ -23,6 +21,9 @@ const QUICK_VALUES: usize = 2048;
 /// What a collected value takes beside its key, and how often it is held: in the filter, and encoded for the shards.
 const ENTRY_BYTES: usize = 16;
 const COPIES: usize = 2;
+/// What a value of a facet takes beside its key: while the commonest are chosen, and in the answer.
+const SUM_BYTES: usize = 48;
+const BUCKET_BYTES: usize = 64;
 
 impl Coordinator<'_> {
     /// Puts its values into each `related` of the filter, the innermost first.
@@ -31,20 +32,21 @@ impl Coordinator<'_> {
     /// the values again, and the ranking is served only if those shares add up to what was collected.
     ///
     /// The values count against this node's memory until the reservation is dropped.
-    pub async fn collect_related(&self, filter: Option<&mut Filter>) -> Result<Option<Reservation>> {
+    pub async fn collect_related(&self, filter: Option<&mut Filter>) -> Result<Option<(Reservation, Held)>> {
         let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(None) };
         let mut reservation = self.searcher.content_memory.reserve();
+        let mut held = self.room.held();
         let mut room = RelatedBudget { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
         while let Some(related) = filter.next_uncollected() {
-            let values = self.values_of(related, room).await?;
+            let values = self.values_of(related, room, &mut held).await?;
             room = room.after(&values)?;
             reservation.take(COPIES * (values.key_bytes() + ENTRY_BYTES * values.len()))?;
             related.values = Some(Arc::new(values));
         }
-        Ok(Some(reservation))
+        Ok(Some((reservation, held)))
     }
 
-    async fn values_of(&self, related: &Related, room: RelatedBudget) -> Result<Counts> {
+    async fn values_of(&self, related: &Related, room: RelatedBudget, held: &mut Held) -> Result<Counts> {
         let mut values = Counts::default();
         let mut next = Some(first_page(self.tally_sizes().page));
         while let Some(selection) = next {
@@ -58,13 +60,20 @@ impl Coordinator<'_> {
                 columns: vec![column],
                 ..TallyQuery::default()
             };
-            let tallies = self.tallies(query).await?.swap_remove(0);
+            let (mut columns, page) = self.tallies(query).await?;
+            let tallies = columns.swap_remove(0);
+            let bytes_before = values.bytes();
+            // The values are copied when they outgrow their buffers.
+            let _moved = self.room.hold(bytes_before)?;
             let add = move |tallies: &[Tally]| {
                 let next = add_page(&mut values, tallies, Some(selection));
                 (values, next)
             };
             (values, next) = self.add_up(tallies, add).await;
             room.after(&values)?;
+            // Until now, what was added has been part of the page's memory.
+            drop(page);
+            held.add(values.bytes() - bytes_before)?;
         }
         Ok(values)
     }
@@ -90,15 +99,20 @@ impl Coordinator<'_> {
         let mut finished = vec![Vec::new(); facets.len()];
         let begin = |place: usize| (place, FacetCount::new(facets[place].1, self.tally_sizes()));
         let mut open: Vec<(usize, FacetCount)> = (0..facets.len()).map(begin).collect();
+        let mut held = self.room.held();
         while !open.is_empty() {
             let columns = open.iter().map(|(place, count)| column(&facets[*place], count)).collect();
-            let answers = self.tallies(TallyQuery { columns, ..query.clone() }).await?;
+            let (answers, _held) = self.tallies(TallyQuery { columns, ..query.clone() }).await?;
             for ((place, mut count), tallies) in std::mem::take(&mut open).into_iter().zip(answers) {
+                let bytes_before = count.key_bytes();
                 let take = move |tallies: &[Tally]| {
                     count.take(tallies);
                     count
                 };
+                let _sums =
+                    self.room.hold(SUM_BYTES * tallies.iter().map(|it| it.counts.len()).sum::<usize>())?;
                 let count = self.add_up(tallies, take).await;
+                held.add(count.key_bytes().saturating_sub(bytes_before))?;
                 if count.key_bytes() > Value::MAX_RETURNED_BYTES {
                     return Err(Error::too_many_values("top"));
                 }
@@ -108,21 +122,26 @@ impl Coordinator<'_> {
                 }
             }
         }
+        held.add(BUCKET_BYTES * finished.iter().map(Vec::len).sum::<usize>())?;
+        self.keep(held);
         Ok(finished)
     }
 
-    /// For each of the query's columns, the tally of every shard.
-    async fn tallies(&self, query: TallyQuery) -> Result<Vec<Vec<Tally>>> {
+    /// For each of the query's columns, the tally of every shard. Their memory is reserved twice
+    /// over, so that they can be added up.
+    async fn tallies(&self, query: TallyQuery) -> Result<(Vec<Vec<Tally>>, Held)> {
         let mut columns = vec![Vec::new(); query.columns.len()];
         let task = Task::Tally(TallyQuery { is_salvage: self.salvage.is_some(), ..query.clone() });
-        for tallies in self.gather::<Vec<Tally>>(&task, self.every_shard()).await?.into_values() {
+        let (answers, mut held) = self.gather_held::<Vec<Tally>>(&task, self.every_shard()).await?;
+        for tallies in answers.into_values() {
+            held.add(COPIES * ENTRY_BYTES * tallies.iter().map(|tally| tally.counts.len()).sum::<usize>())?;
             let fits = |(tally, column): (&Tally, &TallyColumn)| tally.makes_progress(&column.selection);
             if tallies.len() != columns.len() || !tallies.iter().zip(&query.columns).all(fits) {
                 return Err(unreadable());
             }
             columns.iter_mut().zip(tallies).for_each(|(column, tally)| column.push(tally));
         }
-        Ok(columns)
+        Ok((columns, held))
     }
 
     async fn add_up<T: Send + 'static>(
@@ -175,32 +194,33 @@ fn unreadable() -> Error {
     Error::new(ErrorCode::ShardUnavailable, "a shard gave an unreadable tally")
 }
 
-/// Does a shard's part of a tally.
+/// Does a shard's part of a tally. The memory that it returns is enough to send the tallies too.
 pub(crate) async fn tally(
     env: &Env,
-    channel: &Arc<ReplyChannel>,
+    room: &Room,
     view: View,
-    query: TallyQuery,
-) -> Result<Vec<Tally>> {
-    let has_tokens = query.columns.iter().any(|column| matches!(column.source, TallySource::Tokens(_)));
-    let task_channel = channel.clone();
-    let channel = channel.clone();
+    query: Arc<TallyQuery>,
+) -> Result<(Vec<Tally>, Held)> {
+    let (mut held, mut pace) = (room.held(), Pacer::within(room));
     let count = async move {
         let view = if query.is_salvage { view.remains().0 } else { view };
-        view.tally(&query, &mut Pacer::default(), &|| task_channel.is_cancelled()).await
+        Ok((view.tally(&query, &mut held, &mut pace).await?, held))
     };
-    match has_tokens {
-        true => env.compute_in(Lane::Long, move || run_steps(count, &|| channel.is_cancelled())).await,
-        false => in_turns(env, count).await,
-    }
+    in_turns(env, count).await
 }
 
-/// A shard's share of the fingerprint of the filter's `related` values. It is 0 if there are none.
-pub(crate) async fn related_share(env: &Env, view: &View, filter: Option<&Filter>) -> Result<u64> {
-    let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
+/// A shard's share of the fingerprint of a filter's `related` values. It is 0 if there is no such filter.
+pub(crate) async fn related_share(
+    env: &Env,
+    room: &Room,
+    view: &View,
+    filter: Option<&Arc<Filter>>,
+) -> Result<u64> {
+    let Some(filter) = filter else { return Ok(0) };
     let view = view.clone();
     let filter = filter.clone();
-    in_turns(env, async move { view.related_share(&filter, &mut Pacer::default()).await }).await
+    let mut pace = Pacer::within(room);
+    in_turns(env, async move { view.related_share(&filter, &mut pace).await }).await
 }
 
 #[cfg(test)]

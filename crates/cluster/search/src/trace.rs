@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::{Mutex, MutexGuard};
-use tideline_model::{Profile, ShardId};
+use tideline_model::{Held, Profile, ShardId};
 use tokio::time::Instant;
 
 /// Rounds add to it even when they are dropped halfway, so a failed search has its costs too.
@@ -15,6 +15,8 @@ pub(crate) struct Trace {
     pub began: Instant,
     pub profile: Mutex<Profile>,
     pub abandoned: Mutex<BTreeSet<ShardId>>,
+    /// The memory of the hits and buckets that have been found, which last as long as the search.
+    pub held: Mutex<Vec<Held>>,
 }
 
 impl Default for Trace {
@@ -25,6 +27,7 @@ impl Default for Trace {
             began: Instant::now(),
             profile: Mutex::default(),
             abandoned: Mutex::default(),
+            held: Mutex::default(),
         }
     }
 }

@@ -1,16 +1,21 @@
 //! Works on this node's shards for any coordinator. An attempt is one task and one scan, however
 //! many shards it is for.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_index::View;
-use tideline_model::{Error, ErrorCode, Filter, RankKey, Result, ShardQuery, Statistics, TextQuery};
+use tideline_model::{
+    Error, ErrorCode, Filter, Held, RankKey, Result, Room, ShardQuery, ShardTerms, Statistics, TallyQuery,
+    TextQuery,
+};
 use tideline_protocol::{
     AttemptId, Frame, NodeRequest, NodeScan, Order, Reply, RunningTask, ScoringBasis, ShardRequest, TICK,
     Task, TaskTable,
@@ -37,6 +42,10 @@ const QUICK_ROWS: u64 = 1 << 18;
 const QUICK_TERMS: usize = 32;
 /// Likewise, looking up no more ids than this.
 const QUICK_IDS: usize = 32;
+/// A decoded task takes about this many times its encoded size, unless its values are short.
+const DECODING_FACTOR: usize = 2;
+/// What a scan takes for each hit that it may return: among its best so far, as a key, and in a frame.
+const HIT_BYTES: usize = 128;
 
 pub(crate) struct Worker {
     env: Env,
@@ -65,6 +74,8 @@ struct LeafTask {
     /// When the node received it.
     began: Instant,
     has_waited: AtomicBool,
+    /// Where it reserves the memory that it works in.
+    room: Room,
 }
 
 /// A shard that is ready to be scanned, with its share of the statistics.
@@ -104,12 +115,17 @@ impl Worker {
         self.running.load(Ordering::Relaxed)
     }
 
-    pub fn handle_order(self: &Arc<Self>, from: Origin, attempt: AttemptId, order: Order) {
+    pub fn handle_order(self: &Arc<Self>, from: Origin, attempt: AttemptId, mut order: Order) {
         if self.settings.loses_cutoffs && matches!(order, Order::Cutoff(_)) {
             return;
         }
         // A request's vector is decoded before the lock is taken.
-        let task = if let Order::Ask(ask) = &order { decode(&ask.task) } else { None };
+        let task = if let Order::Ask(ask) = &mut order {
+            let room = self.env.memory.room_for_one_search();
+            decode_task(take(&mut ask.task), &room).transpose().map(|task| (task, room))
+        } else {
+            None
+        };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
         let replies = self.task_table.lock().handle_order(from.node, attempt, order, start);
         replies.into_iter().for_each(|reply| from.reply(&*self.network, &Frame::Reply(attempt, reply)));
@@ -130,10 +146,10 @@ impl Worker {
         coordinator: Origin,
         attempt: AttemptId,
         ask: NodeRequest,
-        task: Task,
+        (task, room): (Result<(Task, Held)>, Room),
     ) -> JobHandle {
         self.has_work.notify_one();
-        let k = if let Task::Scan(query) | Task::ScanWhole(query) = &task { query.limit } else { 0 };
+        let k = if let Ok((Task::Scan(query) | Task::ScanWhole(query), _)) = &task { query.limit } else { 0 };
         let scan = NodeScan::new(attempt, &ask, k);
         let channel = Arc::new(ReplyChannel::new(self.network.clone(), coordinator, attempt, scan));
         let worker = self.clone();
@@ -143,7 +159,7 @@ impl Worker {
         let time_left = context.time_left().unwrap_or(Duration::MAX);
         // At the deadline the work is dropped without a word, since its coordinator has given up too.
         let job = async move {
-            timeout(time_left, LeafTask::begin(worker, task_channel, ask, began).run(task)).await
+            timeout(time_left, LeafTask::begin(worker, task_channel, ask, began, room).run(task)).await
         };
         JobHandle { channel, task: self.runtime.spawn(context.scope(job)).abort_handle() }
     }
@@ -172,17 +188,42 @@ impl Worker {
     }
 }
 
+/// The task and its memory, or `None` if it is malformed.
+fn decode_task(encoded: Bytes, room: &Room) -> Result<Option<(Task, Held)>> {
+    let decoding = room.hold(DECODING_FACTOR * encoded.len())?;
+    let Some(task) = decode::<Task>(&encoded) else { return Ok(None) };
+    drop((encoded, decoding));
+    let held = room.hold(task.value_bytes())?;
+    Ok(Some((task, held)))
+}
+
 fn is_quick(view: &View, text: &TextQuery) -> bool {
     text.terms.len() <= QUICK_TERMS && view.rows() <= QUICK_ROWS && view.is_in_memory()
 }
 
 impl LeafTask {
-    fn begin(worker: Arc<Worker>, channel: Arc<ReplyChannel>, ask: NodeRequest, began: Instant) -> Self {
+    fn begin(
+        worker: Arc<Worker>,
+        channel: Arc<ReplyChannel>,
+        ask: NodeRequest,
+        began: Instant,
+        room: Room,
+    ) -> Self {
         worker.running.fetch_add(ask.shard_requests.len(), Ordering::Relaxed);
-        Self { worker, channel, ask, began, has_waited: AtomicBool::new(false) }
+        Self { worker, channel, ask, began, has_waited: AtomicBool::new(false), room }
     }
 
-    async fn run(&self, task: Task) {
+    async fn run(&self, task: Result<(Task, Held)>) {
+        let (task, _held) = match task {
+            Ok(task) => task,
+            Err(error) => {
+                return self
+                    .ask
+                    .shard_requests
+                    .iter()
+                    .for_each(|part| self.refuse(self.key(part), error.clone()));
+            }
+        };
         timed(Phase::CatchUp, self.catch_up()).await;
         match task {
             Task::Scan(query) => self.scan(self.members(&query).await, query).await,
@@ -200,19 +241,39 @@ impl LeafTask {
                 self.channel.send_all(answers.collect(), self.worker.settings.page_hits);
                 self.answer_each(others, &task).await;
             }
+            Task::Tally(query) => {
+                let query = Arc::new(query);
+                self.send_each(self.ask.shard_requests.iter().collect(), |part| self.tally(part, &query))
+                    .await;
+            }
+            Task::Terms(asked) => {
+                let asked = Arc::from(asked);
+                self.send_each(self.ask.shard_requests.iter().collect(), |part| self.terms(part, &asked))
+                    .await;
+            }
             task => self.answer_each(self.ask.shard_requests.iter().collect(), &task).await,
         }
     }
 
     async fn answer_each(&self, parts: Vec<&ShardRequest>, task: &Task) {
+        self.send_each(parts, |part| self.answer(part, task).map_ok(|answer| (answer, Held::default())))
+            .await;
+    }
+
+    /// Each answer comes with the memory that is needed until it has been sent.
+    async fn send_each<'a, A: Future<Output = Result<(Bytes, Held)>>>(
+        &self,
+        parts: Vec<&'a ShardRequest>,
+        work: impl Fn(&'a ShardRequest) -> A,
+    ) {
         let open = AtomicUsize::new(parts.len());
-        let answer = async |part: &ShardRequest| {
-            let answer = self.answer(part, task).await;
+        let answer = async |part: &'a ShardRequest| {
+            let answer = work(part).await;
             if open.fetch_sub(1, Ordering::Relaxed) == 1 {
                 self.report_times();
             }
             match answer {
-                Ok(answer) => self.channel.send(Reply::Answer(part.shard, answer)),
+                Ok((answer, _held)) => self.channel.send(Reply::Answer(part.shard, answer)),
                 Err(error) => self.refuse(self.key(part), error),
             }
         };
@@ -246,9 +307,6 @@ impl LeafTask {
                 let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
                 encode(&worker.env.compute(0, lifetimes).await)
             }
-            Task::Tally(query) => {
-                encode(&tally::tally(&worker.env, &self.channel, view, query.clone()).await?)
-            }
             Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
             Task::Presence(filter) => {
                 let ids = part.ids.clone();
@@ -256,40 +314,58 @@ impl LeafTask {
                 encode(&worker.env.compute(0, move || view.presence(&ids, filter.as_ref())).await?)
             }
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await),
-            Task::Terms(asked) => encode(&report::count_terms(&worker.env, view, asked).await?),
             Task::HidesAnyOf(earlier, filter) => {
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
             Task::Chain => encode(&view.chain()),
-            Task::Salvage(query) => {
-                encode(&past::scan_remains(&worker.env, &worker.engine, view, query.clone()).await?)
-            }
+            Task::Salvage(query) => encode(
+                &past::scan_remains(
+                    &worker.env,
+                    &worker.engine.clone().within(self.room.clone()),
+                    view,
+                    query.clone(),
+                )
+                .await?,
+            ),
             &Task::Fetch(include) => {
                 let ids = part.ids.clone();
                 let bytes = worker.settings.fetch_bytes;
                 encode(&worker.env.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
+            Task::Tally(_) | Task::Terms(_) => unreachable!("shards share one copy of these"),
         })
+    }
+
+    async fn tally(&self, part: &ShardRequest, query: &Arc<TallyQuery>) -> Result<(Bytes, Held)> {
+        let (tallies, held) =
+            tally::tally(&self.worker.env, &self.room, self.view(part).await?, query.clone()).await?;
+        Ok((encode(&tallies), held))
+    }
+
+    async fn terms(&self, part: &ShardRequest, asked: &Arc<ShardTerms>) -> Result<(Bytes, Held)> {
+        let answer = report::count_terms(&self.worker.env, self.view(part).await?, asked.clone()).await?;
+        Ok((encode(&answer), Held::default()))
     }
 
     /// The shards that can be scanned. The others are refused at once.
     async fn members(&self, query: &ShardQuery) -> Vec<Member> {
+        let with_related =
+            query.filter.as_ref().filter(|filter| !filter.all_related().is_empty()).cloned().map(Arc::new);
         let ready = async |part: &ShardRequest| {
             let view = self.view(part).await?;
             let mut share = match query.ranking.text() {
                 Some(text) => self.worker.statistics(&view, text).await?,
                 None => Statistics::default(),
             };
-            share.related = tally::related_share(&self.worker.env, &view, query.filter.as_ref()).await?;
+            share.related =
+                tally::related_share(&self.worker.env, &self.room, &view, with_related.as_ref()).await?;
             Ok(Member { key: self.key(part), view, share })
         };
         let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
-        let (mut members, others) = match &query.filter {
-            Some(filter) if !filter.all_related().is_empty() => {
-                (Vec::new(), self.ask.shard_requests.iter().collect())
-            }
-            _ => self.members_at_once(query.ranking.text()),
+        let (mut members, others) = match &with_related {
+            Some(_) => (Vec::new(), self.ask.shard_requests.iter().collect()),
+            None => self.members_at_once(query.ranking.text()),
         };
         members.extend(join_all(others.into_iter().map(member)).await.into_iter().flatten());
         members
@@ -345,15 +421,17 @@ impl LeafTask {
     async fn scan_together(&self, members: &[Member], query: &ShardQuery) -> Result<()> {
         let Worker { engine, settings, .. } = &*self.worker;
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
-        let reports =
-            self.ask.is_watched || views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
+        let rows = views.iter().map(View::rows).sum::<u64>();
+        let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
+        let reports = self.ask.is_watched || rows >= settings.reporting_rows;
         let advisor = Arc::new(ScanAdvisor {
             channel: self.channel.clone(),
             reports,
             least_work_left: if self.ask.is_watched { Duration::ZERO } else { settings.reporting_work },
             context: RequestContext::current(),
         });
-        let results = engine.search_together(views, query.clone(), advisor).await?;
+        let results =
+            engine.clone().within(self.room.clone()).search_together(views, query.clone(), advisor).await?;
         self.report_times();
         let mut replies = Vec::with_capacity(members.len());
         let mut basis = None::<ScoringBasis>;

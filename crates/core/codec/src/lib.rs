@@ -32,7 +32,34 @@ pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
 const USUAL_BYTES: usize = 256;
 
 fn append(value: &(impl Serialize + ?Sized), bytes: &mut Vec<u8>) {
-    rmp_serde::encode::write_named(bytes, value).expect("writing to memory can't fail");
+    rmp_serde::encode::write_named(&mut Output(bytes), value).expect("writing to memory can't fail");
+}
+
+/// A string of this many bytes gets room for what follows it.
+const LONG_BYTES: usize = 1 << 20;
+
+/// A plain vector would grow to fit a long string exactly, and be copied for the very next byte.
+/// A large message would then take twice its size.
+struct Output<'a>(&'a mut Vec<u8>);
+
+impl std::io::Write for Output<'_> {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        if bytes.len() >= LONG_BYTES {
+            self.0.reserve(bytes.len() + bytes.len() / 2);
+        }
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes the value that `bytes` begin with, and ignores what follows it.

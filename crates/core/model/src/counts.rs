@@ -41,6 +41,9 @@ struct Heads {
 }
 
 impl Counts {
+    /// The memory that an entry takes beside its key.
+    pub const ENTRY_BYTES: usize = size_of::<(usize, u64)>();
+
     /// Merges lists and adds up the counts of equal keys. Each list must have distinct keys in
     /// ascending order.
     pub fn sum<'a>(
@@ -87,6 +90,11 @@ impl Counts {
     /// The total length of all keys.
     pub fn key_bytes(&self) -> usize {
         self.keys.len()
+    }
+
+    /// The memory that the keys and their entries take.
+    pub fn bytes(&self) -> usize {
+        self.keys.len() + Self::ENTRY_BYTES * self.entries.len()
     }
 
     #[inline]

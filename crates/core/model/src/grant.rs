@@ -256,7 +256,7 @@ mod tests {
 
     #[test]
     fn the_digest_of_an_access_filter_is_that_of_its_bytes_in_format_1() {
-        let values = vec![Value::Keyword("m".into()), Value::Integer(-2), Value::Boolean(true)];
+        let values = [Value::Keyword("m".into()), Value::Integer(-2), Value::Boolean(true)].into();
         let one_of = Filter::In { attribute: "a".into(), values };
         let range = Filter::Range { attribute: "b".into(), min: 1, max: 2 };
         let filter = Filter::And(vec![one_of, Filter::Or(vec![Filter::Not(Box::new(range))])]);

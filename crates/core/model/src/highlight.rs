@@ -3,49 +3,78 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::{Error, ErrorCode, Filter, Match, Pattern, Result, Search, TokenTest, analyzer};
+use crate::{Filter, Held, Match, Pacer, Pattern, Result, Search, TokenTest, analyzer, run_steps};
+
+/// A text is analyzed in pieces of about this size.
+const PIECE_BYTES: usize = 4 << 10;
+/// Efforts, in the units of [`Pacer::spend`]: of analyzing a byte, of preparing a word of the
+/// filter, of handling a token, and of beginning to test a token against a word.
+const BYTE_EFFORT: usize = 5;
+const WORD_EFFORT: usize = 100;
+const TOKEN_EFFORT: usize = 50;
+const TEST_EFFORT: usize = 10;
+
+/// A token, and the bytes of the text that it came from.
+type Token = (String, Range<usize>);
 
 /// The byte ranges of `text` to highlight, ascending and disjoint.
 ///
 /// They cover each term of the query, and each word or phrase that a `match` filter asks for and
 /// doesn't negate. The sides of a `W/n` are highlighted wherever they occur, whether or not they
 /// are near each other. A search of an attribute highlights nothing in the text.
-///
-/// The work grows with the text's tokens times the filter's words, so `is_cancelled` is checked at
-/// every step. A text may have tens of millions of tokens, so only as many are kept as the longest
-/// phrase has.
 pub fn highlights(
     text: &str,
     search: &Search,
     is_cancelled: &impl Fn() -> bool,
 ) -> Result<Vec<Range<usize>>> {
+    run_steps(highlights_in_steps(text, search, &mut Pacer::default()), is_cancelled)
+}
+
+/// Like [`highlights`], for a caller that does its own pausing and cancelling.
+///
+/// The work grows with the text's tokens times the filter's words. A text may have tens of millions
+/// of tokens, so only those of one piece are kept, and as many more as the longest phrase has.
+pub async fn highlights_in_steps(text: &str, search: &Search, pace: &mut Pacer) -> Result<Vec<Range<usize>>> {
     let terms = search.query.text().map_or(&[][..], |query| &query.terms);
     let mut phrases = Vec::new();
     if let Some(filter) = &search.filter {
         filter.wanted_phrases(true, &mut phrases);
     }
+    pace.spend(WORD_EFFORT * phrases.iter().map(Vec::len).sum::<usize>()).await;
     let mut recent = RecentTokens::new(phrases.iter().map(|phrase| phrase.len()).max().unwrap_or(0));
     let mut marked = Vec::new();
-    let mut is_stopped = false;
-    let mut should_continue = || {
-        is_stopped = is_stopped || is_cancelled();
-        !is_stopped
-    };
-    analyzer::for_each_token(text, |token, bytes| {
-        if !should_continue() {
-            return;
+    let mut held = pace.room.held();
+    let mut end = 0;
+    while end < text.len() {
+        let piece = end..analyzer::cut_from(text, end + PIECE_BYTES);
+        end = piece.end;
+        pace.spend(BYTE_EFFORT * piece.len()).await;
+        let mut held_for_piece = pace.room.held();
+        for (token, bytes) in tokens_of(text, piece, &mut held_for_piece)? {
+            let is_term = terms.binary_search_by(|term| term.term.as_str().cmp(&token)).is_ok();
+            recent.push(token, bytes.start);
+            let starts = [recent.first_start(&phrases, pace).await, is_term.then_some(bytes.start)];
+            if let Some(start) = starts.into_iter().flatten().min() {
+                held.grow_to(2 * size_of_val(&marked[..]))?;
+                mark(&mut marked, start..bytes.end);
+            }
+            pace.spend(TOKEN_EFFORT).await;
         }
-        recent.push(token, bytes.start);
-        let is_term = terms.binary_search_by(|term| term.term.as_str().cmp(token)).is_ok();
-        let starts =
-            phrases.iter().take_while(|_| should_continue()).filter_map(|phrase| recent.start_of(phrase));
-        if let Some(start) = starts.chain(is_term.then_some(bytes.start)).min() {
-            mark(&mut marked, start..bytes.end);
+    }
+    Ok(marked)
+}
+
+/// Some texts can't be cut anywhere, so even the tokens of a piece must be reserved.
+fn tokens_of(text: &str, piece: Range<usize>, held: &mut Held) -> Result<Vec<Token>> {
+    let mut tokens = Ok(Vec::new());
+    analyzer::for_each_token(&text[piece.clone()], |token, bytes| {
+        let Ok(found) = &mut tokens else { return };
+        match held.add(2 * size_of::<Token>() + token.len()) {
+            Ok(()) => found.push((token.to_owned(), piece.start + bytes.start..piece.start + bytes.end)),
+            Err(error) => tokens = Err(error),
         }
     });
-    should_continue()
-        .then_some(marked)
-        .ok_or_else(|| Error::new(ErrorCode::Incomplete, "the search was cancelled"))
+    tokens
 }
 
 /// Adds a range, and merges it with those that it overlaps. It must not end before any earlier
@@ -68,18 +97,32 @@ impl RecentTokens {
         Self { tokens: VecDeque::new(), most }
     }
 
-    fn push(&mut self, token: &str, start: usize) {
+    fn push(&mut self, token: String, start: usize) {
         if self.most > 0 {
-            self.tokens.push_front((token.to_owned(), start));
+            self.tokens.push_front((token, start));
             self.tokens.truncate(self.most);
         }
     }
 
+    /// The first byte at which one of those phrases starts that the most recent tokens form.
+    async fn first_start(&self, phrases: &[Vec<TokenTest<'_>>], pace: &mut Pacer) -> Option<usize> {
+        let mut first = None;
+        for phrase in phrases {
+            first = first.into_iter().chain(self.start_of(phrase, pace).await).min();
+        }
+        first
+    }
+
     /// If the most recent tokens form `phrase`, returns the byte at which it starts.
-    fn start_of(&self, phrase: &[TokenTest]) -> Option<usize> {
+    async fn start_of(&self, phrase: &[TokenTest<'_>], pace: &mut Pacer) -> Option<usize> {
         let &(_, start) = self.tokens.get(phrase.len().checked_sub(1)?)?;
-        let mut pairs = phrase.iter().rev().zip(&self.tokens);
-        pairs.all(|(pattern, (token, _))| pattern.matches(token)).then_some(start)
+        for (pattern, (token, _)) in phrase.iter().rev().zip(&self.tokens) {
+            pace.spend(TEST_EFFORT).await;
+            if !pattern.matches_in_steps(token, pace).await {
+                return None;
+            }
+        }
+        Some(start)
     }
 }
 

@@ -1,6 +1,11 @@
 //! The patterns of the `like` filter, which match a whole keyword and ignore case.
 
-use crate::analyzer::fold_case;
+use crate::Pacer;
+use crate::analyzer::{fold_case, folded_characters};
+use crate::wildcards::{self, MAX_EFFORT_AT_ONCE};
+
+/// The effort of folding one byte that is not ASCII, in the units of [`Pacer::spend`].
+const FOLDING_EFFORT: usize = 50;
 
 /// The characters that folding turns into `*`, `?` or both, such as the fullwidth `＊` and `？`.
 const LOOKALIKES: [char; 8] = ['⁇', '⁈', '⁉', '︖', '﹖', '﹡', '＊', '？'];
@@ -41,6 +46,18 @@ impl Like {
     pub fn without_lookalikes(pattern: &str) -> String {
         let plain = |pattern: String, c: char| pattern.replace(c, &fold_case(&c.to_string()));
         LOOKALIKES.into_iter().fold(pattern.to_owned(), plain)
+    }
+
+    /// Like [`Self::fits`], but it counts its effort, and can pause within a long keyword.
+    #[inline]
+    pub async fn fits_in_steps(&self, keyword: &str, pace: &mut Pacer) -> bool {
+        let folding = if keyword.is_ascii() { 0 } else { FOLDING_EFFORT * keyword.len() };
+        let effort = wildcards::most_effort(self.folded.len(), keyword.len()) + folding;
+        pace.spend(effort).await;
+        if effort < MAX_EFFORT_AT_ONCE {
+            return self.fits(keyword);
+        }
+        wildcards::fits(&self.folded, folded_characters(keyword), stands_for, pace).await
     }
 
     /// Whether the whole keyword matches. Each stretch between two `*` is matched at its first

@@ -85,6 +85,11 @@ impl Sort {
         Ok((has_value.then(|| self.directed(&bytes)), spelled[end + 1..].into()))
     }
 
+    /// The length of the value's bytes in a [`Self::rank_key`].
+    pub fn value_bytes(&self, key: &RankKey) -> usize {
+        key.id.as_str().bytes().take_while(u8::is_ascii_hexdigit).count() / 2
+    }
+
     /// The rank key of a hit, from its validated `sort` value and its id.
     pub fn rank_key_of_hit(&self, value: Option<&Value>, id: &DocId) -> RankKey {
         let bytes = value.map(|value| match (self, value) {

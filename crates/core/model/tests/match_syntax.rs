@@ -237,7 +237,7 @@ fn highlighting_stops_within_a_document_once_it_is_cancelled() {
     for search in [Search { filter, ..Search::top(1, Ranking::Listing) }, by_text] {
         let asked = Cell::new(0);
         let is_cancelled = || asked.replace(asked.get() + 1) >= 10;
-        let error = highlights(&"a ".repeat(1000), &search, &is_cancelled).unwrap_err();
+        let error = highlights(&"a ".repeat(100_000), &search, &is_cancelled).unwrap_err();
         assert_eq!((error.code, asked.get()), (ErrorCode::Incomplete, 11));
     }
 }

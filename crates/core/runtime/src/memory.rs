@@ -9,24 +9,45 @@ use std::fmt::Display;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use tideline_model::{Error, ErrorCode, Result};
+use parking_lot::Mutex;
+use tideline_model::{Error, ErrorCode, Result, Room};
 
 use crate::{ByteAccount, Charge, Maps};
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const MIB: u64 = 1 << 20;
+/// However full a node is, its searches together may take a twentieth of its limit, and at least this.
+const LEAST_FOR_SEARCHES: u64 = 32 * MIB;
+/// A search is large while it holds more than this part of the limit, as its coordinator or for its shards.
+const LARGE_SEARCH_DIVISOR: u64 = 32;
+/// So many may go as far as any search, which is enough for both ends of one.
+const FEW_LARGE_SEARCHES: u64 = 2;
 
 /// A node's memory limit and its current use. Clones share one account, and the default has no limit.
 #[derive(Clone, Debug)]
 pub struct Memory {
     charged: ByteAccount,
+    /// The part of `charged` that searches hold.
+    searches: ByteAccount,
+    /// It counts large searches, each as one byte.
+    large_searches: ByteAccount,
     limit_bytes: Arc<AtomicU64>,
     /// How much more memory the process used than was charged, when it was last measured.
     uncharged_bytes: Arc<AtomicU64>,
+    process: Arc<OnceLock<Process>>,
+}
+
+/// The process that a real node has to itself.
+#[derive(Debug)]
+struct Process {
+    /// The file stays open, so that measuring goes on when the process has no descriptor to spare.
+    statm: File,
+    /// Makes the allocator return what has been freed, which it otherwise keeps for a while.
+    release_free_pages: fn(),
 }
 
 /// What memory is wanted for, which decides how close to the limit a reservation may go.
@@ -51,7 +72,14 @@ impl Default for Memory {
 impl Memory {
     pub fn new(limit_bytes: u64) -> Self {
         let limit_bytes = Arc::new(AtomicU64::new(limit_bytes));
-        Self { charged: ByteAccount::default(), limit_bytes, uncharged_bytes: Arc::default() }
+        Self {
+            charged: ByteAccount::default(),
+            searches: ByteAccount::default(),
+            large_searches: ByteAccount::default(),
+            limit_bytes,
+            uncharged_bytes: Arc::default(),
+            process: Arc::default(),
+        }
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -99,16 +127,86 @@ impl Memory {
         })
     }
 
+    /// The most that searches can ever reserve.
+    pub fn most_for_searches(&self) -> u64 {
+        (self.limit_bytes() / 20 * 17).max(LEAST_FOR_SEARCHES)
+    }
+
+    /// Where searches reserve the memory that they work in. One that finds none is `overloaded`,
+    /// because the memory comes back when other searches end.
+    pub fn room_for_searches(&self) -> Room {
+        let memory = self.clone();
+        Room::new(move |bytes| {
+            Ok(Box::new(memory.reserve_for_search(bytes as u64, memory.most_for_searches())?))
+        })
+    }
+
+    /// Like [`Self::room_for_searches`], for one end of one search. Large searches send large frames,
+    /// which arrive before they can be reserved. So a crowd of them must leave 40% of the limit free.
+    pub fn room_for_one_search(&self) -> Room {
+        let memory = self.clone();
+        let own = ByteAccount::default();
+        let counted = Mutex::new(Weak::new());
+        Room::new(move |bytes| {
+            let own_charge = own.charge(bytes as u64);
+            let is_large = own.bytes() > memory.limit_bytes() / LARGE_SEARCH_DIVISOR;
+            let count = is_large.then(|| memory.count_as_large(&mut counted.lock()));
+            let is_in_crowd = is_large && memory.large_searches.bytes() > FEW_LARGE_SEARCHES;
+            let allowed_bytes =
+                if is_in_crowd { memory.limit_bytes() / 5 * 3 } else { memory.most_for_searches() };
+            Ok(Box::new((memory.reserve_for_search(bytes as u64, allowed_bytes)?, own_charge, count)))
+        })
+    }
+
+    /// A search counts once, for as long as any of the results lives.
+    fn count_as_large(&self, counted: &mut Weak<Charge>) -> Arc<Charge> {
+        let count = counted.upgrade().unwrap_or_else(|| Arc::new(self.large_searches.charge(1)));
+        *counted = Arc::downgrade(&count);
+        count
+    }
+
+    fn reserve_for_search(&self, bytes: u64, allowed_bytes: u64) -> Result<[Charge; 2]> {
+        let assured_bytes = (self.limit_bytes() / 20).max(LEAST_FOR_SEARCHES);
+        if let Some(assured) = self.searches.charge_within(bytes, assured_bytes) {
+            return Ok([assured, self.charge(bytes)]);
+        }
+        // Searches can take and free hundreds of megabytes between two regular measurements.
+        let try_now = || {
+            self.measure();
+            let chargeable_bytes = allowed_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
+            self.charged.charge_within(bytes, chargeable_bytes)
+        };
+        let try_after_releasing = || {
+            (self.process.get()?.release_free_pages)();
+            try_now()
+        };
+        let Some(charge) = try_now().or_else(try_after_releasing) else {
+            let [wanted, used, limit] =
+                [bytes, self.used_bytes(), self.limit_bytes()].map(|it| it.div_ceil(MIB));
+            let message = format!(
+                "the search needs {wanted} MiB more of memory, and this node uses {used} of its {limit}"
+            );
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        };
+        Ok([self.searches.charge(bytes), charge])
+    }
+
     /// Measures the process again and again, and corrects the account. It must not be used in a process that
     /// runs several nodes.
-    pub async fn keep_measuring(self) {
-        // The file stays open, so that measuring goes on when the process has no descriptor to spare.
-        let statm = File::open("/proc/self/statm").ok();
-        while let Some(measured_bytes) = statm.as_ref().and_then(anonymous_bytes) {
-            self.uncharged_bytes.store(measured_bytes.saturating_sub(self.charged.bytes()), Relaxed);
+    pub async fn keep_measuring(self, release_free_pages: fn()) {
+        if let Ok(statm) = File::open("/proc/self/statm") {
+            self.process.get_or_init(|| Process { statm, release_free_pages });
+        }
+        while self.measure().is_some() {
             tokio::time::sleep(MEASURE_INTERVAL).await;
         }
         tracing::warn!("the process's memory can't be measured, so only estimates count towards its limit");
+    }
+
+    fn measure(&self) -> Option<()> {
+        let measured_bytes = anonymous_bytes(&self.process.get()?.statm)?;
+        self.uncharged_bytes.store(measured_bytes.saturating_sub(self.charged.bytes()), Relaxed);
+        Some(())
     }
 }
 
@@ -172,6 +270,28 @@ mod tests {
         memory.uncharged_bytes.store(700, Relaxed);
         assert!(memory.reserve(50, Purpose::Growth).is_ok());
         assert!(memory.reserve(51, Purpose::Growth).is_err());
+    }
+
+    #[test]
+    fn searches_take_what_is_free_and_a_twentieth_of_a_full_node() {
+        let memory = Memory::new(1000 * MIB);
+        let hold = |mib: usize| memory.room_for_searches().hold(mib << 20).map_err(|error| error.code);
+        assert_eq!([850, 851].map(|mib| hold(mib).err()), [None, Some(ErrorCode::Overloaded)]);
+        let _full = memory.charge(1000 * MIB);
+        let first = hold(49).unwrap();
+        assert_eq!([1, 2].map(|mib| hold(mib).err()), [None, Some(ErrorCode::Overloaded)]);
+        drop(first);
+        assert_eq!(memory.used_bytes(), 1000 * MIB);
+    }
+
+    #[test]
+    fn only_two_large_searches_may_take_a_node_past_60_percent() {
+        let memory = Memory::new(1000 * MIB);
+        let hold = |mib: usize| memory.room_for_one_search().hold(mib << 20).ok();
+        let mut two = [hold(300).unwrap(), hold(200).unwrap()];
+        assert_eq!([100, 101].map(|mib| hold(mib).is_some()), [true, false]);
+        two[1].add(300 << 20).unwrap();
+        assert!(hold(30).is_some(), "it is not large");
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub enum Lane {
 }
 
 impl Lane {
-    /// The long lane has this many more threads than there are cores. Callers whose turns can take minutes
-    /// must not use more than that many at once.
+    /// The long lane has this many more threads than there are cores. Writes depend on it, so work that can
+    /// take minutes must run in short turns instead.
     pub const SPARE_LONG_THREADS: usize = 4;
 }

@@ -102,7 +102,8 @@ impl Bench {
         println!("  statistics of {} terms: {first:.1?}, then {again:.1?}", query.terms.len());
         for attribute in ["matter", "custodian"] {
             let values: Vec<Value> = vec![sample.attributes[attribute].clone()];
-            let (passed, time) = timed(|| count(&view, &Filter::In { attribute: attribute.into(), values }));
+            let (passed, time) =
+                timed(|| count(&view, &Filter::In { attribute: attribute.into(), values: values.into() }));
             println!("  one {attribute}: {passed} pass in {time:.1?}");
         }
     }

@@ -10,8 +10,12 @@ use crate::SegmentView;
 use crate::segment::{Column, places_within};
 use crate::values::Layer;
 
-/// The effort of testing one keyword against a pattern, in the units of [`Pacer::spend`].
-const LIKE_EFFORT: usize = 100;
+/// The least effort of testing one keyword against a pattern, and of looking one value up, in the
+/// units of [`Pacer::spend`].
+const LIKE_EFFORT: usize = 50;
+const LOOKUP_EFFORT: usize = 150;
+/// What a value that passes takes until its holders are marked: its place, as a range and as a slice.
+const PLACE_BYTES: usize = 48;
 /// When more than one row in this many passes, it is quicker to fill a bitset over all rows than to
 /// find the set's tight bounds first.
 const DENSE: usize = 16;
@@ -24,27 +28,31 @@ pub(crate) struct AttributeFilter<'a> {
 impl AttributeFilter<'_> {
     /// The members of `within` that pass.
     pub async fn passing(&self, filter: &Filter, within: &DocSet, pace: &mut Pacer) -> Result<DocSet> {
+        if let Filter::Between { .. } = filter {
+            // Its bounds are copied, and may be long.
+            pace.spend(filter.value_bytes()).await;
+        }
         match filter {
-            Filter::In { attribute, values } if attribute == Filter::ID => Ok(self.with_ids(values, within)),
+            Filter::In { attribute, values } if attribute == Filter::ID => {
+                Ok(self.with_ids(values, within, pace).await)
+            }
             Filter::In { attribute, values }
                 if let Some(run) = self.in_one_cluster(attribute, values, within) =>
             {
                 Ok(run)
             }
-            Filter::In { attribute, values } => {
-                self.holding(attribute, within, |column| Ok(one_by_one(column.places_of(values))))
-            }
+            Filter::In { attribute, values } => self.holding_values(attribute, values, within, pace).await,
             Filter::Range { attribute, min, max } => {
                 let [min, max] = [*min, *max].map(|limit| Bound::Included(Value::Integer(limit)));
-                self.holding(attribute, within, |column| Ok(vec![column.places_between(&min, &max)]))
+                self.holding(attribute, within, |column| column.places_between(&min, &max), pace).await
             }
             Filter::Between { attribute, lower, upper } if attribute == Filter::ID => {
                 Ok(self.with_ids_between(lower, upper, within))
             }
             Filter::Between { attribute, lower, upper } => {
-                self.holding(attribute, within, |column| Ok(vec![column.places_between(lower, upper)]))
+                self.holding(attribute, within, |column| column.places_between(lower, upper), pace).await
             }
-            Filter::Exists(attribute) => self.holding(attribute, within, |column| Ok(vec![column.places()])),
+            Filter::Exists(attribute) => self.holding(attribute, within, Column::places, pace).await,
             Filter::Like { attribute, pattern } => {
                 self.like(attribute, &Like::new(pattern), within, pace).await
             }
@@ -58,9 +66,18 @@ impl AttributeFilter<'_> {
     }
 
     /// The members of `within` whose value of `attribute` is one of `keys`.
-    pub fn holding_any(&self, attribute: &str, keys: &Counts, within: &DocSet) -> Result<DocSet> {
+    pub async fn holding_any(
+        &self,
+        attribute: &str,
+        keys: &Counts,
+        within: &DocSet,
+        pace: &mut Pacer,
+    ) -> Result<DocSet> {
         let mut all = DocSet::default();
         for Layer { column, documents } in self.view.layers(attribute, within)? {
+            let most_places = keys.len().min(column.places().len());
+            let _held = pace.room.hold(most_places * size_of::<usize>())?;
+            pace.spend(LOOKUP_EFFORT * most_places).await;
             let places = column.places_among(keys).into_iter();
             all = all.or(&marked(places.map(|place| column.holders(place..place + 1)), &documents));
         }
@@ -76,36 +93,69 @@ impl AttributeFilter<'_> {
 
     /// The members of `within` that hold one of the values that `choose` picks from the attribute's
     /// column.
-    fn holding(
+    async fn holding(
         &self,
         attribute: &str,
         within: &DocSet,
-        choose: impl Fn(&Column) -> Result<Vec<Range<usize>>>,
+        choose: impl Fn(&Column) -> Range<usize>,
+        pace: &mut Pacer,
     ) -> Result<DocSet> {
         let mut all = DocSet::default();
         for layer in self.view.layers(attribute, within)? {
-            all = all.or(&holders(&layer, choose(&layer.column)?));
+            all = all.or(&holders_in_step(&layer, vec![choose(&layer.column)], pace).await);
+        }
+        Ok(all)
+    }
+
+    async fn holding_values(
+        &self,
+        attribute: &str,
+        values: &[Value],
+        within: &DocSet,
+        pace: &mut Pacer,
+    ) -> Result<DocSet> {
+        let mut all = DocSet::default();
+        for layer in self.view.layers(attribute, within)? {
+            let mut held = pace.room.held();
+            let mut places = Vec::new();
+            for value in values {
+                if let Some(place) = layer.column.place_of(&value.key()) {
+                    held.add(PLACE_BYTES)?;
+                    places.push(place);
+                }
+                pace.spend(LOOKUP_EFFORT + value.bytes()).await;
+            }
+            places.sort_unstable();
+            places.dedup();
+            all = all.or(&holders_in_step(&layer, one_by_one(places), pace).await);
         }
         Ok(all)
     }
 
     async fn like(&self, attribute: &str, like: &Like, within: &DocSet, pace: &mut Pacer) -> Result<DocSet> {
         if attribute == Filter::ID {
-            let fits = |&ordinal: &u32| like.fits(self.view.id(ordinal));
-            return Ok(filter_in_steps(within.iter(), fits, pace).await.into_iter().collect());
+            let ids = within.iter().map(|ordinal| (ordinal, self.view.id(ordinal)));
+            return Ok(fitting(like, ids, pace).await?.into_iter().collect());
         }
         let mut all = DocSet::default();
         for layer in self.view.layers(attribute, within)? {
-            let fits = |&place: &usize| layer.column.keyword(place).is_some_and(|word| like.fits(word));
-            let places = filter_in_steps(layer.column.places(), fits, pace).await;
-            all = all.or(&holders(&layer, one_by_one(places)));
+            let keywords =
+                layer.column.places().filter_map(|place| Some((place, layer.column.keyword(place)?)));
+            let places = fitting(like, keywords, pace).await?;
+            all = all.or(&holders_in_step(&layer, one_by_one(places), pace).await);
         }
         Ok(all)
     }
 
-    fn with_ids(&self, ids: &[Value], within: &DocSet) -> DocSet {
-        let versions = ids.iter().filter_map(keyword).flat_map(|id| self.view.segment.versions_of(id));
-        versions.filter(|&ordinal| within.contains(ordinal)).collect()
+    async fn with_ids(&self, ids: &[Value], within: &DocSet, pace: &mut Pacer) -> DocSet {
+        let mut ordinals = Vec::new();
+        for id in ids.iter().filter_map(keyword) {
+            let mut effort = LOOKUP_EFFORT + id.len();
+            let versions = self.view.segment.versions_of(id).inspect(|_| effort += 1);
+            ordinals.extend(versions.filter(|&ordinal| within.contains(ordinal)));
+            pace.spend(effort).await;
+        }
+        ordinals.into_iter().collect()
     }
 
     fn with_ids_between(&self, lower: &Bound<Value>, upper: &Bound<Value>, within: &DocSet) -> DocSet {
@@ -119,17 +169,31 @@ impl AttributeFilter<'_> {
     }
 }
 
-async fn filter_in_steps<T>(
-    items: impl Iterator<Item = T>,
-    fits: impl Fn(&T) -> bool,
+/// The items whose keywords fit the pattern.
+async fn fitting<'a, T>(
+    like: &Like,
+    items: impl Iterator<Item = (T, &'a str)>,
     pace: &mut Pacer,
-) -> Vec<T> {
+) -> Result<Vec<T>> {
+    let mut held = pace.room.held();
     let mut fitting = Vec::new();
-    for item in items {
-        fitting.extend(Some(item).filter(&fits));
+    for (item, keyword) in items {
+        if like.fits_in_steps(keyword, pace).await {
+            held.add(PLACE_BYTES)?;
+            fitting.push(item);
+        }
         pace.spend(LIKE_EFFORT).await;
     }
-    fitting
+    Ok(fitting)
+}
+
+/// Like [`holders`], and counts its effort. With lists, a column can have far more holders than rows.
+async fn holders_in_step(layer: &Layer<'_>, ranges: Vec<Range<usize>>, pace: &mut Pacer) -> DocSet {
+    let marked = ranges.iter().map(|places| layer.column.holders(places.clone()).len());
+    let effort = marked.sum::<usize>() / 2;
+    let found = holders(layer, ranges);
+    pace.spend(effort).await;
+    found
 }
 
 fn keyword(value: &Value) -> Option<&str> {

@@ -2,7 +2,7 @@
 //! once. `match` expressions are compiled into a matcher, which the caller runs when and where it
 //! needs to.
 
-use tideline_model::{Error, Filter, Related, Result};
+use tideline_model::{Error, Filter, Held, Related, Result};
 use tideline_postings::{Condition, DocSet, Matcher, Pacer, run_steps};
 
 use crate::SegmentView;
@@ -37,21 +37,24 @@ impl SegmentView {
     /// Does the first part of [`Self::passing`]. This is for a caller that divides the matching
     /// among threads, or needs it for only some documents.
     pub async fn select(&self, filter: &Filter, pace: &mut Pacer) -> Result<Selection> {
-        let condition = self.condition(filter, self.visible(), pace).await?;
+        let mut held = pace.room.held();
+        let condition = self.condition(filter, self.visible(), &mut held, pace).await?;
         let within = match &condition {
             Condition::Among(within) => return Ok(Selection { within: within.clone(), matcher: None }),
             Condition::And(parts) if let Some(Condition::Among(within)) = parts.last() => within.clone(),
             _ => self.visible().clone(),
         };
-        Ok(Selection { within, matcher: Some(Matcher::new(self.postings(), condition, pace).await?) })
+        Ok(Selection { within, matcher: Some(Matcher::new(self.postings(), condition, held, pace).await?) })
     }
 
     /// Translates a filter into the condition that a member of `within` must meet. For a filter
-    /// without `match`, that is simply the set of the members that pass.
+    /// without `match`, that is simply the set of the members that pass. `held` grows by the
+    /// sets that a condition with `match` keeps.
     async fn condition<'f>(
         &self,
         filter: &'f Filter,
         within: &DocSet,
+        held: &mut Held,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         if within.bounds().is_empty() {
@@ -62,10 +65,10 @@ impl SegmentView {
         pace.spend(CLAUSE_EFFORT + within.bounds().len() / 2).await;
         Ok(match filter {
             Filter::Match(expression) => Condition::Match(expression),
-            Filter::And(parts) => Box::pin(self.all_of(parts, within, pace)).await?,
-            Filter::Or(parts) => Box::pin(self.any_of(parts, within, pace)).await?,
-            Filter::Related(related) => Box::pin(self.related(related, within, pace)).await?,
-            Filter::Not(part) => match Box::pin(self.condition(part, within, pace)).await? {
+            Filter::And(parts) => Box::pin(self.all_of(parts, within, held, pace)).await?,
+            Filter::Or(parts) => Box::pin(self.any_of(parts, within, held, pace)).await?,
+            Filter::Related(related) => Box::pin(self.related(related, within, held, pace)).await?,
+            Filter::Not(part) => match Box::pin(self.condition(part, within, held, pace)).await? {
                 Condition::Among(failing) => Condition::Among(within.and_not(&failing)),
                 condition => Condition::Not(Box::new(condition)),
             },
@@ -79,6 +82,7 @@ impl SegmentView {
         &self,
         parts: &'f [Filter],
         within: &DocSet,
+        held: &mut Held,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         let mut parts: Vec<&Filter> = parts.iter().collect();
@@ -86,12 +90,12 @@ impl SegmentView {
         let mut left = within.clone();
         let mut others = Vec::new();
         for part in parts {
-            match self.condition(part, &left, pace).await? {
+            match self.condition(part, &left, held, pace).await? {
                 Condition::Among(passing) => left = passing,
                 other => others.push(other),
             }
         }
-        Ok(join(left, others, Condition::And))
+        join(left, others, Condition::And, held)
     }
 
     /// Translates a `related`. A document that passes the inner filter has already contributed its
@@ -101,19 +105,21 @@ impl SegmentView {
         &self,
         related: &'f Related,
         within: &DocSet,
+        held: &mut Held,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         let values =
             related.values.as_ref().ok_or_else(|| Error::invalid("`related` came without its values"))?;
-        let by_value = AttributeFilter { view: self }.holding_any(&related.by, values, within)?;
+        let by_value = AttributeFilter { view: self }.holding_any(&related.by, values, within, pace).await?;
         let without_value = self.without_value(&related.by, within)?;
         if without_value.is_empty() {
             return Ok(Condition::Among(by_value));
         }
-        Ok(match self.condition(&related.to, &without_value, pace).await? {
+        Ok(match self.condition(&related.to, &without_value, held, pace).await? {
             Condition::Among(passing) => Condition::Among(by_value.or(&passing)),
             condition => {
-                join(by_value, vec![join(without_value, vec![condition], Condition::And)], Condition::Or)
+                let by_filter = join(without_value, vec![condition], Condition::And, held)?;
+                join(by_value, vec![by_filter], Condition::Or, held)?
             }
         })
     }
@@ -122,17 +128,18 @@ impl SegmentView {
         &self,
         parts: &'f [Filter],
         within: &DocSet,
+        held: &mut Held,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         let mut passing = DocSet::default();
         let mut others = Vec::new();
         for part in parts {
-            match self.condition(part, within, pace).await? {
+            match self.condition(part, within, held, pace).await? {
                 Condition::Among(more) => passing = passing.or(&more),
                 other => others.push(other),
             }
         }
-        Ok(join(passing, others, Condition::Or))
+        join(passing, others, Condition::Or, held)
     }
 }
 
@@ -143,12 +150,14 @@ fn join<'f>(
     set: DocSet,
     mut others: Vec<Condition<'f>>,
     operator: fn(Vec<Condition<'f>>) -> Condition<'f>,
-) -> Condition<'f> {
+    held: &mut Held,
+) -> Result<Condition<'f>> {
     if others.is_empty() {
-        return Condition::Among(set);
+        return Ok(Condition::Among(set));
     }
+    held.add(set.own_bytes())?;
     others.push(Condition::Among(set));
-    operator(others)
+    Ok(operator(others))
 }
 
 /// A rough rank of how expensive a filter is. The parts of an `and` run in this order, so the text

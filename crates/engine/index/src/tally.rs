@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    Counts, Expandable, Filter, Matching, Period, Result, Tally, TallyColumn, TallyQuery, TallySelection,
-    TallySource, Value,
+    Counts, Expandable, Filter, Held, Matching, Period, Result, Tally, TallyColumn, TallyQuery,
+    TallySelection, TallySource, Value,
 };
 use tideline_postings::{DocSet, Pacer};
 
@@ -23,28 +23,25 @@ const PAGE_BYTES: usize = 16 << 20;
 /// The effort of merging or hashing one value, in the units of [`Pacer::spend`]. Looking at one
 /// document counts as 1.
 const VALUE_EFFORT: usize = 50;
+/// A tally is held this many times: as it is, encoded, and in its frame.
+const COPIES: usize = 3;
 
 type Counted<'a> = (&'a [u8], u64);
 /// Keys with their counts. The keys are distinct and in ascending order.
 type List<'a> = Box<dyn Iterator<Item = Counted<'a>> + Send + 'a>;
 
 impl View {
-    /// Returns one tally for each of the query's columns. Counting tokens can't be paused through
-    /// `pace`, so that part checks `is_cancelled` instead.
-    pub async fn tally(
-        &self,
-        query: &TallyQuery,
-        pace: &mut Pacer,
-        is_cancelled: &(dyn Fn() -> bool + Sync),
-    ) -> Result<Vec<Tally>> {
+    /// Returns one tally for each of the query's columns. `held` grows by the memory of the tallies.
+    pub async fn tally(&self, query: &TallyQuery, held: &mut Held, pace: &mut Pacer) -> Result<Vec<Tally>> {
         let counted = self.counted(query.filter.as_ref(), &query.matching, pace).await?;
         let mut tallies = Vec::new();
         for column in &query.columns {
             tallies.push(match &column.source {
-                TallySource::Attribute(name) => tally(&layers(&counted, name)?, column, pace).await,
+                TallySource::Attribute(name) => tally(&layers(&counted, name)?, column, held, pace).await?,
                 TallySource::Tokens(word) => {
-                    let tokens = [tokens(&counted, word, is_cancelled)?];
-                    select(sum_of(&tokens), &column.selection, pace).await
+                    let mut held_for_tokens = pace.room.held();
+                    let tokens = [tokens(&counted, word, &mut held_for_tokens, pace).await?];
+                    select(sum_of(&tokens), &column.selection, held, pace).await?
                 }
             });
         }
@@ -60,7 +57,7 @@ impl View {
             for layer in layers(&counted, &related.by)? {
                 pace.spend(layer.effort()).await;
                 for entry in layer.counts_from(0) {
-                    pace.spend(VALUE_EFFORT).await;
+                    pace.spend(VALUE_EFFORT + entry.0.len() / 8).await;
                     share = share.wrapping_add(Counts::fingerprint_of(entry));
                 }
             }
@@ -106,26 +103,35 @@ fn layers<'a>(counted: &[(&'a SegmentView, DocSet)], attribute: &str) -> Result<
 }
 
 /// For each token that fits the pattern, how many of the counted documents hold it.
-fn tokens(
+async fn tokens(
     counted: &[(&SegmentView, DocSet)],
     word: &Expandable,
-    is_cancelled: &dyn Fn() -> bool,
+    held: &mut Held,
+    pace: &mut Pacer,
 ) -> Result<Counts> {
     let Expandable { attribute, pattern } = word;
     let mut counts = BTreeMap::new();
     for (segment, documents) in counted {
-        segment.postings().count_fitting_tokens(
-            attribute.as_deref(),
-            pattern,
-            documents,
-            &mut counts,
-            is_cancelled,
-        )?;
+        segment
+            .postings()
+            .count_fitting_tokens(attribute.as_deref(), pattern, documents, &mut counts, held, pace)
+            .await?;
     }
-    Ok(counts.into_iter().map(|(token, count)| (Value::Keyword(token).key(), count)).collect())
+    let mut listed = Counts::default();
+    for (token, count) in counts {
+        listed.push(&Value::key_of_keyword(&token), count);
+        pace.spend(VALUE_EFFORT + token.len()).await;
+    }
+    Ok(listed)
 }
 
-async fn tally(layers: &[Layer<'_>], column: &TallyColumn, pace: &mut Pacer) -> Tally {
+async fn tally(
+    layers: &[Layer<'_>],
+    column: &TallyColumn,
+    held: &mut Held,
+    pace: &mut Pacer,
+) -> Result<Tally> {
+    let _members = pace.room.hold(layers.iter().map(Layer::effort).sum::<usize>() / 8)?;
     let mut by_period = Vec::new();
     let mut lists = Vec::new();
     for layer in layers {
@@ -136,7 +142,7 @@ async fn tally(layers: &[Layer<'_>], column: &TallyColumn, pace: &mut Pacer) -> 
         }
     }
     let all = if column.period.is_some() { sum_of(&by_period) } else { sum(lists) };
-    select(all, &column.selection, pace).await
+    select(all, &column.selection, held, pace).await
 }
 
 fn sum(lists: Vec<List>) -> List {
@@ -147,24 +153,36 @@ fn sum_of(lists: &[Counts]) -> List<'_> {
     Box::new(Counts::sum(lists.iter().map(Counts::iter)))
 }
 
-async fn select(all: List<'_>, selection: &TallySelection, pace: &mut Pacer) -> Tally {
+async fn select(
+    all: List<'_>,
+    selection: &TallySelection,
+    held: &mut Held,
+    pace: &mut Pacer,
+) -> Result<Tally> {
     let mut counts = Counts::default();
     let mut candidates = Vec::new();
+    let mut held_for_candidates = pace.room.held();
     for (key, count) in all {
-        pace.spend(VALUE_EFFORT).await;
+        pace.spend(VALUE_EFFORT + key.len() / 8).await;
         match selection {
-            TallySelection::Commonest(_) => candidates.push((key, count)),
+            TallySelection::Commonest(_) => {
+                held_for_candidates.add(2 * size_of::<Counted>())?;
+                candidates.push((key, count));
+            }
             TallySelection::Only(keys) if !keys.contains(key) => {}
             TallySelection::After { key: start, .. } if key <= start.as_slice() => {}
             TallySelection::After { limit, .. } if is_full(&counts, *limit) => {
-                return Tally { counts, withheld: count };
+                return Ok(Tally { counts, withheld: count });
             }
-            TallySelection::Only(_) | TallySelection::After { .. } => counts.push(key, count),
+            TallySelection::Only(_) | TallySelection::After { .. } => {
+                held.add(COPIES * key.len() + Counts::ENTRY_BYTES)?;
+                counts.push(key, count);
+            }
         }
     }
     match selection {
-        TallySelection::Commonest(limit) => commonest(candidates, *limit as usize),
-        TallySelection::Only(_) | TallySelection::After { .. } => Tally { counts, withheld: 0 },
+        TallySelection::Commonest(limit) => commonest(candidates, *limit as usize, held),
+        TallySelection::Only(_) | TallySelection::After { .. } => Ok(Tally { counts, withheld: 0 }),
     }
 }
 
@@ -172,7 +190,7 @@ fn is_full(page: &Counts, limit: u32) -> bool {
     page.len() >= limit.max(1) as usize || page.key_bytes() >= PAGE_BYTES
 }
 
-fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
+fn commonest(mut all: Vec<Counted>, limit: usize, held: &mut Held) -> Result<Tally> {
     let mut withheld = 0;
     if all.len() > limit {
         withheld = all.select_nth_unstable_by_key(limit, |entry| Reverse(entry.1)).1.1;
@@ -181,13 +199,15 @@ fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
     }
     // If the keys are too large for one message, withhold them all. The coordinator then asks for
     // them page by page.
-    if all.iter().map(|entry| entry.0.len()).sum::<usize>() > PAGE_BYTES {
-        return Tally {
+    let key_bytes = all.iter().map(|entry| entry.0.len()).sum::<usize>();
+    if key_bytes > PAGE_BYTES {
+        return Ok(Tally {
             counts: Counts::default(),
             withheld: all.iter().map(|entry| entry.1).max().unwrap_or(0),
-        };
+        });
     }
-    Tally { counts: all.into_iter().collect(), withheld }
+    held.add(COPIES * key_bytes + Counts::ENTRY_BYTES * all.len())?;
+    Ok(Tally { counts: all.into_iter().collect(), withheld })
 }
 
 impl Layer<'_> {

@@ -44,7 +44,7 @@ fn patches(count: usize, operation: Operation) -> Vec<Change> {
 }
 
 fn tagged(shard: &ShardStore, tag: &str) -> u32 {
-    let filter = Filter::In { attribute: "tags".into(), values: vec![Value::Keyword(tag.into())] };
+    let filter = Filter::In { attribute: "tags".into(), values: [Value::Keyword(tag.into())].into() };
     let view = shard.view(shard.applied());
     view.segments().unwrap().iter().map(|it| it.passing(Some(&filter), &|| false).unwrap().len()).sum()
 }

@@ -68,6 +68,12 @@ impl DocSet {
         self.bits.is_none()
     }
 
+    /// The memory of the set's bits, unless another set shares them.
+    pub fn own_bytes(&self) -> usize {
+        let own = self.bits.as_ref().filter(|bits| Arc::strong_count(&bits.words) == 1);
+        own.map_or(0, |bits| size_of_val(&bits.words[..]))
+    }
+
     #[inline]
     pub fn contains(&self, ordinal: u32) -> bool {
         self.bounds.contains(&ordinal)

@@ -25,7 +25,7 @@ async fn main() -> Result<()> {
     let corpus = Corpus::new(Settings { shape, documents, words: 50, ..Settings::default() });
     let view = load(&corpus, argument(1))?;
     let engine = Engine::new(argument(4).parse().expect("threads"));
-    let matter = Filter::In { attribute: "matter".into(), values: vec![Value::Keyword("m018".into())] };
+    let matter = Filter::In { attribute: "matter".into(), values: [Value::Keyword("m018".into())].into() };
     let dates = Filter::Range { attribute: "date".into(), min: 15_000, max: 15_036 };
     let filters = [("all", None), ("1% by matter", Some(matter)), ("1% by date", Some(dates))];
     for kind in [Kind::Vector, Kind::Text, Kind::Sum] {

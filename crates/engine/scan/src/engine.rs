@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_index::View;
-use tideline_model::{Advisor, Error, ErrorCode, Result, ShardHits, ShardQuery};
+use tideline_model::{Advisor, Error, ErrorCode, Result, Room, ShardHits, ShardQuery};
 use tideline_scheduler::Scheduler;
 use tideline_vectors::BLOCK_ROWS;
 use tokio::sync::{Semaphore, oneshot};
@@ -21,6 +21,7 @@ pub struct Engine {
     settings: Settings,
     turns: Arc<Turns>,
     places: Arc<Semaphore>,
+    room: Room,
 }
 
 impl Engine {
@@ -44,7 +45,17 @@ impl Engine {
     pub fn on(scheduler: Scheduler, settings: Settings) -> Self {
         assert!(BLOCK_ROWS.is_multiple_of(settings.slice_rows), "a slice lies within one block of codes");
         let turns = Turns::new(scheduler, settings.threads);
-        Self { settings, turns, places: Arc::new(Semaphore::new(settings.max_searches)) }
+        Self {
+            settings,
+            turns,
+            places: Arc::new(Semaphore::new(settings.max_searches)),
+            room: Room::default(),
+        }
+    }
+
+    /// The same engine, whose searches reserve their memory in `room`.
+    pub fn within(self, room: Room) -> Self {
+        Self { room, ..self }
     }
 
     /// All of a node's other CPU work runs on it too.
@@ -77,7 +88,8 @@ impl Engine {
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
         let (reply, answer) = oneshot::channel();
-        let job = Job::new(Shards::new(views), query, advisor, self.settings, place, reply);
+        let job =
+            Job::new(Shards::new(views), query, advisor, self.settings, self.room.clone(), place, reply);
         if self.settings.threads > 0 && job.is_tiny() {
             let whole = move || {
                 while job.take_turn() != Next::Turns(0) {}

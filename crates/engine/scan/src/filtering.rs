@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_index::Selection;
-use tideline_model::{Ranking, Result, ShardQuery};
+use tideline_model::{Ranking, Result, Room, ShardQuery};
 use tideline_postings::{DocSet, Matcher, Pacer, Steps};
 
 use crate::settings::Settings;
@@ -48,6 +48,7 @@ struct Shared {
     shards: Arc<Shards>,
     query: Arc<ShardQuery>,
     slice_rows: u32,
+    room: Room,
     state: Mutex<State>,
 }
 
@@ -77,8 +78,8 @@ struct Stretch {
 }
 
 impl Filtering {
-    pub fn new(shards: Arc<Shards>, query: Arc<ShardQuery>, settings: Settings) -> Self {
-        let shared = Shared { shards, query, slice_rows: settings.slice_rows, state: Mutex::default() };
+    pub fn new(shards: Arc<Shards>, query: Arc<ShardQuery>, settings: Settings, room: Room) -> Self {
+        let shared = Shared { shards, query, slice_rows: settings.slice_rows, room, state: Mutex::default() };
         Self { shared: Arc::new(shared), paused: Mutex::default() }
     }
 
@@ -106,7 +107,7 @@ impl Filtering {
 impl Shared {
     async fn work(self: Arc<Self>) -> Result<Option<Vec<Passing>>> {
         let segments = self.shards.segments()?;
-        let pace = &mut Pacer::default();
+        let pace = &mut Pacer::within(&self.room);
         let filter = self.query.filter.as_ref().expect("without a filter there are no workers");
         while let Some(task) = self.begin_task(segments.len()) {
             let mut state = match task {

@@ -106,7 +106,7 @@ impl Adversary {
             ADDED.into_iter().filter(|(name, _)| self.schema.attributes.contains_key(*name)).collect();
         let filter = match *self.rng.pick(&added) {
             (name, AttributeKind::Text) => Filter::Exists(name.to_owned()),
-            (name, _) => Filter::In { attribute: name.to_owned(), values: vec![self.member(name)] },
+            (name, _) => Filter::In { attribute: name.to_owned(), values: [self.member(name)].into() },
         };
         self.schema.validate_filter(filter).expect("it fits the schema")
     }

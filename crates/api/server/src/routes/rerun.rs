@@ -106,6 +106,7 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
 /// those that are left. Either way, the answer is returned only if it matches the receipt's digest.
 async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: Options) -> Result<Answer> {
     let name = &receipt.collection;
+    let options = Options { is_rerun: true, ..options };
     let (answer, mismatch) = match node.searcher.search(name, search.clone(), options.clone()).await {
         Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
             let salvage = Salvage { statistics: receipt.statistics.clone().map(Into::into) };

@@ -85,7 +85,7 @@ pub async fn search(
     let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let include = search.include;
-    let options = Options { timeout, request_id, is_watched, grant: caller.confinement() };
+    let options = Options { timeout, request_id, is_watched, grant: caller.confinement(), is_rerun: false };
     let _candidates = app.responses.reserve(&search)?;
     let mut answer = app.node.searcher.search(&name, search, options).await?;
     if asked.profile {

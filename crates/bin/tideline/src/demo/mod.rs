@@ -119,7 +119,8 @@ fn searches() -> Result<[(String, Search); 3]> {
         window: K,
         constant: Rrf::DEFAULT_CONSTANT,
     });
-    let matter = Filter::In { attribute: "matter".into(), values: vec![Value::Keyword("antitrust".into())] };
+    let matter =
+        Filter::In { attribute: "matter".into(), values: [Value::Keyword("antitrust".into())].into() };
     let filter = Some(Filter::And(vec![matter, Filter::Match(Match::parse(expression)?)]));
     Ok([
         (format!("By keywords: {words}"), Search::top(K, Ranking::Text(TextQuery::new(words)))),

@@ -207,6 +207,33 @@ async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
 }
 
 #[tokio::test]
+async fn slow_highlights_do_not_keep_another_users_long_text_waiting() {
+    const SEARCH: &str = "POST /v1/collections/cases/search";
+    let folder = tempfile::tempdir().unwrap();
+    let serve = Serve::spawn(folder.path(), &["--latency-goal-ms", "600000"]);
+    with_retries(|| serve.client.ready()).await.unwrap();
+    serve.ok("PUT /v1/collections/cases", json!({"shards": 1})).await;
+    let documents = json!([{"id": "slow", "text": "a ".repeat(1 << 21)}, {"id": "long", "text": "c ".repeat(1 << 18) + "z"}]);
+    serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
+
+    let slow = json!({"filter": {"match": "b OR ".repeat(16_000) + "a"}, "include": ["highlights"], "timeout_ms": 600_000});
+    let searches = (0..4).map(|_| Box::pin(serve.send(SEARCH, slow.to_string())));
+    let meanwhile = async {
+        await_metric(&serve.client, "tideline_searches_running", 4.0).await;
+        await_metric(&serve.client, "tideline_scan_queue_depth", 0.0).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = http.post(format!("{}/v1/collections/cases/search", serve.url));
+        let body = json!({"text": "z", "include": ["highlights"]});
+        request.header("Tideline-User", "another").body(body.to_string()).send().await.unwrap().status()
+    };
+    tokio::select! {
+        (raw, ..) = futures::future::select_all(searches) => panic!("a search ended first: {}", raw.body),
+        status = meanwhile => assert_eq!(status, 200),
+    }
+}
+
+#[tokio::test]
 async fn highlights_that_prove_slow_halfway_are_whole() {
     let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tideline_model::{
     AttributeKind, Change, Digest, DocId, Document, Edit, ErrorCode, Facet, Filter, Operation, PatchByFilter,
-    Ranking, Result, Schema, Search, Snapshot, Value, Write,
+    Ranking, Result, Schema, Search, ShardId, Snapshot, Sort, Value, Write,
 };
 use tideline_node::{Node, WriteTarget};
 use tideline_protocol::{Frame, Order, Task};
@@ -173,4 +173,74 @@ async fn the_values_of_a_facet_may_take_exactly_the_most_bytes() {
     assert_eq!(count().await, Ok(16));
     add(&node, [with_note("0", each + 1)]).await;
     assert_eq!(count().await, Err(ErrorCode::TooLarge));
+}
+
+/// Leaves the node only half of the 32 MiB that searches always have.
+fn fill(node: &Node) -> impl Sized + use<> {
+    node.env.memory.set_limit(256 << 20);
+    (node.env.memory.charge(256 << 20), node.env.memory.room_for_searches().hold(16 * MIB).unwrap())
+}
+
+/// The values take 24 MiB in all. Each node holds one shard, and the first coordinates.
+#[tokio::test(start_paused = true)]
+async fn a_search_that_finds_no_memory_on_any_of_its_nodes_is_overloaded() {
+    let (cluster, node) = cluster_with_mail().await;
+    add(&node, (0..96).map(|number| with_note(&number.to_string(), MIB / 4))).await;
+    let listing = Search::top(96, Ranking::Listing);
+    let related =
+        Search { filter: Some(Filter::related("note", Filter::Exists("note".into()))), ..listing.clone() };
+    let facet = Search { facets: [("note".to_owned(), Facet::Top(96))].into(), ..listing.clone() };
+    let sorted = by_note(96);
+    let run = async |search: &Search| {
+        let answer = node.searcher.search(MAIL, search.clone(), Options::default()).await;
+        answer.map(|answer| answer.hits.len()).map_err(|error| error.code)
+    };
+    for search in [related, facet, sorted] {
+        for full in &cluster.nodes[..2] {
+            let _full = fill(full);
+            assert_eq!(run(&search).await, Err(ErrorCode::Overloaded));
+            assert_eq!(run(&listing).await, Ok(96));
+            full.env.memory.set_limit(u64::MAX);
+        }
+        assert_eq!(run(&search).await, Ok(96));
+    }
+}
+
+/// The coordinator holds no shard here, so only what it receives can be refused.
+#[tokio::test(start_paused = true)]
+async fn the_hits_that_a_coordinator_receives_are_reserved() {
+    let cluster = Cluster::of(4, 1, 3).await;
+    let spec =
+        CollectionSpec { name: MAIL.into(), schema: Schema::default(), shards: Some(1), replicas: Some(1) };
+    cluster.nodes[0].create_collection(spec).await.unwrap();
+    add(&cluster.nodes[0], (0..40_000).map(|number| empty(&format!("{number:0200}")))).await;
+    let holder = cluster.nodes[0].collection(MAIL).await.unwrap().shards[0].replicas[0].node;
+    let node = &cluster.nodes[holder.0 as usize % 4];
+    let _full = fill(node);
+    let search =
+        async |k| node.searcher.search(MAIL, Search::top(k, Ranking::Listing), Options::default()).await;
+    assert_eq!(search(40_000).await.unwrap_err().code, ErrorCode::Overloaded);
+    assert_eq!(search(10_000).await.unwrap().hits.len(), 10_000);
+}
+
+fn by_note(k: u32) -> Search {
+    Search::top(k, Ranking::Sorted(Sort::By { attribute: "note".into(), descending: false }))
+}
+
+/// One node holds more bytes of values than may be returned, but they all come after another's.
+#[tokio::test(start_paused = true)]
+async fn whether_a_sort_is_too_large_depends_on_its_answer_alone() {
+    let (_cluster, node) = cluster_with_mail().await;
+    let ids = |first: char, shard| {
+        let all = (100..).map(move |number| format!("{first}{number}"));
+        all.filter(move |id| DocId::from(id.as_str()).shard(3) == ShardId(shard))
+    };
+    add(&node, ids('a', 0).take(200).map(|id| with_note(&id, 16))).await;
+    for id in ids('b', 1).take(17) {
+        add(&node, [with_note(&id, 8 * MIB)]).await;
+    }
+    let search = async |k| node.searcher.search(MAIL, by_note(k), Options::default()).await;
+    let hits = search(200).await.unwrap().hits;
+    assert!(hits.iter().map(|hit| hit.key.id.to_string()).eq(ids('a', 0).take(200)));
+    assert_eq!(search(217).await.unwrap_err().code, ErrorCode::TooLarge);
 }

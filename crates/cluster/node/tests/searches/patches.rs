@@ -23,7 +23,7 @@ fn keyword(word: &str) -> Value {
 }
 
 fn in_matter(matter: &str) -> Filter {
-    Filter::In { attribute: "matter".into(), values: vec![keyword(matter)] }
+    Filter::In { attribute: "matter".into(), values: [keyword(matter)].into() }
 }
 
 fn upsert(id: &str, matter: &str) -> Change {

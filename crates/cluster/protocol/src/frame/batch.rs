@@ -29,6 +29,14 @@ pub enum ReplyBatch {
 type ShardEnding = (ShardId, Vec<RankKey>, Option<u64>, u64, u64, u64, Vec<u64>);
 
 impl ReplyBatch {
+    /// How many hits it holds.
+    pub fn hits(&self) -> usize {
+        match self {
+            Self::Endings { shards, .. } => shards.iter().map(|ending| ending.1.len()).sum(),
+            Self::Answers(_) => 0,
+        }
+    }
+
     /// Turns replies into frames, keeping their order. A batch holds at most `page` replies, and at most as
     /// many hits. The size of an answer is not looked at, so callers should pass only small ones.
     pub fn pack(attempt: AttemptId, replies: Vec<Reply>, page: usize) -> Vec<Frame> {

@@ -107,6 +107,25 @@ pub enum Task {
     HidesAnyOf(Snapshot, Filter),
 }
 
+impl Task {
+    /// About how much memory the values in its filters take.
+    pub fn value_bytes(&self) -> usize {
+        let filters = match self {
+            Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => {
+                [query.filter.as_ref(), None]
+            }
+            Task::StatisticsWithin(_, filter) | Task::HidesAnyOf(_, filter) => [Some(filter), None],
+            Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
+            Task::Tally(query) => [query.filter.as_ref(), None],
+            Task::Presence(filter) => [filter.as_ref(), None],
+            Task::Statistics(_) | Task::Fetch(_) | Task::Chain | Task::Lifetimes | Task::WriteSize => {
+                [None, None]
+            }
+        };
+        filters.into_iter().flatten().map(Filter::value_bytes).sum()
+    }
+}
+
 /// What a request says about one particular shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardRequest {

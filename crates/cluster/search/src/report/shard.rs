@@ -18,8 +18,7 @@ const TURNS_AT_ONCE: usize = 8;
 /// Small segments and rare words take microseconds, so several terms share a change of threads.
 const TERMS_A_BATCH: usize = 8;
 
-pub(crate) async fn count_terms(env: &Env, view: View, asked: &ShardTerms) -> Result<ShardAnswer> {
-    let asked = Arc::new(asked.clone());
+pub(crate) async fn count_terms(env: &Env, view: View, asked: Arc<ShardTerms>) -> Result<ShardAnswer> {
     let is_salvage = asked.is_salvage;
     let open = move || if is_salvage { view.remains().0 } else { view }.segments().map(<[_]>::to_vec);
     let segments = env.compute(0, open).await?;
@@ -40,7 +39,7 @@ pub(crate) async fn count_terms(env: &Env, view: View, asked: &ShardTerms) -> Re
     let batches =
         (0..terms).step_by(TERMS_A_BATCH).flat_map(|first| (0..counters.len()).map(move |it| (it, first)));
     let count = |(segment, first): (usize, usize)| {
-        let work = count_batch(counters[segment].clone(), asked.clone(), first);
+        let work = count_batch(counters[segment].clone(), asked.clone(), first, pacer(env));
         async move { in_turns(env, work).await.map(|hits| (segment, first, hits)) }
     };
     let mut counted = stream::iter(Vec::from_iter(batches)).map(count).buffer_unordered(TURNS_AT_ONCE);
@@ -79,25 +78,28 @@ async fn counters(
 ) -> Result<Vec<Arc<TermCounter>>> {
     let counter = |segment| {
         let asked = asked.clone();
+        let mut pace = pacer(env);
         in_turns(env, async move {
             let ShardTerms { report, within, partition, .. } = &*asked;
-            TermCounter::new(segment, report, within.as_ref(), *partition, &mut Pacer::default())
-                .await
-                .map(Arc::new)
+            TermCounter::new(segment, report, within.as_ref(), *partition, &mut pace).await.map(Arc::new)
         })
     };
     stream::iter(segments).map(counter).buffered(TURNS_AT_ONCE).try_collect().await
+}
+
+fn pacer(env: &Env) -> Pacer {
+    Pacer::within(&env.memory.room_for_searches())
 }
 
 async fn count_batch(
     counter: Arc<TermCounter>,
     asked: Arc<ShardTerms>,
     first: usize,
+    mut pace: Pacer,
 ) -> Result<Vec<TermHits>> {
-    let pace = &mut Pacer::default();
     let mut hits = Vec::new();
     for (term, expression) in asked.report.terms.iter().enumerate().skip(first).take(TERMS_A_BATCH) {
-        hits.push(counter.count(term, expression, pace).await?);
+        hits.push(counter.count(term, expression, &mut pace).await?);
     }
     Ok(hits)
 }

@@ -9,6 +9,7 @@ mod unicode;
 use std::borrow::Cow;
 use std::ops::Range;
 
+use itertools::Either;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 /// Calls `visit` with each token and the range of bytes in `text` that it came from.
@@ -57,6 +58,20 @@ pub fn fold_case(text: &str) -> Cow<'_, str> {
     }
     let has_capital = text.bytes().any(|byte| byte.is_ascii_uppercase());
     if has_capital { text.to_ascii_lowercase().into() } else { text.into() }
+}
+
+/// The characters of [`fold_case`], worked out as they are read.
+pub(crate) fn folded_characters(text: &str) -> impl Iterator<Item = char> {
+    match text.is_ascii() {
+        true => Either::Left(text.chars().map(|c| c.to_ascii_lowercase())),
+        false => Either::Right(unicode::fold(text)),
+    }
+}
+
+/// The first offset from `least` on at which `text` can be cut without changing its tokens.
+pub(crate) fn cut_from(text: &str, least: usize) -> usize {
+    let least = text.ceil_char_boundary(least);
+    text[least..].find(unicode::ends_any_token).map_or(text.len(), |offset| least + offset)
 }
 
 /// Like [`for_each_token`], except that the characters in `kept` count as letters. The parser of
@@ -108,6 +123,12 @@ mod tests {
                 for_each_token(&text, |token, bytes| fast.push((token.to_owned(), bytes)));
                 unicode::split(&text, 0..text.len(), &[], &mut |token, bytes| slow.push((token.to_owned(), bytes)));
                 prop_assert_eq!(fast, slow);
+            }
+
+            #[test]
+            fn a_cut_changes_no_token(text in prop_oneof![TRICKY, any::<String>()], least in 0..40usize) {
+                let (before, after) = text.split_at(cut_from(&text, least));
+                prop_assert_eq!([tokens(before), tokens(after)].concat(), tokens(&text));
             }
 
             #[test]

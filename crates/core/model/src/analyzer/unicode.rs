@@ -153,6 +153,13 @@ pub fn fold(cluster: &str) -> impl Iterator<Item = char> {
     cluster.nfd().default_case_fold().nfkd().default_case_fold().nfkc()
 }
 
+/// Whether no token can span the place before `c`, because `c` always begins a cluster that joins
+/// no other.
+pub fn ends_any_token(c: char) -> bool {
+    let CharacterInfo { class, is_attached, ends_syllable, .. } = CharacterInfo::of(c);
+    matches!(class, Class::Separator | Class::Alone) && !is_attached && !ends_syllable
+}
+
 fn continues_cluster(cluster: &str, c: char) -> bool {
     let CharacterInfo { is_attached, ends_syllable, .. } = CharacterInfo::of(c);
     is_attached || ends_syllable && cluster.starts_with(|base: char| base.script() == Script::Hangul)

@@ -6,9 +6,14 @@ use std::borrow::Cow;
 use frostem::{Algorithm, Stemmer};
 use serde::{Deserialize, Serialize};
 
-use crate::analyzer;
+use crate::wildcards::{self, MAX_EFFORT_AT_ONCE};
+use crate::{Pacer, analyzer};
 
 pub(super) const WILDCARDS: [char; 3] = ['*', '?', '='];
+
+/// No token is this much longer than its stem, because the stemmer takes off one short suffix in
+/// each of its seven steps. Longer tokens are not stemmed, which can take quadratic time.
+const MAX_STEMMED_BYTES: usize = 64;
 
 /// A condition on one token.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,11 +79,37 @@ impl TokenTest<'_> {
         }
     }
 
+    /// The effort that [`Self::matches`] takes at worst, in the units of [`Pacer::spend`].
+    #[inline]
+    fn effort(&self, token: &str) -> usize {
+        match &self.0 {
+            Test::Term(term) => term.len(),
+            Test::Wildcard(wildcard) => wildcards::most_effort(wildcard.len(), token.len()),
+            Test::Stem(stem) => 20 * token.len().min(stem.len() + MAX_STEMMED_BYTES),
+            Test::Fuzzy { word, .. } => token.len() + word.len() * token.len().min(word.len()),
+        }
+    }
+
+    /// Like [`Self::matches`], but it counts its effort, and can pause within a long token.
+    #[inline]
+    pub async fn matches_in_steps(&self, token: &str, pace: &mut Pacer) -> bool {
+        let effort = self.effort(token);
+        if let (Test::Wildcard(wildcard), MAX_EFFORT_AT_ONCE..) = (&self.0, effort) {
+            return wildcards::fits(wildcard, token.chars(), stands_for, pace).await;
+        }
+        pace.spend(effort).await;
+        self.matches(token)
+    }
+
     pub fn matches(&self, token: &str) -> bool {
         match &self.0 {
             Test::Term(term) => *term == token,
             Test::Wildcard(wildcard) => wildcard_matches(wildcard, token),
-            Test::Stem(stem) => token.starts_with(self.prefix()) && Pattern::stem(token) == *stem,
+            Test::Stem(stem) => {
+                token.len() <= stem.len() + MAX_STEMMED_BYTES
+                    && token.starts_with(self.prefix())
+                    && Pattern::stem(token) == *stem
+            }
             Test::Fuzzy { prefix, word, edits } => {
                 token.starts_with(prefix)
                     && token.chars().count().abs_diff(word.chars().count()) <= *edits
@@ -98,6 +129,10 @@ fn unchanged_by_stemming(stem: &str) -> &str {
     changed.find(|rest| !rest.is_empty()).unwrap_or(stem)
 }
 
+fn stands_for(wanted: char, given: char) -> bool {
+    wanted == given || wanted == '?' || wanted == '=' && analyzer::is_digit(given)
+}
+
 /// On a mismatch, only the most recent `*` is made to take one more character. That is sufficient,
 /// and no pattern can take exponential time.
 fn wildcard_matches(wildcard: &str, token: &str) -> bool {
@@ -110,8 +145,7 @@ fn wildcard_matches(wildcard: &str, token: &str) -> bool {
             Some('*') => after_star = Some((wanted.clone(), given.clone())),
             want => match (want, given.next()) {
                 (None, None) => return true,
-                (Some(want), Some(got)) if want == got || want == '?' => {}
-                (Some('='), Some(got)) if analyzer::is_digit(got) => {}
+                (Some(want), Some(got)) if stands_for(want, got) => {}
                 (_, None) => return false,
                 (_, Some(_)) => {
                     let Some((rest, from)) = &mut after_star else { return false };

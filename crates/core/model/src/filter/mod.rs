@@ -4,6 +4,7 @@ mod related;
 
 use std::mem::take;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,8 @@ pub enum Filter {
     /// with a single value.
     In {
         attribute: String,
-        values: Vec<Value>,
+        /// A search copies its filter for every round and shard, and the copies share this list.
+        values: Arc<[Value]>,
     },
     /// The integer attribute is present and `min <= value <= max`. Nothing passes if `min > max`.
     Range {
@@ -91,6 +93,30 @@ impl Filter {
                 *self = Self::Like { attribute: take(attribute), pattern: take(pattern) }
             }
             _ => {}
+        }
+    }
+
+    /// About how much memory the values in the filter take. Little else in a valid filter can.
+    pub fn value_bytes(&self) -> usize {
+        match self {
+            Filter::In { values, .. } => values.iter().map(|it| size_of::<Value>() + it.bytes()).sum(),
+            Filter::And(parts) | Filter::Or(parts) => parts.iter().map(Filter::value_bytes).sum(),
+            Filter::Not(part) => part.value_bytes(),
+            Filter::Related(it) => {
+                it.to.value_bytes() + it.values.as_ref().map_or(0, |values| values.bytes())
+            }
+            Filter::Between { lower, upper, .. } => {
+                let bytes = |bound: &Bound<Value>| match bound {
+                    Bound::Included(value) | Bound::Excluded(value) => value.bytes(),
+                    Bound::Unbounded => 0,
+                };
+                bytes(lower) + bytes(upper)
+            }
+            Filter::Range { .. }
+            | Filter::Match(_)
+            | Filter::Exists(_)
+            | Filter::Like { .. }
+            | Filter::LikeAsWritten { .. } => 0,
         }
     }
 }

@@ -13,10 +13,22 @@ const DIGITS: usize = 4;
 /// is quicker to sort the numbers by comparison than by radix.
 const MIN_SKETCHED: usize = 32;
 const MIN_COUNTED: usize = 384;
+/// Keys that are still alike after this many sketches are compared. Each sketch reads them from
+/// their start, and may tell only one from the rest, as when each is a prefix of the next.
+const MAX_SKETCHES: u32 = 4;
 
 /// Sorts `indexes` by their keys. Every index must be below `end`.
 pub(crate) fn sort<'a>(indexes: &mut [usize], end: usize, key_of: &impl Fn(usize) -> &'a RankKey) {
-    if indexes.len() < MIN_SKETCHED || end >> INDEX_BITS != 0 {
+    sort_by_sketches(indexes, end, key_of, MAX_SKETCHES);
+}
+
+fn sort_by_sketches<'a>(
+    indexes: &mut [usize],
+    end: usize,
+    key_of: &impl Fn(usize) -> &'a RankKey,
+    sketches_left: u32,
+) {
+    if sketches_left == 0 || indexes.len() < MIN_SKETCHED || end >> INDEX_BITS != 0 {
         return indexes.sort_unstable_by_key(|&index| key_of(index));
     }
     let mut numbers = numbers(indexes, key_of);
@@ -33,7 +45,7 @@ pub(crate) fn sort<'a>(indexes: &mut [usize], end: usize, key_of: &impl Fn(usize
         match alike {
             1 => {}
             _ if alike == numbers.len() => indexes.sort_unstable_by_key(|&index| key_of(index)),
-            _ => sort(&mut indexes[start..start + alike], end, key_of),
+            _ => sort_by_sketches(&mut indexes[start..start + alike], end, key_of, sketches_left - 1),
         }
         start += alike;
     }
@@ -148,6 +160,20 @@ mod tests {
         let mut indexes = [0, end - 1].repeat(MIN_SKETCHED);
         sort(&mut indexes, end, &|index| &keys[index % 2]);
         assert_eq!(indexes, [[end - 1; MIN_SKETCHED], [0; MIN_SKETCHED]].concat());
+    }
+
+    #[test]
+    fn keys_that_are_prefixes_of_each_other_are_read_only_a_few_times_each() {
+        let key = |length| RankKey { score: Score::ZERO, id: ("c3a9".repeat(length) + " éé").into() };
+        let keys = Vec::from_iter((0..600).map(key));
+        let mut indexes = Vec::from_iter((0..keys.len()).map(|index| index * 7 % keys.len()));
+        let reads = std::cell::Cell::new(0);
+        sort(&mut indexes, keys.len(), &|index| {
+            reads.set(reads.get() + 1);
+            &keys[index]
+        });
+        assert!(indexes.into_iter().eq(0..keys.len()));
+        assert!(reads.get() < 100 * keys.len(), "{} reads", reads.get());
     }
 
     fn scores() -> impl Strategy<Value = Vec<f32>> {

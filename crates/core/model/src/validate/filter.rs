@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use super::{mismatch, unfit, within_limits};
 use crate::nesting::MAX_NESTING;
@@ -107,11 +108,11 @@ impl FilterValidator<'_> {
         Ok((attribute.to_owned(), self.schema.kind_of(attribute)?))
     }
 
-    fn any_of(&mut self, name: String, values: Vec<Value>) -> Result<Filter> {
+    fn any_of(&mut self, name: String, values: Arc<[Value]>) -> Result<Filter> {
         let (attribute, kind) = self.subject(&name)?;
         within_limits("the number of values", values.len(), 0, Filter::MAX_VALUES)?;
         let member = match kind {
-            AttributeKind::Date => return self.any_date(attribute, values),
+            AttributeKind::Date => return self.any_date(attribute, &values),
             AttributeKind::Text => return Err(unfit(&name, kind, "only `match` and `exists` can test")),
             AttributeKind::Keywords => AttributeKind::Keyword,
             single => single,
@@ -122,11 +123,11 @@ impl FilterValidator<'_> {
         }
     }
 
-    fn any_date(&mut self, attribute: String, values: Vec<Value>) -> Result<Filter> {
+    fn any_date(&mut self, attribute: String, values: &[Value]) -> Result<Filter> {
         let mut instants = Vec::new();
         let mut days = BTreeSet::new();
         for value in values {
-            match span_of(&attribute, value)? {
+            match span_of(&attribute, value.clone())? {
                 (first, last) if first == last => instants.push(first),
                 day => _ = days.insert(day),
             }
@@ -139,7 +140,7 @@ impl FilterValidator<'_> {
         };
         let mut parts: Vec<Filter> = days.into_iter().map(within_day).collect();
         if parts.is_empty() || !instants.is_empty() {
-            parts.push(Filter::In { attribute, values: instants });
+            parts.push(Filter::In { attribute, values: instants.into() });
         }
         Ok(if parts.len() == 1 { parts.remove(0) } else { Filter::Or(parts) })
     }

@@ -89,7 +89,9 @@ impl TermCounter {
     pub async fn count(&self, term: usize, expression: &Match, pace: &mut Pacer) -> Result<TermHits> {
         let mut hits = DocSet::default();
         if !self.searched.is_empty() {
-            let matcher = Matcher::new(self.view.postings(), Condition::Match(expression), pace).await?;
+            let matcher =
+                Matcher::new(self.view.postings(), Condition::Match(expression), pace.room.held(), pace)
+                    .await?;
             hits = matcher.matching(self.view.postings(), self.searched.clone(), pace).await?;
         }
         if !hits.is_empty() {

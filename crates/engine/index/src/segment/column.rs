@@ -112,16 +112,8 @@ impl Column {
         0..self.starts.len()
     }
 
-    /// The places of those `values` that the column has, in ascending order and without duplicates.
-    pub fn places_of(&self, values: &[Value]) -> Vec<usize> {
-        let mut places: Vec<usize> = values.iter().filter_map(|value| self.place_of(&value.key())).collect();
-        places.sort_unstable();
-        places.dedup();
-        places
-    }
-
-    /// Like [`Self::places_of`], for keys that are already sorted. It is efficient whether they are
-    /// far more or far fewer than the column's own.
+    /// The places of those `keys` that the column has, in ascending order. It is efficient whether they
+    /// are far more or far fewer than the column's own.
     pub fn places_among(&self, keys: &Counts) -> Vec<usize> {
         let Some((first, last)) = keys.key_range() else { return Vec::new() };
         let places = self.keys_while(|key| key < first)..self.keys_while(|key| key <= last);

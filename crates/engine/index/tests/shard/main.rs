@@ -4,6 +4,7 @@ mod bases;
 mod copies;
 mod crashes;
 mod damage;
+mod effort;
 mod hidden;
 mod overlaps;
 mod patches;

@@ -28,7 +28,7 @@ fn amendment(remove: &[&str], add: &[&str]) -> Patch {
 }
 
 fn holders(shard: &ShardStore, snapshot: u64, tag: &str) -> u32 {
-    let filter = Filter::In { attribute: "tags".into(), values: vec![Value::Keyword(tag.into())] };
+    let filter = Filter::In { attribute: "tags".into(), values: [Value::Keyword(tag.into())].into() };
     let view = shard.view(Snapshot(snapshot));
     view.segments().unwrap().iter().map(|it| it.passing(Some(&filter), &|| false).unwrap().len()).sum()
 }
@@ -46,7 +46,7 @@ fn patched_attributes_are_right_in_whatever_order_snapshots_are_searched() {
             let view = shard.view(world.any_snapshot());
             let name = *world.adversary.rng().pick(&["tags", "tags", "custodian", "privileged", "sent"]);
             let values = world.adversary.value(name).map(|value| value.members()).unwrap_or_default();
-            world.check_filter(&view, &Filter::In { attribute: name.into(), values }).unwrap();
+            world.check_filter(&view, &Filter::In { attribute: name.into(), values: values.into() }).unwrap();
             world.check_filter(&view, &Filter::Exists(name.into())).unwrap();
         }
     }

@@ -82,7 +82,9 @@ fn tally(
 ) -> Tally {
     let columns = vec![TallyColumn { source: TallySource::Attribute(name.into()), period, selection }];
     let query = TallyQuery { columns, ..query };
-    run_steps(view.tally(&query, &mut Pacer::default(), &|| false), &|| false).unwrap().remove(0)
+    run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false)
+        .unwrap()
+        .remove(0)
 }
 
 /// How many of the documents hold each value.
@@ -166,7 +168,8 @@ fn a_tally_of_tokens_counts_the_documents_that_hold_each() {
         let columns =
             vec![TallyColumn { source, period: None, selection: TallySelection::Commonest(u32::MAX) }];
         let query = TallyQuery { columns, ..TallyQuery::default() };
-        let tallies = run_steps(view.tally(&query, &mut Pacer::default(), &|| false), &|| false).unwrap();
+        let tallies =
+            run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false).unwrap();
         assert_eq!(tallies[0].counts, Counts::from_iter(expected));
     });
 }

@@ -103,7 +103,7 @@ fn small_writes_leave_few_segments_and_a_matter_is_a_range_in_each() {
         shard.apply(Snapshot(number), prepare(&schema, &[upsert(number)])).unwrap();
         assert!(shard.view(Snapshot(number)).segments().unwrap().len() < 8);
     }
-    let matter = Filter::In { attribute: "matter".into(), values: vec![Value::Integer(3)] };
+    let matter = Filter::In { attribute: "matter".into(), values: [Value::Integer(3)].into() };
     for segment in shard.view(shard.applied()).segments().unwrap() {
         assert!(segment.passing(Some(&matter), &|| false).unwrap().is_range());
     }

@@ -7,6 +7,7 @@ use tideline_model::{Error, Match, Pattern, Result};
 
 use super::word::Word;
 use super::{Arrangement, Condition, Field, Node, Phrase, Side};
+use crate::dictionary::TermEntry;
 use crate::{DocSet, Pacer, Postings};
 
 /// The most dictionary entries that one matcher remembers, at 40 bytes each. A pattern with more
@@ -27,6 +28,11 @@ pub struct Compiler<'a> {
 impl<'a> Compiler<'a> {
     pub fn new(postings: &'a Postings, pace: &'a mut Pacer) -> Self {
         Self { postings, pace, field: None, is_field_empty: false, room_for_terms: MAX_LISTED_TERMS }
+    }
+
+    /// The memory of the terms that the compiled words remember.
+    pub fn listed_bytes(&self) -> usize {
+        size_of::<TermEntry>() * (MAX_LISTED_TERMS - self.room_for_terms)
     }
 
     pub async fn condition(&mut self, condition: Condition<'_>) -> Result<Node> {

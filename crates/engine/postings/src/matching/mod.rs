@@ -17,7 +17,7 @@ mod word;
 
 use std::sync::Arc;
 
-use tideline_model::{Match, Result};
+use tideline_model::{Held, Match, Result};
 
 use crate::{DocSet, Pacer, Postings, run_steps};
 use compile::Compiler;
@@ -34,7 +34,11 @@ pub enum Condition<'a> {
 
 /// A condition that has been compiled for one segment. Its methods must be given that segment's
 /// postings.
-pub struct Matcher(Node);
+pub struct Matcher {
+    root: Node,
+    /// The memory of its sets and of the terms that it remembers.
+    _held: Held,
+}
 
 /// Where a word is searched: the index of a `text` attribute among the segment's, or `None` for the
 /// main text.
@@ -72,30 +76,39 @@ struct Phrase {
 }
 
 impl Matcher {
-    pub async fn new(postings: &Postings, condition: Condition<'_>, pace: &mut Pacer) -> Result<Self> {
-        Compiler::new(postings, pace).condition(condition).await.map(Self)
+    /// `held` is the memory that has been reserved for the condition's sets.
+    pub async fn new(
+        postings: &Postings,
+        condition: Condition<'_>,
+        mut held: Held,
+        pace: &mut Pacer,
+    ) -> Result<Self> {
+        let mut compiler = Compiler::new(postings, pace);
+        let root = compiler.condition(condition).await?;
+        held.add(compiler.listed_bytes())?;
+        Ok(Self { root, _held: held })
     }
 
     /// Whether there is a second phase. If not, every candidate matches.
     pub fn needs_positions(&self) -> bool {
-        self.0.needs_positions()
+        self.root.needs_positions()
     }
 
     /// The first phase. Returns a subset of `within` that includes every match, without reading any
     /// positions.
     pub async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
-        self.0.candidates(postings, within, pace).await
+        self.root.candidates(postings, within, pace).await
     }
 
     /// The second phase. Returns those of `candidates` that match. They may be all or some of what
     /// [`Self::candidates`] returned.
     pub async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pacer) -> Result<DocSet> {
-        self.0.confirm(postings, candidates, pace).await
+        self.root.confirm(postings, candidates, pace).await
     }
 
     /// Runs both phases, and returns the members of `within` that match.
     pub async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
-        self.0.matching(postings, within, pace).await
+        self.root.matching(postings, within, pace).await
     }
 }
 
@@ -110,7 +123,7 @@ impl Postings {
     ) -> Result<DocSet> {
         let work = async {
             let pace = &mut Pacer::default();
-            let matcher = Matcher::new(self, Condition::Match(expression), pace).await?;
+            let matcher = Matcher::new(self, Condition::Match(expression), Held::default(), pace).await?;
             matcher.matching(self, within.clone(), pace).await
         };
         run_steps(work, is_cancelled)

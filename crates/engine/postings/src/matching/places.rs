@@ -35,6 +35,10 @@ impl Places {
         self.words.iter().all(|&word| word == 0)
     }
 
+    pub fn len(&self) -> usize {
+        self.words.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
     /// A summary with one bit for each 64-bit word of this set, which is set if the word is not
     /// zero. One spare word follows, as [`Self::has_any`] requires.
     pub fn words_in_use(&self) -> Self {

@@ -22,6 +22,9 @@ const MOST_BATCH_PLACES: usize = 1 << 23;
 /// The limit for `NOT W/n` is lower, because it lists occurrences and can't pause in the middle of
 /// a list.
 const MOST_LISTED_PLACES: usize = 1 << 20;
+/// How many sets of places each level of nesting keeps at once. A batch is never less than a whole
+/// document, so they can be large.
+const SETS_A_LEVEL: usize = 4;
 
 impl Arrangement {
     /// The candidates in which the words are arranged in this way.
@@ -37,6 +40,7 @@ impl Arrangement {
         while let Some(first) = candidates.next_from(next) {
             let batch = CandidateBatch::first_of(postings, &candidates.within(first..u32::MAX), places);
             next = batch.documents.bounds().end;
+            let _places = pace.room.hold(SETS_A_LEVEL * self.depth() * batch.words() * size_of::<u64>())?;
             pace.spend(2 * batch.words()).await;
             match self {
                 Arrangement::Occurs(side) => {
@@ -50,12 +54,25 @@ impl Arrangement {
         Ok(found.into_set())
     }
 
+    fn depth(&self) -> usize {
+        match self {
+            Arrangement::Occurs(side) => side.depth(),
+            // It keeps lists at each level, which it reserves itself, and sets only for a phrase.
+            Arrangement::NotNear { .. } => 1,
+        }
+    }
+
     fn batch_places(&self) -> usize {
         let (terms, most) = match self {
             Arrangement::Occurs(side) => (side.terms(), MOST_BATCH_PLACES),
             Arrangement::NotNear { left, right, .. } => (left.terms() + right.terms(), MOST_LISTED_PLACES),
         };
-        (terms * BATCH_PLACES_PER_TERM).clamp(LEAST_BATCH_PLACES, most)
+        let places = (terms * BATCH_PLACES_PER_TERM).clamp(LEAST_BATCH_PLACES, most);
+        match self {
+            Arrangement::Occurs(_) => places,
+            // Each level of nesting may keep a list, so a deeper expression gets smaller batches.
+            Arrangement::NotNear { left, right, .. } => places / left.depth().max(right.depth()),
+        }
     }
 }
 
@@ -71,6 +88,14 @@ enum Operand<'a> {
 }
 
 impl Side {
+    fn depth(&self) -> usize {
+        1 + match self {
+            Side::Phrase(_) => 0,
+            Side::Near { left, right, .. } => left.depth().max(right.depth()),
+            Side::Or(sides) => sides.iter().map(Side::depth).max().unwrap_or(0),
+        }
+    }
+
     fn terms(&self) -> usize {
         match self {
             Side::Phrase(phrase) => phrase.words.iter().flat_map(|(word, _)| word).map(|it| it.terms()).sum(),

@@ -5,15 +5,20 @@
 //! only those two are kept.
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
+use std::sync::Arc;
 
-use tideline_model::Result;
+use tideline_model::{Held, Result, Room};
 
-use super::Side;
 use super::batch::CandidateBatch;
+use super::{Phrase, Side};
 use crate::Pacer;
 
 /// The effort of handling one [`Ending`], in the units of [`Pacer::spend`].
 const ENDING_EFFORT: usize = 20;
+/// What [`holders_not_near`] takes for each ending of its left and its right side, beside their lists.
+const LEFT_BYTES: usize = 2 * size_of::<Point>();
+const RIGHT_BYTES: usize = size_of::<Point>() + 2 * size_of::<Ending>();
 
 /// A document's ordinal and a position in it, packed into one number that sorts by both. Points in
 /// different documents are further apart than any distance can be. It would overflow at 2^30
@@ -35,13 +40,21 @@ struct Ending {
     last_start: Point,
 }
 
-/// Where an occurrence may start.
-#[derive(Clone, Copy)]
-enum Start<'a> {
+/// Endings in ascending order, with the memory that is reserved for them.
+#[derive(Default)]
+struct Endings {
+    list: Vec<Ending>,
+    _held: Held,
+}
+
+/// Where an occurrence may start. The last part of an expression to read it takes it over, so that
+/// a chain of `PRE/n` frees each list as soon as it has the next.
+#[derive(Clone)]
+enum Start {
     Anywhere,
     /// Only 1 to `distance` positions after one of these endings, which are in ascending order. The
     /// occurrence then counts as starting where that ending's occurrence starts.
-    After(&'a [Ending], u32),
+    After(Arc<Endings>, u32),
 }
 
 /// The documents in which some occurrence of `left` has no other occurrence of `right` within
@@ -53,11 +66,13 @@ pub async fn holders_not_near(
     distance: u32,
     pace: &mut Pacer,
 ) -> Result<Vec<u32>> {
-    let lefts = endings(batch, left, Start::Anywhere, pace).await?;
+    let Endings { list: lefts, _held } = endings(batch, left, Start::Anywhere, pace).await?;
     if lefts.is_empty() {
         return Ok(Vec::new());
     }
-    let rights = Neighbours::new(endings(batch, right, Start::Anywhere, pace).await?, distance);
+    let Endings { list: rights, _held } = endings(batch, right, Start::Anywhere, pace).await?;
+    let _held = pace.room.hold(LEFT_BYTES * lefts.len() + RIGHT_BYTES * rights.len())?;
+    let rights = Neighbours::new(rights, distance);
     let mut alone = rights.far_from(&lefts);
     pace.spend(ENDING_EFFORT * lefts.len()).await;
 
@@ -68,7 +83,8 @@ pub async fn holders_not_near(
     let ends_a_left = |right: &Ending| lefts.binary_search_by_key(&right.end, |it| it.end).is_ok();
     let isolated = Vec::from_iter(rights.isolated().filter(ends_a_left));
     let before_starts = Vec::from_iter(isolated.iter().map(|&it| Ending { end: it.last_start - 1, ..it }));
-    for found in endings(batch, left, Start::After(&before_starts, 1), pace).await? {
+    let start = Start::After(Arc::new(Endings { list: before_starts, ..Endings::default() }), 1);
+    for found in &endings(batch, left, start, pace).await?.list {
         let same_end = isolated.binary_search_by_key(&found.end, |it| it.end);
         if same_end.is_ok_and(|place| isolated[place].last_start == found.last_start) {
             alone.push(found.end);
@@ -126,44 +142,52 @@ impl Neighbours {
 }
 
 /// The side's occurrences, grouped by their end, in ascending order.
-async fn endings(
-    batch: &CandidateBatch<'_>,
-    side: &Side,
-    start: Start<'_>,
-    pace: &mut Pacer,
-) -> Result<Vec<Ending>> {
-    let mut found = Vec::new();
+async fn endings(batch: &CandidateBatch<'_>, side: &Side, start: Start, pace: &mut Pacer) -> Result<Endings> {
+    let mut found = Endings::default();
     match side {
-        _ if matches!(start, Start::After([], _)) => {}
-        Side::Phrase(phrase) => {
-            let ends = phrase.ends(batch, None, pace).await?;
-            found.extend(batch.locate(ends.iter()).map(|(ordinal, position)| {
-                let end = point(ordinal, position);
-                let start = end + 1 - phrase.length() as Point;
-                Ending { end, first_start: start, last_start: start }
-            }));
-            pace.spend(ENDING_EFFORT * found.len()).await;
-            if let Start::After(earlier, distance) = start {
-                found = continuing(earlier, found, distance);
-            }
-        }
+        _ if matches!(&start, Start::After(earlier, _) if earlier.list.is_empty()) => {}
+        Side::Phrase(phrase) => found = phrase_endings(batch, phrase, start, pace).await?,
         Side::Near { left, right, distance, is_ordered } => {
             let orders = [(left, right), (right, left)];
-            for (earlier, later) in &orders[..if *is_ordered { 1 } else { 2 }] {
-                let earlier = Box::pin(endings(batch, earlier, start, pace)).await?;
-                let both = Box::pin(endings(batch, later, Start::After(&earlier, *distance), pace)).await?;
-                found = merged(found, both);
-                pace.spend(ENDING_EFFORT * found.len()).await;
+            let starts = repeat_n(start, if *is_ordered { 1 } else { 2 });
+            for ((earlier, later), start) in orders.into_iter().zip(starts) {
+                let earlier = Arc::new(Box::pin(endings(batch, earlier, start, pace)).await?);
+                let both = Box::pin(endings(batch, later, Start::After(earlier, *distance), pace)).await?;
+                found = merged(found, both, &pace.room)?;
+                pace.spend(ENDING_EFFORT * found.list.len()).await;
             }
         }
         Side::Or(sides) => {
-            for side in sides {
-                found = merged(found, Box::pin(endings(batch, side, start, pace)).await?);
-                pace.spend(ENDING_EFFORT * found.len()).await;
+            for (side, start) in sides.iter().zip(repeat_n(start, sides.len())) {
+                found = merged(found, Box::pin(endings(batch, side, start, pace)).await?, &pace.room)?;
+                pace.spend(ENDING_EFFORT * found.list.len()).await;
             }
         }
     }
     Ok(found)
+}
+
+async fn phrase_endings(
+    batch: &CandidateBatch<'_>,
+    phrase: &Phrase,
+    start: Start,
+    pace: &mut Pacer,
+) -> Result<Endings> {
+    let ends = phrase.ends(batch, None, pace).await?;
+    let count = ends.len();
+    let held = pace.room.hold(count * size_of::<Ending>())?;
+    let mut list = Vec::with_capacity(count);
+    list.extend(batch.locate(ends.iter()).map(|(ordinal, position)| {
+        let end = point(ordinal, position);
+        let start = end + 1 - phrase.length() as Point;
+        Ending { end, first_start: start, last_start: start }
+    }));
+    pace.spend(ENDING_EFFORT * count).await;
+    if let Start::After(earlier, distance) = start {
+        let _windows = pace.room.hold(earlier.list.len() * size_of::<(Point, Point)>())?;
+        list = continuing(&earlier.list, list, distance);
+    }
+    Ok(Endings { list, _held: held })
 }
 
 /// Keeps the occurrences of a phrase that start 1 to `distance` positions after an earlier ending.
@@ -186,8 +210,14 @@ fn continuing(earlier: &[Ending], mut phrases: Vec<Ending>, distance: u32) -> Ve
     phrases
 }
 
-fn merged(mut endings: Vec<Ending>, others: Vec<Ending>) -> Vec<Ending> {
-    endings.extend(others);
+fn merged(some: Endings, others: Endings, room: &Room) -> Result<Endings> {
+    if some.list.is_empty() {
+        return Ok(others);
+    }
+    let held = room.hold((some.list.len() + others.list.len()) * size_of::<Ending>())?;
+    let mut endings = [&some.list[..], &others.list].concat();
+    // The sort needs room, and takes what was reserved for these.
+    drop((some.list, others.list));
     // The stable sort notices the two sorted runs and merges them in linear time.
     endings.sort_by_key(|ending| ending.end);
     endings.dedup_by(|other, kept| {
@@ -197,7 +227,7 @@ fn merged(mut endings: Vec<Ending>, others: Vec<Ending>) -> Vec<Ending> {
         }
         other.end == kept.end
     });
-    endings
+    Ok(Endings { list: endings, _held: held })
 }
 
 /// The minimum of a sliding window whose ends only move forward. It is the usual monotonic queue,

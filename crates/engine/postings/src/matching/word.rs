@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{Pattern, Result};
+use tideline_model::{Held, Pattern, Result};
 
 use crate::dictionary::TermEntry;
 use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
-use crate::{DocSet, Pacer, Postings, run_steps};
+use crate::{DocSet, Pacer, Postings};
 
 /// The efforts of testing a term against a pattern and of opening a term's list, in the units of
 /// [`Pacer::spend`].
 const TEST_EFFORT: usize = 60;
 pub const LIST_EFFORT: usize = 150;
+/// What a counted token takes in a map, beside its bytes.
+const COUNTED_TOKEN_BYTES: usize = 80;
 
 /// The terms of one segment that a word of an expression stands for. A wildcard may stand for many.
 #[derive(Default)]
@@ -118,7 +120,7 @@ async fn for_each_fitting(
     let test = pattern.token_test();
     for (term, entry) in postings.dictionary.starting_with(test.prefix().as_bytes()) {
         let effort = match std::str::from_utf8(term) {
-            Ok(term) if test.matches(term) => visit(term, entry)?,
+            Ok(term) if test.matches_in_steps(term, pace).await => visit(term, entry)?,
             _ => 0,
         };
         pace.spend(TEST_EFFORT + term.len() + effort).await;
@@ -130,24 +132,30 @@ async fn for_each_fitting(
 impl Postings {
     /// For each token that fits `pattern`, adds to `counts` the number of members of `within` that
     /// hold it. It searches the `text` attribute if one is given, and otherwise the main text. A
-    /// token that none of them holds gets no entry.
-    pub fn count_fitting_tokens(
+    /// token that none of them holds gets no entry. `held` grows by the memory of each new entry.
+    pub async fn count_fitting_tokens(
         &self,
         attribute: Option<&str>,
         pattern: &Pattern,
         within: &DocSet,
         counts: &mut BTreeMap<String, u64>,
-        is_cancelled: &dyn Fn() -> bool,
+        held: &mut Held,
+        pace: &mut Pacer,
     ) -> Result<()> {
         let Some(postings) = attribute.map_or(Some(self), |name| self.attribute(name)) else { return Ok(()) };
         let mut buffer = PageBuffer::default();
         let count = |token: &str, entry: TermEntry| {
             let holding = postings.count_holders(&entry, within, &mut buffer)?;
             if holding > 0 {
-                *counts.entry(token.to_owned()).or_default() += u64::from(holding);
+                if let Some(count) = counts.get_mut(token) {
+                    *count += u64::from(holding);
+                } else {
+                    held.add(COUNTED_TOKEN_BYTES + token.len())?;
+                    counts.insert(token.to_owned(), u64::from(holding));
+                }
             }
-            Ok(LIST_EFFORT + holding as usize)
+            Ok(2 * LIST_EFFORT + entry.postings)
         };
-        run_steps(for_each_fitting(postings, pattern, &mut Pacer::default(), count), is_cancelled)
+        for_each_fitting(postings, pattern, pace, count).await
     }
 }

@@ -157,7 +157,8 @@ let all = DocSet::range(subjects.all());
 let within = random_set(rng, corpus.all());
         let mut counts = BTreeMap::new();
 let mut expected = BTreeMap::new();
-        corpus.postings.count_fitting_tokens(None, &pattern, &within, &mut counts, &|| false).unwrap();
+        let (held, pace) = (&mut Default::default(), &mut Pacer::default());
+        run_steps(corpus.postings.count_fitting_tokens(None, &pattern, &within, &mut counts, held, pace), &|| false).unwrap();
         for token in within.iter().flat_map(|it| BTreeSet::from_iter(&corpus.tokens[it as usize])) {
             if pattern.matches(token) {
                 *expected.entry(token.clone()).or_default() += 1;
@@ -171,7 +172,7 @@ let mut expected = BTreeMap::new();
 fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some: &DocSet) -> DocSet {
     let work = async {
         let pace = &mut Pacer::default();
-        let matcher = Matcher::new(postings, Condition::Match(expression), pace).await?;
+        let matcher = Matcher::new(postings, Condition::Match(expression), Default::default(), pace).await?;
         let candidates = matcher.candidates(postings, within.clone(), pace).await?;
         matcher.confirm(postings, candidates.and(some), pace).await
     };

@@ -87,10 +87,11 @@ impl Confirming {
         let shards = job.shards.clone();
         let matcher = self.matchers[segment as usize].clone();
         let candidates: DocSet = batch.iter().map(|&(ordinal, _)| ordinal).collect();
+        let mut pace = Pacer::within(&job.room);
         Steps::new(async move {
             let Some(matcher) = matcher else { return Ok(candidates) };
             let postings = shards.segments()?[segment as usize].postings();
-            matcher.confirm(postings, candidates, &mut Pacer::default()).await
+            matcher.confirm(postings, candidates, &mut pace).await
         })
     }
 }

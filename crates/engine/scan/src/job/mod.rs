@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
 use tideline_model::{
-    Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, ShardHits, ShardQuery, TextQuery,
+    Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, Room, ShardHits, ShardQuery, TextQuery,
 };
 use tideline_postings::Scorer;
 use tideline_scheduler::{Lane, RequestContext};
@@ -84,6 +84,7 @@ pub struct Job {
     /// A sorted listing uses this in place of `top`.
     sorted: Mutex<SortedTop>,
     failure: OnceLock<Error>,
+    room: Room,
 }
 
 impl Job {
@@ -92,17 +93,18 @@ impl Job {
         query: ShardQuery,
         advisor: Arc<dyn Advisor>,
         settings: Settings,
+        room: Room,
         place: OwnedSemaphorePermit,
         reply: oneshot::Sender<Result<Vec<ShardHits>>>,
     ) -> Self {
         let shards = Arc::new(shards);
         let query = Arc::new(query);
         Self {
-            filtering: Filtering::new(shards.clone(), query.clone(), settings),
+            filtering: Filtering::new(shards.clone(), query.clone(), settings, room.clone()),
             rescore_queue: Mutex::new(RescoreQueue::new(query.limit)),
             rotated: RotatedQueries::default(),
             top: Mutex::new(Top::new(query.limit)),
-            sorted: Mutex::default(),
+            sorted: Mutex::new(SortedTop::within(&room)),
             matches: shards.views.iter().map(|_| AtomicU64::new(0)).collect(),
             context: RequestContext::current(),
             runtime: Handle::current(),
@@ -110,6 +112,7 @@ impl Job {
             shards,
             advisor,
             settings,
+            room,
             place,
             reply,
             plan: OnceLock::new(),

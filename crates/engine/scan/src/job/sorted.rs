@@ -5,10 +5,13 @@
 
 use parking_lot::Mutex;
 use tideline_index::SortedPage;
-use tideline_model::{DocId, Error, RankKey, Result, Sort, SortKey, Value};
+use tideline_model::{DocId, Error, Held, RankKey, Result, Room, Sort, SortKey, Value};
 
 use super::Job;
 use crate::plan::Slice;
+
+/// A value is held once as it is, and then in hex, both as a rank key and in a frame.
+const COPIES: usize = 4;
 
 /// The first documents that a job has found so far.
 #[derive(Default)]
@@ -19,6 +22,9 @@ pub struct SortedTop {
     bytes: usize,
     /// The first candidates alone took too many bytes, so the job will fail.
     is_too_large: bool,
+    held: Held,
+    /// There was no memory for a candidate, so the job will fail.
+    shortage: Option<Error>,
     /// The first document that a trim dropped. Nothing that comes after it can be among the first.
     first_dropped: Option<Candidate>,
 }
@@ -59,10 +65,16 @@ pub fn scan(job: &Job, sort: &Sort, slice: &Slice, top: &Mutex<SortedTop>) -> Re
             }
         }
     }
-    if top.lock().is_too_large { Err(Error::too_many_values("k")) } else { Ok(slice.documents.into()) }
+    let top = top.lock();
+    let failure = top.is_too_large.then(|| Error::too_many_values("k")).or_else(|| top.shortage.clone());
+    failure.map_or(Ok(slice.documents.into()), Err)
 }
 
 impl SortedTop {
+    pub fn within(room: &Room) -> Self {
+        Self { held: room.held(), ..Self::default() }
+    }
+
     /// The hits of each of so many `shards`, in order, and the floor.
     pub fn finish(mut self, sort: &Sort, limit: u32, shards: usize) -> (Vec<Vec<RankKey>>, Option<RankKey>) {
         self.trim(sort, limit as usize);
@@ -77,11 +89,17 @@ impl SortedTop {
 
     fn offer(&mut self, sort: &Sort, limit: usize, key: SortKey, shard: usize) {
         let is_beaten = |dropped: &Candidate| sort.compare(key, dropped.key()).is_gt();
-        if self.is_too_large || self.first_dropped.as_ref().is_some_and(is_beaten) {
+        if self.is_too_large || self.shortage.is_some() || self.first_dropped.as_ref().is_some_and(is_beaten)
+        {
+            return;
+        }
+        let bytes = self.bytes + key.value.map_or(0, <[u8]>::len);
+        if let Err(error) = self.held.grow_to(COPIES * bytes) {
+            self.shortage = Some(error);
             return;
         }
         self.found.push(Candidate { value: key.value.map(<[u8]>::to_vec), id: key.id.into(), shard });
-        self.bytes += key.value.map_or(0, <[u8]>::len);
+        self.bytes = bytes;
         if self.found.len() > 2 * limit || self.bytes > Value::MAX_RETURNED_BYTES {
             self.trim(sort, limit);
             self.bytes = self.found.iter().flat_map(|found| &found.value).map(Vec::len).sum();

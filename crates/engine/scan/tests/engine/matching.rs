@@ -48,7 +48,7 @@ async fn the_best_few_are_those_of_all_that_match() {
     let twin = twin();
     let engines = engines();
     let adversary = &mut Adversary::new(0);
-    let in_matter = Filter::In { attribute: "matter".into(), values: vec![Value::Integer(2)] };
+    let in_matter = Filter::In { attribute: "matter".into(), values: [Value::Integer(2)].into() };
     let filters = [
         matching("\"of the\""),
         matching("\"of of of of a\""),

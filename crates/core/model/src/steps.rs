@@ -7,7 +7,7 @@
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
-use tideline_model::{Error, ErrorCode, Result};
+use crate::{Error, ErrorCode, Result, Room};
 
 /// The effort of one step. One unit of effort is roughly a nanosecond.
 const STEP_EFFORT: usize = 200_000;
@@ -16,9 +16,15 @@ const STEP_EFFORT: usize = 200_000;
 #[derive(Default)]
 pub struct Pacer {
     effort: usize,
+    /// Where the work reserves whatever memory grows with its input.
+    pub room: Room,
 }
 
 impl Pacer {
+    pub fn within(room: &Room) -> Self {
+        Self { effort: 0, room: room.clone() }
+    }
+
     /// Records about `effort` nanoseconds of work. The future yields once if that completes a step.
     #[inline]
     pub fn spend(&mut self, effort: usize) -> impl Future<Output = ()> + use<> {

@@ -1,0 +1,171 @@
+//! Estimates what a search takes once it is parsed, by reading its JSON without keeping any of it.
+//!
+//! The length of a body says little. A value of two bytes takes 32 in each copy of its list, and a
+//! `match` up to 40 times its length, but a long id takes hardly more than it does in JSON.
+
+use std::fmt;
+
+use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
+use tideline_model::{Error, ErrorCode, Held, Result};
+use tideline_runtime::Memory;
+
+/// What a string that is split into words takes for each of its bytes.
+const TEXT_FACTOR: usize = 40;
+/// Any other string is held in the body, the request, the filter, the receipt and the answer.
+const STRING_COPIES: usize = 5;
+/// A value of a list is held in the request and in the filter, and a list has room to grow.
+const VALUE_BYTES: usize = 96;
+/// An object is a node of a map in the request, and a clause in each copy of the filter.
+const OBJECT_BYTES: usize = 1024;
+
+/// Reserves the memory for all that is made of a body, or fails before any of it is taken.
+pub fn reserve_for_parsing(json: &[u8], memory: &Memory) -> Result<Held> {
+    let bytes = json.len() + weigh(json, Place::Outside);
+    if bytes as u64 > memory.most_for_searches() {
+        let message = format!(
+            "body: it would take about {} MiB of memory, which is more than this node has for searches",
+            bytes >> 20
+        );
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    memory.room_for_searches().hold(bytes)
+}
+
+/// Malformed JSON is weighed as far as it can be read, which is as far as it will be parsed.
+fn weigh(json: &[u8], place: Place) -> usize {
+    let mut bytes = 0;
+    _ = Scales { bytes: &mut bytes, place }.deserialize(&mut serde_json::Deserializer::from_slice(json));
+    bytes
+}
+
+/// Where a value stands in a body, which decides what is made of its strings.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    /// Its strings may be split into words.
+    Outside,
+    /// It belongs to a clause that compares strings as they are.
+    InClause,
+    /// It is a receipt's request, which is a string of JSON.
+    Request,
+    /// Like `Outside`, but within such a request. That holds no other, so the depth is bounded.
+    InRequest,
+}
+
+struct Scales<'a> {
+    bytes: &'a mut usize,
+    place: Place,
+}
+
+impl Scales<'_> {
+    fn add<E>(self, bytes: usize) -> Result<(), E> {
+        *self.bytes += VALUE_BYTES + bytes;
+        Ok(())
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Scales<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, input: D) -> Result<(), D::Error> {
+        input.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Scales<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("any JSON")
+    }
+
+    fn visit_unit<E>(self) -> Result<(), E> {
+        self.add(0)
+    }
+
+    fn visit_bool<E>(self, _: bool) -> Result<(), E> {
+        self.add(0)
+    }
+
+    fn visit_i64<E>(self, _: i64) -> Result<(), E> {
+        self.add(0)
+    }
+
+    fn visit_u64<E>(self, _: u64) -> Result<(), E> {
+        self.add(0)
+    }
+
+    fn visit_f64<E>(self, _: f64) -> Result<(), E> {
+        self.add(0)
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<(), E> {
+        let bytes = match self.place {
+            Place::Outside | Place::InRequest => TEXT_FACTOR * text.len(),
+            Place::InClause => STRING_COPIES * text.len(),
+            Place::Request => 2 * text.len() + weigh(text.as_bytes(), Place::InRequest),
+        };
+        self.add(bytes)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<(), A::Error> {
+        while list.next_element_seed(Scales { bytes: self.bytes, place: self.place })?.is_some() {}
+        self.add(0)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+        *self.bytes += OBJECT_BYTES;
+        while let Some(key) = map.next_key::<String>()? {
+            *self.bytes += VALUE_BYTES + STRING_COPIES * key.len();
+            let place = match key.as_str() {
+                _ if self.place == Place::InClause => Place::InClause,
+                "in" | "eq" | "range" | "like" | "after" => Place::InClause,
+                _ if self.place == Place::InRequest => Place::InRequest,
+                "request" => Place::Request,
+                _ => Place::Outside,
+            };
+            map.next_value_seed(Scales { bytes: self.bytes, place })?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use serde_json::{Value, json};
+    use tideline_scheduler::Scheduler;
+
+    use super::*;
+    use crate::body::BodyMemory;
+
+    /// The refusal that a node of 64 MiB gives for the body, which must come before it is parsed.
+    async fn refusal(body: &Value, used_mib: u64) -> Option<ErrorCode> {
+        let memory = Memory::new(64 << 20);
+        let _used = memory.charge(used_mib << 20);
+        let bodies = BodyMemory::for_searches_and_settings(&memory, Scheduler::new(1));
+        let parse = |_: &[u8]| Err::<(), _>(Error::invalid("it was parsed"));
+        let error = bodies.read(Body::from(body.to_string()), parse).await.err()?;
+        Some(error.code).filter(|&code| code != ErrorCode::InvalidRequest)
+    }
+
+    #[tokio::test]
+    async fn a_search_that_would_not_fit_in_memory_is_refused_before_it_is_parsed() {
+        let numbers = json!({"filter": {"in": {"n": Vec::from_iter(0..700_000)}}});
+        let words = json!({"filter": {"match": "a OR ".repeat(400_000)}});
+        for search in [numbers, words] {
+            assert_eq!(refusal(&search, 0).await, Some(ErrorCode::TooLarge));
+            let rerun = json!({"receipt": {"request": search.to_string()}});
+            assert_eq!(refusal(&rerun, 0).await, Some(ErrorCode::TooLarge));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_long_list_of_ids_and_its_receipt_are_taken_while_there_is_room() {
+        let search =
+            json!({"filter": {"in": {"_id": Vec::from_iter((0..140_000).map(|n| format!("{n:030}")))}}});
+        for body in [json!({"receipt": {"request": search.to_string()}}), search] {
+            assert_eq!(refusal(&body, 0).await, None);
+            assert_eq!(refusal(&body, 50).await, Some(ErrorCode::Overloaded));
+        }
+    }
+}

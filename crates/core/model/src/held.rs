@@ -1,0 +1,64 @@
+//! Lets work reserve its memory, although it knows nothing of the node that it runs on.
+
+use std::sync::Arc;
+
+use crate::Result;
+
+/// Memory is reserved in multiples of this, and work that needs less reserves none.
+const UNIT_BYTES: usize = 64 << 10;
+
+/// Memory that stays reserved until this is dropped.
+pub type Reserved = Box<dyn Send + Sync>;
+
+/// Where memory is reserved. The default has no limit.
+#[derive(Clone, Default)]
+pub struct Room(Option<Arc<dyn Fn(usize) -> Result<Reserved> + Send + Sync>>);
+
+/// A reservation in a [`Room`] that grows with its work, and ends when it is dropped.
+#[derive(Default)]
+pub struct Held {
+    room: Room,
+    bytes: usize,
+    reserved_bytes: usize,
+    reserved: Vec<Reserved>,
+}
+
+impl Room {
+    /// `reserve` takes a number of bytes, and fails if there is no room for them.
+    pub fn new(reserve: impl Fn(usize) -> Result<Reserved> + Send + Sync + 'static) -> Self {
+        Self(Some(Arc::new(reserve)))
+    }
+
+    /// A reservation that is still empty.
+    pub fn held(&self) -> Held {
+        Held { room: self.clone(), ..Held::default() }
+    }
+
+    pub fn hold(&self, bytes: usize) -> Result<Held> {
+        let mut held = self.held();
+        held.add(bytes)?;
+        Ok(held)
+    }
+}
+
+impl Held {
+    /// Reserves so many more bytes. Call it before they are allocated.
+    #[inline]
+    pub fn add(&mut self, bytes: usize) -> Result<()> {
+        self.grow_to(self.bytes + bytes)
+    }
+
+    /// Makes the reservation at least this large.
+    #[inline]
+    pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
+        if bytes > self.reserved_bytes.max(UNIT_BYTES)
+            && let Some(reserve) = &self.room.0
+        {
+            let more = (bytes - self.reserved_bytes).next_multiple_of(UNIT_BYTES);
+            self.reserved.push(reserve(more)?);
+            self.reserved_bytes += more;
+        }
+        self.bytes = self.bytes.max(bytes);
+        Ok(())
+    }
+}

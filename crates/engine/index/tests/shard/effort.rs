@@ -1,0 +1,121 @@
+//! Work whose size a request chooses pauses by that size, and reserves the memory that it takes.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use tideline_index::{Settings, ShardStore, View, prepare};
+use tideline_model::{
+    Change, Document, Error, ErrorCode, Expandable, Filter, Match, Pacer, Pattern, Result, Room, Schema,
+    Snapshot, TallyColumn, TallyQuery, TallySelection, TallySource, Value, run_steps,
+};
+use tideline_runtime::{ByteAccount, MemoryDisk};
+
+use crate::world::FOLDER;
+
+const MIB: u64 = 1 << 20;
+
+/// A shard whose documents have these texts, both as their text and as their keyword `note`.
+fn shard_of(texts: impl IntoIterator<Item = String>) -> View {
+    let schema = Schema::default();
+    let shard =
+        ShardStore::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), Settings::default());
+    let shard = shard.unwrap();
+    let upsert = |(number, text): (usize, String)| {
+        let attributes = [("note".to_owned(), Value::Keyword(text.clone()))].into();
+        Change::Upsert(Document { id: number.to_string().into(), text, attributes, vector: None })
+    };
+    let changes = Vec::from_iter(texts.into_iter().enumerate().map(upsert));
+    shard.apply(Snapshot(1), prepare(&schema, &changes)).unwrap();
+    shard.view(Snapshot(1))
+}
+
+/// Counts the documents that pass by the values of `source`, within so much memory. Returns the
+/// total, and the number of steps.
+fn count(view: &View, filter: Option<Filter>, source: TallySource, room_bytes: u64) -> Result<(u64, usize)> {
+    let account = ByteAccount::default();
+    let room = Room::new(move |bytes| match account.charge_within(bytes as u64, room_bytes) {
+        Some(charge) => Ok(Box::new(charge)),
+        None => Err(Error::new(ErrorCode::Overloaded, "no room")),
+    });
+    let selection = TallySelection::After { key: Vec::new(), limit: u32::MAX };
+    let columns = vec![TallyColumn { source, period: None, selection }];
+    let query = TallyQuery { filter, columns, ..TallyQuery::default() };
+    let steps = Cell::new(0);
+    let never = || steps.replace(steps.get() + 1) == usize::MAX;
+    let tallies = run_steps(view.tally(&query, &mut room.held(), &mut Pacer::within(&room)), &never)?;
+    Ok((tallies[0].counts.iter().map(|entry| entry.1).sum(), steps.get()))
+}
+
+fn notes() -> TallySource {
+    TallySource::Attribute("note".into())
+}
+
+fn matching(expression: &str) -> Filter {
+    Filter::Match(Match::parse(expression).unwrap())
+}
+
+/// How many documents pass, counted by a word that each has once.
+fn passing(view: &View, filter: Filter, room_bytes: u64) -> Result<u64, ErrorCode> {
+    let source = TallySource::Tokens(Expandable { attribute: None, pattern: Pattern::Term("the".into()) });
+    count(view, Some(filter), source, room_bytes).map(|counted| counted.0).map_err(|error| error.code)
+}
+
+#[test]
+fn a_long_list_of_distinct_values_or_ids_takes_many_steps() {
+    let view = shard_of(["7".to_owned()]);
+    let values: Arc<[Value]> = (0..200_000).map(|number| Value::Keyword(number.to_string())).collect();
+    for attribute in ["note", Filter::ID] {
+        let filter = Filter::In { attribute: attribute.into(), values: values.clone() };
+        let (found, steps) = count(&view, Some(filter), notes(), MIB).unwrap();
+        assert!(found == 1 && steps > 100, "{found} after {steps} steps");
+    }
+}
+
+#[test]
+fn a_pattern_on_one_long_value_takes_many_steps() {
+    let view = shard_of(["a".repeat(100_000) + "b"]);
+    let pattern = format!("*{}b*", "a".repeat(200));
+    for filter in [matching(&pattern), Filter::Like { attribute: "note".into(), pattern }] {
+        let (found, steps) = count(&view, Some(filter), notes(), MIB).unwrap();
+        assert!(found == 1 && steps > 100, "{found} after {steps} steps");
+    }
+}
+
+#[test]
+fn the_tokens_that_explain_lists_are_counted_in_many_steps_and_in_reserved_memory() {
+    let view = shard_of([(0..50_000).map(|number| format!("w{number} ")).collect::<String>()]);
+    let tokens = |pattern: &str| {
+        TallySource::Tokens(Expandable { attribute: None, pattern: Pattern::Wildcard(pattern.into()) })
+    };
+    let (found, steps) = count(&view, None, tokens("*x*"), MIB).unwrap();
+    assert!(found == 0 && steps > 10, "{found} after {steps} steps");
+    assert_eq!(count(&view, None, tokens("w*"), 16 * MIB).unwrap().0, 50_000);
+    assert_eq!(count(&view, None, tokens("w*"), 2 * MIB).unwrap_err().code, ErrorCode::Overloaded);
+}
+
+#[test]
+fn a_page_of_values_is_reserved() {
+    let view = shard_of((0..10_000).map(|number| format!("{number:0100}")));
+    assert_eq!(count(&view, None, notes(), 4 * MIB).unwrap().0, 10_000);
+    assert_eq!(count(&view, None, notes(), MIB).unwrap_err().code, ErrorCode::Overloaded);
+}
+
+/// One list of this document's words takes 2.3 MiB.
+#[test]
+fn not_near_reserves_its_lists_and_keeps_few_of_them_along_a_chain() {
+    let view = shard_of(["the ".to_owned() + &"e ".repeat(100_000)]);
+    let chain = (0..29).fold("e".to_owned(), |chain, _| format!("e PRE/9 ({chain})"));
+    let filter = matching(&format!("({chain}) NOT W/1 zzz"));
+    assert_eq!(passing(&view, filter.clone(), 8 * MIB), Ok(1));
+    assert_eq!(passing(&view, filter, 2 * MIB), Err(ErrorCode::Overloaded));
+}
+
+/// Each `and` keeps a set of 2,500 bytes.
+#[test]
+fn the_sets_that_conditions_with_match_keep_are_reserved() {
+    let view = shard_of((0..20_000).map(|number| format!("the w{}", number % 2)));
+    let note = Filter::In { attribute: "note".into(), values: [Value::Keyword("the w1".into())].into() };
+    let filter = Filter::Or(vec![Filter::And(vec![note, matching("the")]); 1000]);
+    assert_eq!(passing(&view, filter.clone(), 4 * MIB), Ok(10_000));
+    assert_eq!(passing(&view, filter, MIB), Err(ErrorCode::Overloaded));
+}
