@@ -24,4 +24,7 @@ frame is reserved only once it has arrived.
 **Large frames.** The values of a `related` travel in one frame, which nothing can refuse before it has arrived. With
 a crowd of such searches at 85%, nodes of 512 MiB still reached 596. So if more than two searches each hold a 32nd of
 the limit, they stop at 60%. A link also kept buffers as large as its largest frame, until frames were sent in pieces.
-Such a frame still takes about twice its size before it can be refused, so several at once can pass the limit for a moment.
+
+**Still open.** Such a frame takes about twice its size before it can be refused. With twelve searches whose values take
+41 MB each, nodes of 512 MiB reached between 415 and 589 for a moment. A cure needs the transport to ask for room at a
+frame's first piece, and to tell the sender of a refusal. It depends on timing, and no test shows it yet.
