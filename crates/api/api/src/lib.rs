@@ -63,6 +63,9 @@ pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// The limit on the body of a rerun. A receipt holds its request as a string, in which a JSON library
+/// may spell one byte as six, and that request may have gained a key's filter.
+pub const MAX_RERUN_BYTES: usize = 7 * MAX_BODY_BYTES;
 /// The limit on the body of a restore. It is larger because an archived write can't be split, and
 /// can be longer than the request that it came from. It grows most, about eightfold, if it has
 /// only short ids and a purge then adds a digest to each.

@@ -106,6 +106,11 @@ impl BodyMemory {
         Self { max_body_bytes, ..self.clone() }
     }
 
+    /// Like [`Self::allowing`], but a small node takes no more beyond the usual limit than a body's share covers.
+    pub fn allowing_if_room(&self, max_body_bytes: usize) -> Self {
+        self.allowing((self.max_share_bytes / 3 * 2).clamp(MAX_BODY_BYTES, max_body_bytes))
+    }
+
     /// Receives a whole body and parses it, on another thread if it is large.
     pub async fn read<T: Send + 'static>(
         &self,

@@ -7,13 +7,14 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
-    Done, Findings, HistoryEnd, Receipt, ReportRequest, RerunRequest, RerunResponse, SearchResponse,
-    SignerBody, SignerList, check_timeout, parse,
+    Done, Findings, HistoryEnd, MAX_RERUN_BYTES, Receipt, ReportRequest, RerunRequest, RerunResponse,
+    SearchResponse, SignerBody, SignerList, check_timeout, parse,
 };
 use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search, Snapshot};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
 use tideline_state::Collection;
+use tokio::time::Instant;
 
 use super::Shared;
 use crate::App;
@@ -50,7 +51,7 @@ pub async fn rerun(
         Ok((signer, asked, request))
     };
     let ((signer, asked, RerunRequest { receipt, timeout_ms }), _share) =
-        app.other_bodies.read(body, read).await?;
+        app.other_bodies.allowing_if_room(MAX_RERUN_BYTES).read(body, read).await?;
     let deadline = waited.deadline(check_timeout(timeout_ms)?);
     let cluster_state = deadline.cover(app.node.log.read_index()).await?;
     caller.is_valid_in(&cluster_state)?;
@@ -105,12 +106,12 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
 /// Runs the receipt's search again. If its snapshot has lost documents to a purge, it searches
 /// those that are left. Either way, the answer is returned only if it matches the receipt's digest.
 async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: Options) -> Result<Answer> {
-    let name = &receipt.collection;
+    let (name, began) = (&receipt.collection, Instant::now());
     let options = Options { is_rerun: true, ..options };
     let (answer, mismatch) = match node.searcher.search(name, search.clone(), options.clone()).await {
         Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
             let salvage = Salvage { statistics: receipt.statistics.clone().map(Into::into) };
-            (node.searcher.salvage(name, search, options, &salvage).await?, purged)
+            (node.searcher.salvage(name, search, rest_of(options, began), &salvage).await?, purged)
         }
         answer => (answer?, another_answer()),
     };
@@ -126,16 +127,21 @@ async fn findings_again(
     report: &Report,
     options: Options,
 ) -> Result<Findings> {
-    let name = &receipt.collection;
+    let (name, began) = (&receipt.collection, Instant::now());
     let (reported, mismatch) = match node.searcher.report(name, report.clone(), options.clone()).await {
         Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
-            (node.searcher.salvage_report(name, report.clone(), options).await?, purged)
+            (node.searcher.salvage_report(name, report.clone(), rest_of(options, began)).await?, purged)
         }
         reported => (reported?, another_answer()),
     };
     check_chain(receipt, reported.chain)?;
     let findings = request.findings(report, reported.figures);
     receipt.is_for_findings(&findings).then_some(findings).ok_or(mismatch)
+}
+
+/// The options of a second attempt, which has only the time that the first has left.
+fn rest_of(options: Options, began: Instant) -> Options {
+    Options { timeout: options.timeout.saturating_sub(began.elapsed()), ..options }
 }
 
 fn another_answer() -> Error {

@@ -3,6 +3,7 @@
 use std::io::{Write, stdout};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_api::SignerList;
@@ -10,6 +11,9 @@ use tideline_archive::{Archive, SavedAnswer};
 
 use crate::connection::ConnectionArguments;
 use crate::table::print_json;
+
+/// A rerun gets as long as the commands give a report, which is the slowest request that has a receipt.
+const RERUN_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct Rerun {
@@ -45,7 +49,7 @@ pub struct Signers {
 }
 
 pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
-    let client = connection.client()?;
+    let client = connection.client()?.with_timeout(RERUN_TIMEOUT);
     let receipts = read_receipts(&receipt)?;
     let mut failures = Failures::among(receipts.len());
     for (place, receipt) in (1..).zip(receipts) {

@@ -1,0 +1,30 @@
+"""Whatever was answered can be rerun, however large or slow it was."""
+
+import json
+from pathlib import Path
+
+from support import Proxy
+
+
+def test_a_receipt_that_is_larger_than_any_search_is_rerun(cluster, empty):
+    # Each quote takes two bytes in the search, and four in the receipt.
+    ids = [f"{number:06}" + '"' * 250 for number in range(70_000)]
+    empty.write([{"id": ids[0]}])
+    answer = empty.search(filter={"in": {"_id": ids}})
+    assert len(json.dumps(answer.receipt)) > 64 << 20
+    assert [hit.id for hit in cluster.client().rerun(answer.receipt).hits] == ids[:1]
+
+
+def test_the_command_gives_a_rerun_as_long_as_a_report(cluster, cases):
+    timeouts = {}
+
+    def note(path, request, answer):
+        timeouts[path.rsplit("/")[-1]] = request.get("timeout_ms")
+        return answer
+
+    Path("terms.txt").write_text("price\n")
+    Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
+    with Proxy(cluster, note) as proxy:
+        cluster.run("terms", "cases", "terms.txt", "--url", proxy.url)
+        cluster.run("rerun", "receipt.json", "--url", proxy.url)
+    assert timeouts["rerun"] >= timeouts["terms"]
