@@ -15,8 +15,9 @@ const LOOK_UP_EFFORT: usize = 20;
 
 impl View {
     /// Whether a version that passed `filter` at the snapshot `earlier` is hidden at this view's. It is if it
-    /// has been patched so that it fails, or if its document's last version fails. A deleted version is judged
-    /// as it was in the end, so deleting a hidden document doesn't expose it. `filter` tests only attributes.
+    /// has been patched so that it fails, or if any later version of its document fails, since that may have
+    /// the same text. A removed version is judged as it was in the end, so neither deleting nor replacing a
+    /// hidden document exposes it. `filter` tests only attributes.
     ///
     /// Purged versions are left out, since no snapshot shows them any more.
     pub async fn hides_any_of(&self, earlier: Snapshot, filter: &Filter, pace: &mut Pacer) -> Result<bool> {
@@ -37,8 +38,9 @@ impl View {
                 }
                 to_judge.entry(place).or_default().push(ordinal);
                 if removed.contains(ordinal) {
-                    let (place, ordinal) = self.last_version_of(id).unwrap_or((place, ordinal));
-                    to_judge.entry(place).or_default().push(ordinal);
+                    for (place, ordinal) in self.versions_after(id, earlier) {
+                        to_judge.entry(place).or_default().push(ordinal);
+                    }
                 }
             }
         }
@@ -52,13 +54,13 @@ impl View {
         Ok(false)
     }
 
-    /// The segment and the ordinal of the id's last version up to the snapshot, even if that has been deleted.
-    fn last_version_of(&self, id: &str) -> Option<(u32, u32)> {
+    /// The segment and the ordinal of each version that the id got after `earlier`, up to the snapshot.
+    fn versions_after(&self, id: &str, earlier: Snapshot) -> Vec<(u32, u32)> {
         let segments = self.all_segments();
         let versions = purge::supersessions(segments, id).filter(|&(number, place, ordinal)| {
-            number <= self.snapshot() && segments[place as usize].rows.is_upsert(ordinal)
+            earlier < number && number <= self.snapshot() && segments[place as usize].rows.is_upsert(ordinal)
         });
-        versions.max().map(|(_, place, ordinal)| (place, ordinal))
+        versions.map(|(_, place, ordinal)| (place, ordinal)).collect()
     }
 
     /// Those of a segment's `versions` that pass the filter with the patches that they had at `snapshot`.

@@ -7,14 +7,13 @@ use tideline_runtime::MemoryDisk;
 
 use crate::world::World;
 
-/// Whether the id's version of `earlier`, or its last one up to `now`, failed the filter in the end.
+/// Whether the id's version of `earlier`, or any later one up to `now`, failed the filter in the end.
 fn is_hidden(world: &World, id: &DocId, filter: &Filter, earlier: Snapshot, now: Snapshot) -> bool {
     let passes_at = |at| world.history.live(at).find(|it| it.document.id == *id).map(|it| passes(filter, it));
     let supersedes = |change: &Change| change.id() == id && change.patch().is_none();
     let later = world.writes.iter().filter(|(number, _)| earlier < *number && *number <= now);
     let ends = later.filter(|(_, write)| write.changes.iter().any(supersedes)).map(|it| Snapshot(it.0.0 - 1));
-    let verdicts = Vec::from_iter(ends.chain([now]).filter_map(passes_at));
-    !verdicts[0] || !verdicts[verdicts.len() - 1]
+    ends.chain([now]).filter_map(passes_at).any(|passes| !passes)
 }
 
 #[test]

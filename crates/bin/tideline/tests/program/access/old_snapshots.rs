@@ -94,6 +94,9 @@ async fn a_snapshot_is_refused_only_after_changes_that_hide_one_of_its_documents
         (vec![delete("a"), upsert("a", true), delete("a")], 403),
         // A redacted version may be seen, but the one that was marked stays hidden.
         (vec![marking("a", true), upsert("a", false)], 403),
+        // So do the versions before it, which may have the same text. The key itself can reuse a deleted id.
+        (vec![upsert("a", false), marking("a", true), upsert("a", false)], 403),
+        (vec![upsert("a", true), delete("a"), upsert("a", false)], 403),
     ] {
         let snapshot = review.write(upsert("a", false)).await;
         for change in &changes {
