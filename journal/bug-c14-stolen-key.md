@@ -9,12 +9,16 @@ that was taken after the rotation. The guide said that this can't happen.
 `verify` refuses a receipt or a seal that a retired key made for a later snapshot. It also refuses a retired key's seal that gives
 a collection another chain than the one that it had at that snapshot.
 
-**What can't be fixed.** A thief can claim a snapshot from before the collection's last write, or a collection that is gone. Such an
-archive differs from an honest old backup only in its documents, and the verifier has no other source for those: a hash chain
-can be followed forwards only with the later writes, which an old backup lacks. Refusing every retired key's seal would end all old
-archives. The same holds for a key whose theft nobody has noticed. The verdict therefore says when the seal's key is retired, and
-that a new backup settles the matter. The guide says exactly this.
+**What is left.** A thief can claim a snapshot from before the collection's last write, or a collection that is gone or never was.
+Such an archive differs from an honest old backup only in its documents, and the list can't tell them apart: a hash chain can be
+followed forwards only with the later writes, which an old backup lacks. Refusing every retired key's seal would end all old archives.
+The verdict therefore says when the seal's key is retired, and that a new backup settles the matter.
 
-**Test.** `a_retired_key_vouches_only_for_what_it_could_have_signed`.
+No cure is possible for a collection that has been dropped, or for a theft that nobody has noticed. For a collection that still
+exists one is possible, and has not been built: the cluster knows its chain at every snapshot, so `verify` could ask it, or the list
+could hold a chain for every write. Also, the list knows only the last rotation, so a later one widens what an earlier key may claim.
+
+**Test.** `a_retired_key_vouches_only_for_what_it_could_have_signed`. For what is left, and expected to fail:
+`a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old`.
 
 **Cost.** The list has two new fields. After a forced recovery, a backup of the lost writes may need a list from before the next rotation.

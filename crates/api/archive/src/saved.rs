@@ -1,10 +1,10 @@
 //! Reads a saved answer, and checks the parts of it that no signature covers.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
-use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse};
+use serde::{Deserialize, Serialize};
+use serde_json::{Number, Value};
+use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse, UniqueMap};
 use tideline_model::{Document, Hit, Include, RankKey, Search, highlights};
 
 /// A receipt, and the hits that were saved with it.
@@ -14,7 +14,37 @@ pub struct SavedAnswer {
     pub(crate) hits: Option<Vec<HitBody>>,
 }
 
+/// JSON in which no object has a field twice. Otherwise a reader could see another value than the one that is checked.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "the answer has a field twice")]
+enum Unambiguous {
+    Number(Number),
+    Text(String),
+    Flag(Option<bool>),
+    List(Vec<Self>),
+    Object(UniqueMap<Self>),
+}
+
+impl From<Unambiguous> for Value {
+    fn from(json: Unambiguous) -> Self {
+        match json {
+            Unambiguous::Number(number) => number.into(),
+            Unambiguous::Text(text) => text.into(),
+            Unambiguous::Flag(flag) => flag.into(),
+            Unambiguous::List(items) => items.into(),
+            Unambiguous::Object(fields) => fields.0.into_iter().collect(),
+        }
+    }
+}
+
 impl SavedAnswer {
+    /// Reads the answers of a file. One that is malformed gives an error in its position, and reading stops at
+    /// invalid JSON.
+    pub fn read_all(json: &[u8]) -> impl Iterator<Item = Result<Self>> {
+        let values = serde_json::Deserializer::from_slice(json).into_iter::<Unambiguous>();
+        values.map(|value| Self::read(value?.into()))
+    }
+
     /// Reads a bare receipt, or a whole reply. A reply's hits or figures are not signed themselves,
     /// so this checks that they are the ones that its receipt covers.
     pub fn read(json: Value) -> Result<Self> {
@@ -26,6 +56,9 @@ impl SavedAnswer {
         }
         if json.get("hits").is_none() || json.get("receipt").is_none() {
             let receipt: Receipt = serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?;
+            if let Some(field) = unsigned_beside_receipt(&json) {
+                bail!("the answer has no hits, and its receipt doesn't confirm its field {field:?}");
+            }
             return Ok(receipt.into());
         }
         let reply: SearchResponse = read_reply(&json)?;
@@ -44,6 +77,17 @@ impl From<Receipt> for SavedAnswer {
     }
 }
 
+/// Finds a field that can't be checked in an answer whose hits or figures have been taken out. A request for a
+/// rerun has that shape too, and may have a `timeout_ms`.
+fn unsigned_beside_receipt(json: &Value) -> Option<&String> {
+    let receipt = json.get("receipt")?;
+    let is_confirmed = |name: &str| match name {
+        "receipt" | "profile" | "timeout_ms" => true,
+        _ => json[name] == receipt[name],
+    };
+    json.as_object()?.keys().find(|name| !is_confirmed(name))
+}
+
 fn read_reply<T: Serialize + DeserializeOwned>(json: &Value) -> Result<T> {
     let reply = T::deserialize(json)?;
     ensure!(json["snapshot"] == json["receipt"]["snapshot"], "the snapshot is not that of the receipt");
@@ -59,7 +103,7 @@ fn added_field<'a>(saved: &'a Value, read: &Value) -> Option<&'a str> {
         Value::Array(items) => items.iter().zip(read.as_array()?).find_map(|(a, b)| added_field(a, b)),
         Value::Object(fields) => fields.iter().find_map(|(name, value)| match read.get(name) {
             // A profile says what the search cost, and differs between versions.
-            _ if name == "profile" => None,
+            _ if name == "profile" && read.get("receipt").is_some_and(Value::is_object) => None,
             Some(kept) => added_field(value, kept),
             None => (!value.is_null() && *value != serde_json::json!({})).then_some(name),
         }),

@@ -134,8 +134,7 @@ fn read_keys(path: &Path) -> Result<SignerList> {
 /// stops at invalid JSON.
 fn read_receipts(path: &Path) -> Result<Vec<Result<SavedAnswer>>> {
     let json = read(path)?;
-    let receipts =
-        serde_json::Deserializer::from_slice(&json).into_iter().map(|value| SavedAnswer::read(value?));
+    let receipts = SavedAnswer::read_all(&json);
     let receipts: Vec<_> = receipts.map(|it| it.with_context(|| path.display().to_string())).collect();
     ensure!(!receipts.is_empty(), "{} holds no receipt", path.display());
     Ok(receipts)

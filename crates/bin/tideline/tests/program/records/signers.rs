@@ -95,6 +95,28 @@ async fn a_retired_key_vouches_only_for_what_it_could_have_signed() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "an invented backup was verified")]
+async fn a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old() {
+    let ((folder, firm), (_folder, thief)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let answer = fill(&thief, "cases", "bribe").await;
+    let invented = folder.path().join("invented");
+    back_up(&thief, &invented).await;
+    let manifest_path = invented.join("cases/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
+    let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+    while fill(&firm, "cases", "lunch").await["snapshot"].as_u64() <= Some(seal.through.0) {}
+    let stolen = std::fs::read(folder.path().join("signing-key")).unwrap();
+    let stolen = SecretKey::from_seed(&stolen.try_into().unwrap());
+    firm.client.rotate_signers().await.unwrap();
+
+    manifest["seal"] = json!(Seal { signers: vec![stolen.public().to_string()], ..seal }.signed(&stolen));
+    std::fs::write(&manifest_path, manifest.to_string()).unwrap();
+    let receipt: Receipt = serde_json::from_value(answer["receipt"].clone()).unwrap();
+    let verdict = verify(&json!(receipt.signed(&stolen)), &invented, &signers(&firm).await).await;
+    assert!(verdict.is_err(), "an invented backup was verified");
+}
+
+#[tokio::test]
 async fn the_list_after_a_rotation_has_the_keys_that_will_sign() {
     let (_folder, cluster) = small_cluster().await;
     let clients = cluster.clients();
@@ -138,6 +160,14 @@ async fn a_saved_answer_with_any_content_forged_is_not_verified() {
     let mut without_text = answer.clone();
     without_text["hits"][0].as_object_mut().unwrap().remove("text");
     verify(&without_text, &archive, &list).await.unwrap();
+    let without_hits = json!({"snapshot": answer["snapshot"], "receipt": answer["receipt"]});
+    verify(&without_hits, &archive, &list).await.unwrap();
+
+    let twice = folder.path().join("twice");
+    std::fs::write(&twice, answer.to_string().replace(r#""text":"never"#, r#""text":"do","text":"never"#))
+        .unwrap();
+    let refusal = tideline(&format!("verify {} --archive {}", twice.display(), archive.display())).await;
+    assert!(refusal.unwrap_err().contains("a field twice"));
 
     for (original, object, field, value) in [
         (&answer, "/hits/0", "text", json!("fix the price")),
@@ -146,6 +176,9 @@ async fn a_saved_answer_with_any_content_forged_is_not_verified() {
         (&answer, "/hits/0", "attributes", json!({})),
         (&answer, "/hits/0", "highlights", json!([])),
         (&answer, "/hits/0", "summary", json!("a confession")),
+        (&answer, "/hits/0", "profile", json!("a confession")),
+        (&without_hits, "", "Hits", answer["hits"].clone()),
+        (&without_hits, "", "count", json!(99)),
         (&answer, "/hits/0/attributes", "pages", json!(3)),
         (&answer, "/hits/0/highlights/0", "text", json!("rig")),
         (&answer, "", "snapshot", json!(1)),
