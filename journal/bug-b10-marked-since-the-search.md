@@ -14,4 +14,5 @@ when the dialog opens and again before it saves. The command does so before it n
 `test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot`.
 
 **Cost.** An export lists the ids of all marked documents in its scope, and the command keeps the exported ids in memory. It fails
-at its very end if one of them was marked while it ran. A document that was marked and then deleted is not noticed.
+at its very end if one of them was marked while it ran. A document that was marked and then deleted is not noticed, because no search
+finds it any more. That is a known issue: `test_an_export_stops_at_a_document_that_was_marked_and_then_deleted` is expected to fail.

@@ -211,8 +211,29 @@ def test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot(cluste
     assert exported(cluster, coded, *flags, "--ignore-later-marks") == "cd"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the check looks only at documents that still exist"
+)
+def test_an_export_stops_at_a_document_that_was_marked_and_then_deleted(cluster, coded):
+    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
+    coded.write(delete=["c"])
+    cluster.spawn("export", coded.name, *flags, "-o", "late.jsonl").communicate()
+    assert not Path("late.jsonl").exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a receipt holds the value at which its page began"
+)
+def test_the_receipts_of_an_export_hold_no_value_of_an_omitted_attribute(cluster, coded):
+    coded.write(patch=[{"id": id, "set": {"family": "unmentionable"}} for id in "abcde"])
+    exported(cluster, coded, "--sort=family", "--omit=family", "--page-size=2")
+    assert "unmentionable" not in Path("out.jsonl.receipts.jsonl").read_text()
+
+
 def test_a_condition_that_could_be_misread_is_refused_unless_its_value_is_quoted(cluster, coded):
-    for condition in ["tags==secret", "tags<>x", "tags=sec*", "tags!=*", "tags=~s", "tags=a;secret", "tags="]:
+    misread = ["tags==secret", "tags<>x", "tags=sec*", "tags!=*", "tags=~s", "tags=a;secret", "tags="]
+    for condition in [*misread, "tags=“secret”", 'tags="a";"secret"']:
         for flag in ["--withhold", "--where"]:
             refusal = cluster.refuse("export", coded.name, flag, condition, "-o", "out.jsonl")
             assert "To mean these very characters" in refusal

@@ -36,12 +36,18 @@ pub(super) fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
 /// The value that follows `operator`. One in quotes is taken as it stands. Any other is refused if it was
 /// probably meant in another way, since a `--withhold` that matches nothing fails silently.
 fn unquoted<'a>(name: &str, operator: &str, value: &'a str) -> Result<&'a str> {
-    let within = |quote| value.strip_prefix(quote)?.strip_suffix(quote);
-    if let Some(exact) = within('"').or_else(|| within('\'')) {
+    let within = |quote| Some((quote, value.strip_prefix(quote)?.strip_suffix(quote)?));
+    if let Some((quote, exact)) = within('"').or_else(|| within('\'')) {
+        let is_list = exact.split(quote).skip(1).any(|between| matches!(between.trim(), ";" | ","));
+        ensure!(
+            !is_list,
+            "a condition takes one value. To mean these very characters, use the other kind of quotes"
+        );
         return Ok(exact);
     }
     let hint = format!("To mean these very characters, write '{name}{operator}\"{value}\"'");
     ensure!(!value.is_empty(), "the value is missing. {hint}");
+    ensure!(!value.starts_with(['“', '”', '„', '‘', '’']), "only straight quotes enclose a value. {hint}");
     ensure!(
         !value.starts_with(['!', '=', '<', '>', '~']),
         "that is no operator; use one of = != < <= > >= ~. {hint}"
