@@ -17,6 +17,10 @@ At first only the last version was judged, and a second reader got round that. A
 The key then wrote a document of that id itself, and read the privileged text at the old snapshot. A redaction did the same for
 a document that had been imported twice.
 
+The same reader found the whole hole open again after a restore. The log knows no ids of a restore's batches, so until it had trimmed
+them it said that nothing had changed, and no shard was asked. Such a batch now counts as having changed everything. That alters no
+commit's outcome, since a collection is closed until its restore ends, and so every check is newer than its batches.
+
 **Tests.** `crates/bin/tideline/tests/program/access/old_snapshots.rs`, and `crates/engine/index/tests/shard/hidden.rs`,
 which compares the shards' part with a walk through every write.
 

@@ -159,7 +159,8 @@ impl ShardState {
     /// Whether a write after `since` may have changed one of the documents `ids`. If `attributes` is given,
     /// patches that touch none of them are ignored.
     ///
-    /// Nothing is known about writes that have been trimmed, so they count as having changed everything.
+    /// Nothing is known about writes that have been trimmed, so they count as having changed everything. So does
+    /// a batch of a restore, which names no ids.
     pub fn may_have_changed(
         &self,
         ids: IdBits,
@@ -170,8 +171,9 @@ impl ShardState {
             Some((patched, attributes)) => attributes.iter().any(|name| patched.may_hold(name)),
             None => true,
         };
+        let overlaps = |pending: &PendingWrite| pending.ids.overlaps(ids) || pending.ids == IdBits::default();
         self.trimmed.number > since
-            || self.pending_after(since).any(|pending| pending.ids.overlaps(ids) && matters(pending))
+            || self.pending_after(since).any(|pending| overlaps(pending) && matters(pending))
     }
 
     /// Whether a write after `since` may have purged one of the documents `ids`.

@@ -164,7 +164,7 @@ async fn write_memos(secure: &SecureCluster, collection: &str) {
         .await;
 }
 
-async fn run_as_root(secure: &SecureCluster, arguments: &[&str]) -> String {
+pub(super) async fn run_as_root(secure: &SecureCluster, arguments: &[&str]) -> String {
     let mut command = tokio::process::Command::new(PROGRAM);
     command.args(arguments).current_dir(secure.folder.path());
     command.env("TIDELINE_KEY", &secure.root).env("TIDELINE_CA", "authority.pem");

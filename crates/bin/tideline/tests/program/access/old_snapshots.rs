@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use super::access_filter::run_as_root;
 use super::{SEARCH, SecureCluster, WRITE, document};
 
 const REVIEW: &str = "/v1/collections/review";
@@ -104,6 +105,20 @@ async fn a_snapshot_is_refused_only_after_changes_that_hide_one_of_its_documents
         }
         assert_eq!(review.status_at(&review.key, snapshot).await, status, "{changes:?}");
     }
+}
+
+#[tokio::test]
+async fn a_snapshot_stays_refused_after_a_restore() {
+    let review = Review::start(1).await;
+    let Review { secure, key } = &review;
+    let snapshot = review.write(json!({"upsert": [document("a", "m1")]})).await;
+    let marked = review.write(marking("a", true)).await;
+    review.write(json!({"upsert": [document("b", "m1")]})).await;
+    let url = &secure.cluster.nodes()[0].url;
+    run_as_root(secure, &["backup", "review", "--archive", "archive", "--url", url]).await;
+    secure.ok(&secure.root, &format!("DELETE {REVIEW}"), json!({})).await;
+    run_as_root(secure, &["restore", "review", "--archive", "archive", "--url", url]).await;
+    assert_eq!((review.status_at(key, snapshot).await, review.status_at(key, marked).await), (403, 200));
 }
 
 #[tokio::test]
