@@ -56,6 +56,7 @@ async fn start() -> LiveNode {
         me: NodeSpec { id: ME, ..NodeSpec::default() },
         seeds: [(ME, String::new())].into(),
         voters: 1,
+        peers: Default::default(),
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings::default(),

@@ -73,6 +73,7 @@ impl Machine {
             me: self.spec.clone(),
             voters: seeds.len(),
             seeds,
+            peers: Default::default(),
             bootstrap_disk: Arc::new(self.bootstrap_disk.clone()),
             engine: (self.engine)(),
             settings,

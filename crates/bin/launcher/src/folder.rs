@@ -5,6 +5,7 @@
 //! last-node                        the highest number given to a node, which is never given again
 //! root.key, monitor.key            API keys, of which nodes have only the hashes
 //! n1/node.toml                     one folder a node, which can be copied to its machine
+//! n1/peers.toml                    some nodes that are not seeds, if there are any
 //! n1/authority.pem, node.pem, node.key, https.pem, https.key
 //! n1/marks/, n1/data/, n1/audit/   made by the node itself
 //! ```
@@ -23,6 +24,7 @@ use tideline_model::NodeId;
 use tideline_transport::tls::Authority;
 
 use crate::node_file::read;
+use crate::peers::{PEERS_FILE, peers_text};
 use crate::{Access, Member, NodeFile, Seed};
 
 const HTTPS_CERTIFICATE: &str = "https.pem";
@@ -79,6 +81,7 @@ impl ClusterFolder {
         for site in sites {
             folder.write_node(seeds.clone(), access.clone(), site)?;
         }
+        folder.nodes.iter().try_for_each(|file| folder.write_peers(file))?;
         replace(&folder.path.join("authority.pem"), &folder.authority.certificate, ANYONE_READS)?;
         // This file is written last, because its presence marks the folder as complete.
         replace(&folder.path.join("authority.key"), &folder.authority.key, OWNER_ONLY)?;
@@ -107,7 +110,18 @@ impl ClusterFolder {
     pub fn add(&mut self, site: &Site) -> Result<usize> {
         let NodeFile { seeds, access, .. } = self.nodes[0].clone();
         self.write_node(seeds, Access { audit: None, ..access }, site)?;
+        let is_seed = |file: &&NodeFile| file.seeds.iter().any(|seed| seed.id == file.node.id);
+        self.nodes
+            .iter()
+            .filter(is_seed)
+            .chain(self.nodes.last())
+            .try_for_each(|file| self.write_peers(file))?;
         Ok(self.nodes.len() - 1)
+    }
+
+    fn write_peers(&self, file: &NodeFile) -> Result<()> {
+        let path = self.path.join(&file.node.name).join(PEERS_FILE);
+        peers_text(file, &self.nodes)?.map_or(Ok(()), |text| replace(&path, &text, ANYONE_READS))
     }
 
     pub fn path(&self) -> &Path {

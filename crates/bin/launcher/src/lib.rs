@@ -6,6 +6,7 @@ mod embeddings;
 mod folder;
 mod local;
 mod node_file;
+mod peers;
 mod ports;
 
 pub use access::Access;
@@ -13,3 +14,4 @@ pub use embeddings::EmbeddingSettings;
 pub use folder::{ClusterFolder, Security, Site, sync_name, write_new_secret};
 pub use local::{ClusterListing, LocalCluster, LocalNode, raise_open_file_limit};
 pub use node_file::{Member, NodeFile, Seed};
+pub use peers::read_peers;

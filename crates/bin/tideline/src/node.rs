@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
-use tideline_launcher::{Access, Member, NodeFile};
+use tideline_launcher::{Access, Member, NodeFile, read_peers};
 use tideline_node::{Config, Node};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
@@ -58,6 +58,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
         me: NodeSpec { id, name: name.clone(), address: peer_address, url, machine, zone },
         voters: file.seeds.len().max(SAFE_VOTERS),
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
+        peers: read_peers(home)?.into_iter().map(|peer| (peer.id, peer.peer_address)).collect(),
         bootstrap_disk: Arc::new(bootstrap_disk),
         engine: Engine::new(tuning.threads()),
         settings: tuning.settings(),

@@ -45,6 +45,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
         let config = Config {
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
             seeds: [(id, String::new())].into(),
+            peers: Default::default(),
             voters: 1,
             bootstrap_disk: env.disk.clone(),
             engine: Engine::new(tuning.threads()),

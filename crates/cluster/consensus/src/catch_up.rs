@@ -28,6 +28,9 @@ const KEPT_FOR: Duration = Duration::from_secs(40);
 /// Applies an update from `source`. If that was only the first page, this waits up to `limit` for the rest.
 /// Returns whether this node has reached the position that `source` had.
 pub async fn accept(context: &Context, source: NodeId, update: LogUpdate, limit: Duration) -> bool {
+    if !context.tail.is_relevant(source, &update) {
+        return false;
+    }
     let Some(head) = context.tail.accept(update) else { return true };
     context.catch_up_target.send_replace(Some((source, head)));
     let mut changes = context.tail.changes();

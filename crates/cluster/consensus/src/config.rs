@@ -15,11 +15,14 @@ pub struct Config {
     /// The founding voters and their addresses, which must be the same on every node. Once the cluster is
     /// founded, they are merely the nodes that a starting node asks first.
     pub seeds: BTreeMap<NodeId, String>,
+    /// Some nodes that are not seeds, and their addresses. Through them a node without marks finds its cluster
+    /// when the seeds are gone, and a seed without marks learns that the cluster has been founded.
+    pub peers: BTreeMap<NodeId, String>,
     /// How many voters the cluster should grow to: 3 or 5, or 1 if its only voter must stay alone.
     /// See [`tideline_state::plan_voters`].
     pub voters: usize,
-    /// Holds the bootstrap state, which says that the cluster has been founded and when its voters last
-    /// changed. With more than one voter it must survive the loss of the data folder. A lone node may pass
+    /// Holds the node's marks, which say that the cluster has been founded, who votes, and how far the log has
+    /// got. With more than one voter it must survive the loss of the data folder. A lone node may pass
     /// its data disk.
     pub bootstrap_disk: Arc<dyn Disk>,
     pub settings: Settings,

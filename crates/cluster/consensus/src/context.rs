@@ -16,6 +16,7 @@ use crate::Config;
 use crate::export::StateExport;
 use crate::liveness::Liveness;
 use crate::message::LogRequest;
+use crate::store::marks::Objection;
 use crate::tail::LogTail;
 use crate::types::Membership;
 
@@ -43,8 +44,8 @@ pub struct Context {
 
 impl Context {
     pub fn new(env: Env, network: Arc<dyn Network>, config: Config) -> Self {
-        for (&seed, address) in &config.seeds {
-            network.introduce(seed, address);
+        for (&node, address) in config.peers.iter().chain(&config.seeds) {
+            network.introduce(node, address);
         }
         let router = Arc::new(Router::new(env.clone(), network, config.settings.direct_nodes));
         let tail = Arc::new(LogTail::new(router.clone(), &config.settings));
@@ -66,6 +67,25 @@ impl Context {
 
     pub fn contacts(&self) -> BTreeSet<NodeId> {
         self.contacts.lock().clone()
+    }
+
+    /// The nodes that this one can find before it has a cluster state, apart from its contacts.
+    pub fn bystanders(&self) -> BTreeSet<NodeId> {
+        let marked = self.tail.witness.before.get().into_iter().flat_map(|mark| mark.addresses.keys());
+        let contacts = self.contacts();
+        let known = marked.chain(self.config.peers.keys()).copied();
+        known.filter(|node| *node != self.me && !contacts.contains(node)).collect()
+    }
+
+    /// Says what this node is waiting for, if it must serve nothing until an operator steps in.
+    pub fn impasse(&self) -> Option<String> {
+        let objected = |Objection { node, .. }| {
+            format!(
+                "an operator: node {node} has seen changes that the log has lost, as when voters come back on \
+                 old disks. To go on without them, force a recovery: see \"A log that has gone back\" in the runbook"
+            )
+        };
+        self.tail.witness.misplaced.get().cloned().or_else(|| self.tail.objection().map(objected))
     }
 
     /// Adds the members of a Raft configuration to the contacts, and tells the network their addresses.

@@ -34,24 +34,28 @@ struct Controller<'a> {
     settled: Option<(Snapshot, BTreeMap<NodeId, Health>)>,
 }
 
-pub async fn run(context: &Context, raft: &Raft, store: &Store) {
+/// `opening` gives the command that must come before any other, if there is one.
+pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn() -> Option<Command>) {
     let mut controller = Controller { context, raft, ticked: (0, Instant::now()), settled: None };
     loop {
         sleep(ROUND).await;
         if let Some(announcement) =
             context.liveness.recent_announcement(ROUND).filter(|_| store.failure().is_none())
+            && context.impasse().is_none()
         {
-            controller.round(&announcement).await;
+            controller.round(&announcement, opening()).await;
         }
     }
 }
 
 impl Controller<'_> {
-    async fn round(&mut self, announcement: &Announcement) {
+    async fn round(&mut self, announcement: &Announcement, opening: Option<Command>) {
         let cluster_state = self.context.tail.cluster_state();
         let tick = self.tick(&cluster_state);
         let moves = self.moves(&cluster_state, announcement);
-        for command in tick.into_iter().chain(moves) {
+        // The first reign names the cluster, so it doesn't wait for another command.
+        let is_needed = tick.is_some() || !moves.is_empty() || cluster_state.cluster_id().is_none();
+        for command in opening.filter(|_| is_needed).into_iter().chain(tick).chain(moves) {
             tracing::info!(?command, "upkeep");
             if let Err(error) = self.raft.client_write(Proposal(Arc::new(command))).await {
                 self.report(error);

@@ -150,6 +150,9 @@ impl Follower {
         others.rotate_left(offset);
         others.sort_by_key(|&node| (Some(node) == leader, liveness.is_suspect(node)));
         sources.extend(others);
+        if leader.is_none() {
+            sources.extend(self.context.bystanders());
+        }
         sources.retain(|source| source != me);
         if let Some((_, rest)) = sources.split_first_mut() {
             rest.sort_by_key(|&node| Some(node) != self.last_source);
@@ -186,10 +189,17 @@ impl Follower {
             return false;
         };
         let had_commands = !update.is_empty();
+        // A starting node takes no cluster state while there is no leader. A forced recovery may yet abandon
+        // that state, and the node would then have to start again.
+        if tail.position() == Snapshot(0) && announcement.is_none() && liveness.announcement().is_none() {
+            sleep(POLL_PAUSE).await;
+            return true;
+        }
         // An announcement is accepted only together with the cluster state that it was issued with.
         let has_caught_up = catch_up::accept(&self.context, source, update, LONG_POLL_HOLD).await;
         if let Some(announcement) = announcement.filter(|_| has_caught_up) {
             self.context.learn_members(&announcement.membership);
+            announcement.objection.inspect(|&objection| tail.witness.hear_of(objection));
             liveness.accept_announcement(announcement);
             self.last_source = Some(source);
         }

@@ -219,8 +219,10 @@ impl Log {
             _ if route == leader => self.send(route, LogRequest::Lead { request, position }, limit).await?,
             _ => self.send(route, LogRequest::Relay { request, position }, limit).await?,
         };
+        let head = update.head();
         let has_caught_up = catch_up::accept(&self.context, route, update, limit).await;
-        if has_caught_up { Ok(outcome) } else { Err(LeaderError::Unsure) }
+        let is_sound = has_caught_up && self.context.tail.check_confirmed(head, position);
+        if is_sound { Ok(outcome) } else { Err(LeaderError::Unsure) }
     }
 
     async fn send(&self, to: NodeId, request: LogRequest, limit: Duration) -> LeaderReply {
@@ -247,11 +249,17 @@ impl Log {
     }
 
     /// Fails with `corrupt_data` if the only voter has lost its log. Waiting can't mend that, so it must not
-    /// be reported as a quorum that may come back.
+    /// be reported as a quorum that may come back. Fails with `no_quorum` if only an operator can help.
     fn require_a_log(&self) -> Result<()> {
+        if self.context.impasse().is_some() {
+            return Err(self.no_quorum());
+        }
         if self.voter.get().is_some_and(|voter| voter.has_lost_the_only_log()) {
             let name = &self.context.config.me.name;
-            return Err(Error::corrupt(format!("the log of {name}, the only voter, is damaged or missing")));
+            return Err(Error::corrupt(format!(
+                "the log of {name}, the only voter, is damaged or missing, or has lost its end: \
+                 see \"A log that has gone back\" in the runbook"
+            )));
         }
         Ok(())
     }

@@ -9,6 +9,7 @@
 //!   polls.
 //! - `liveness` is what a node knows about who leads and who is alive. That travels through the same tree.
 //! - `leader_requests` and `routes` take commits and reads to the leader.
+//! - `witness` is what every node remembers of the log, so that it notices if the log goes back.
 //! - `controller` is the leader's loop that moves votes and replicas off failed nodes.
 //!
 //! `docs/explanation/safety/voters.md` argues why no committed command is lost.
@@ -33,8 +34,10 @@ mod tree;
 mod types;
 mod version;
 mod voter;
+mod witness;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,6 +59,7 @@ use voter::Voter;
 
 /// No request is worked on for longer than this, so that requests whose senders have given up can't pile up.
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
+const JOIN_RETRY: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// One node's access to the replicated log.
@@ -96,8 +100,7 @@ impl Log {
         tokio::spawn(log.clone().keep_reading(waiting));
         tokio::spawn(log.clone().join());
         tokio::spawn(log.clone().keep_connecting());
-        tokio::spawn(catch_up::keep_catching_up(context.clone()));
-        tokio::spawn(follow::keep_following(context));
+        tokio::spawn(catch_up::keep_catching_up(context));
         log
     }
 
@@ -202,6 +205,14 @@ impl Log {
                     self.context.learn_members(&membership);
                     Some(encode(&()))
                 }
+                LogRequest::Object(cluster, objection) => {
+                    self.voter.get()?.hear_objection(cluster, objection);
+                    Some(encode(&()))
+                }
+                LogRequest::Claim => {
+                    self.voter.get()?.hear_claim(from);
+                    Some(encode(&()))
+                }
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
             }
@@ -212,24 +223,40 @@ impl Log {
     /// Carries out a request if this node is the leader, and adds the commands that the asker lacks after
     /// `position`.
     async fn serve(&self, request: LeaderRequest, position: Snapshot) -> LeaderReply {
+        if self.context.impasse().is_some() {
+            return Err(LeaderError::Refused(self.no_quorum()));
+        }
         let outcome = self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request).await?;
         Ok((outcome, self.context.tail.update_from(position)))
     }
 
     fn waiting_for(&self) -> Option<String> {
+        let witness = &self.context.tail.witness;
+        if let Some(impasse) = self.context.impasse() {
+            return Some(impasse);
+        }
         let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
         let Some(announcement) = self.context.liveness.recent_announcement(CUT_OFF_AFTER) else {
             // If this node's own disk is holding the recovery up, say so. The recovery itself would blame the
             // other voters.
             let recovering = voter.recovering().map(|reason| voter.obstacle().unwrap_or(reason));
-            return Some(recovering.unwrap_or_else(|| "a leader of the log".into()));
+            let reason = recovering.unwrap_or_else(|| "a leader of the log".into());
+            return Some(match *witness.stranger.lock() {
+                Some(node) => {
+                    format!("{reason}; node {node} belongs to another cluster than this node's disk")
+                }
+                None => reason,
+            });
         };
         if announcement.membership.voter_ids().any(|id| id == self.context.me)
             && let Some(obstacle) = voter.obstacle()
         {
             return Some(obstacle);
         }
-        (!self.has_joined()).then(|| "its place in the cluster, which a removed node never regains".into())
+        if !self.has_joined() {
+            return Some("its place in the cluster, which a removed node never regains".into());
+        }
+        (!witness.has_marked.load(SeqCst)).then(|| "its marks to be written".into())
     }
 
     fn has_joined(&self) -> bool {
@@ -239,6 +266,10 @@ impl Log {
     /// Adds this node to the cluster state, or updates its description there.
     async fn join(self: Arc<Self>) {
         _ = self.context.liveness.announcement.subscribe().wait_for(Option::is_some).await;
+        // A read compares the log with this node's mark, which must come before the node adds anything to it.
+        while self.read_index().await.is_err() {
+            sleep(JOIN_RETRY).await;
+        }
         let command = Command::AddNodes(vec![self.context.config.me.clone()]);
         while !self.has_joined()
             && let Err(error) = self.commit(command.clone()).await
@@ -272,7 +303,13 @@ impl Log {
             }
             sleep(store::DISK_RETRY).await;
         };
+        if let Some(reason) = self.context.tail.witness.misplaced.get() {
+            return tracing::error!("waiting for {reason}");
+        }
+        tokio::spawn(follow::keep_following(self.context.clone()));
         tokio::spawn(voter.clone().keep_introducing());
+        tokio::spawn(voter.clone().keep_marking());
+        tokio::spawn(voter.clone().keep_objecting());
         self.voter.get_or_init(|| voter).clone().run().await
     }
 }

@@ -16,6 +16,7 @@ use tideline_state::Health;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::store::marks::Objection;
 use crate::types::Membership;
 
 /// How often the leader issues an announcement.
@@ -46,6 +47,8 @@ pub struct Announcement {
     pub membership: Arc<Membership>,
     /// The nodes that are silent or dead.
     pub missing: BTreeMap<NodeId, Health>,
+    #[serde(default)]
+    pub objection: Option<Objection>,
 }
 
 impl Announcement {

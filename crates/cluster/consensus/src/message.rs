@@ -10,10 +10,11 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, NodeId, Snapshot};
 use tideline_routing::ForwardedCall;
-use tideline_state::{Command, Outcome};
+use tideline_state::{ClusterId, Command, Outcome};
 
 use crate::liveness::{Announcement, Edition};
 use crate::recovery::{RecoveryRequest, VoterReport};
+use crate::store::marks::Objection;
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
 
@@ -49,6 +50,10 @@ pub enum LogRequest {
     Forward(ForwardedCall),
     /// Asks for more than a `Pull` may bring. The reply is a [`CatchUpReply`].
     CatchUp(CatchUpRequest),
+    /// Tells a voter of this cluster that the log has gone back. The reply is `()`.
+    Object(Option<ClusterId>, Objection),
+    /// Tells a node of another cluster that the sender knows it as one of its own voters. The reply is `()`.
+    Claim,
 }
 
 /// A child's poll of its parent in the tree of followers.
@@ -117,6 +122,8 @@ pub struct RecoveryReply {
     pub report: VoterReport,
     /// It gives the recovering node the addresses of the voters.
     pub membership: Membership,
+    #[serde(default)]
+    pub cluster: Option<ClusterId>,
 }
 
 /// What voters ask of each other: Raft's own messages, and a few that replace a late leader sooner.

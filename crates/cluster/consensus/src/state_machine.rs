@@ -9,11 +9,13 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use tideline_model::Snapshot;
 use tideline_runtime::Env;
 
+use crate::recovery::Tip;
 use crate::store::Store;
 use crate::store::raft_snapshot::{self, Contents};
-use crate::tail::LogTail;
+use crate::tail::{AppliedCommand, LogTail};
 use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
 
 /// A day's idempotency keys make a Raft snapshot large. So the next snapshot is put off until it writes no
@@ -49,6 +51,17 @@ impl StateMachine {
 
     pub fn key_bytes(&self) -> u64 {
         self.state.contents.keys.rough_bytes()
+    }
+
+    /// Publishes the cluster state, unless it is from before a forced recovery that this node has heard of.
+    /// Only an entry of the new lineage shows that the entries before it were not abandoned.
+    fn publish(&self, after: Snapshot, commands: Vec<AppliedCommand>) {
+        let applied = self.state.meta.last_log_id.map(Tip::from);
+        let lineage = applied.map(Tip::lineage).unwrap_or_default();
+        if lineage >= self.store.lineage() {
+            self.tail.publish(lineage, &self.state.contents.cluster_state, after, commands);
+            self.tail.note_committed(lineage, applied);
+        }
     }
 
     fn is_snapshot_due(&self) -> bool {
@@ -96,7 +109,7 @@ impl RaftStateMachine<Types> for StateMachine {
         }
         // The new state is published before anyone is answered, so that whoever learns an outcome can also
         // see its effect.
-        self.tail.publish(self.store.lineage(), cluster_state, after, effective);
+        self.publish(after, effective);
         replies.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
         Ok(())
     }
@@ -114,8 +127,7 @@ impl RaftStateMachine<Types> for StateMachine {
         let contents = self.env.blocking(move || raft_snapshot::read_contents(&file)).await?;
         self.state = State { meta: meta.clone(), contents };
         self.store.save_snapshot(&snapshot).await;
-        let cluster_state = &self.state.contents.cluster_state;
-        self.tail.publish(self.store.lineage(), cluster_state, cluster_state.position(), Vec::new());
+        self.publish(self.state.contents.cluster_state.position(), Vec::new());
         Ok(())
     }
 

@@ -1,39 +1,65 @@
 //! This node's newest cluster state, and the last commands that led to it, which are kept for nodes that are behind.
 //!
 //! Only committed commands ever get here. So it doesn't matter which source brings one first: Raft itself,
-//! the node that this one follows, or the leader's reply to a request.
+//! the node that this one follows, or the leader's reply to a request. If two sources disagree, the log has gone
+//! back, and the node objects.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tideline_model::{Lineage, Snapshot};
+use tideline_model::{Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
-use tideline_state::{ClusterState, Command};
+use tideline_state::{ClusterId, ClusterState, Command, Moment};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Settings;
+use crate::recovery::Tip;
+use crate::store::marks::Objection;
+use crate::witness::Witness;
 
 /// A command that took effect, and its position.
 pub type AppliedCommand = (Snapshot, Arc<Command>);
 
 /// A page of the commands that follow some position. If the receiver is still behind `head` afterwards,
 /// `catch_up` fetches the rest.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct LogUpdate {
     lineage: Lineage,
     #[serde(rename = "effects")]
     commands: Vec<AppliedCommand>,
     /// The position of the sender's cluster state.
     head: Snapshot,
+    #[serde(default)]
+    cluster: Option<ClusterId>,
+    /// The moment of the sender's history from which `commands` go on.
+    #[serde(default)]
+    from: Option<Moment>,
+    /// The last entry of Raft's log that the sender knows to be committed.
+    #[serde(default)]
+    committed: Option<Tip>,
 }
 
 impl LogUpdate {
     pub fn is_empty(&self) -> bool {
         self.commands.is_empty()
+    }
+
+    pub fn head(&self) -> Snapshot {
+        self.head
+    }
+
+    /// The last moment of the sender's history, up to `position`, that this update shows.
+    fn moment_by(&self, position: Snapshot) -> Option<Moment> {
+        let known = self.commands.iter().take_while(|(at, _)| *at <= position);
+        Some(known.fold(self.from?, |before, (at, command)| match **command {
+            Command::BeginReign(reign) => Moment { position: *at, reign: Some(reign) },
+            _ => Moment { position: *at, ..before },
+        }))
     }
 }
 
@@ -45,6 +71,7 @@ pub struct LogTail {
     /// It changes only while `recent` is locked, so that the two always agree.
     cluster_state: watch::Sender<Arc<ClusterState>>,
     recent: Mutex<Recent>,
+    pub witness: Witness,
 }
 
 /// The commands that are kept for other nodes.
@@ -60,12 +87,15 @@ struct Recent {
     /// not their number.
     kept_until: Option<Instant>,
     grown_at: Option<Instant>,
+    committed: Option<Tip>,
 }
 
 impl Recent {
     /// Whether an update of this lineage continues what the node has. One of an earlier lineage is ignored,
     /// and one of a later lineage stops the process.
-    fn accepts(&self, lineage: Lineage) -> bool {
+    fn accepts(&mut self, lineage: Lineage) -> bool {
+        // A forced log may have no command at all. The first lineage is also what an empty tail reports.
+        self.lineage = self.lineage.or(Some(lineage).filter(|&lineage| lineage > Lineage(0)));
         let Some(own) = self.lineage else { return true };
         // After a forced recovery, this node's replicas may hold writes that the log has lost. Only the
         // checks of a restart find those.
@@ -101,6 +131,7 @@ impl LogTail {
             settings: settings.clone(),
             cluster_state: watch::Sender::default(),
             recent: Mutex::default(),
+            witness: Witness::default(),
         }
     }
 
@@ -114,6 +145,70 @@ impl LogTail {
 
     pub fn lineage(&self) -> Lineage {
         self.recent.lock().lineage.unwrap_or_default()
+    }
+
+    /// The cluster to which this node belongs, if it knows.
+    pub fn cluster_id(&self) -> Option<ClusterId> {
+        let marked = self.witness.before.get().and_then(|mark| mark.identity.cluster);
+        marked.or_else(|| self.cluster_state.borrow().cluster_id())
+    }
+
+    pub fn is_foreign(&self, cluster: Option<ClusterId>) -> bool {
+        self.cluster_id().zip(cluster).is_some_and(|(own, other)| own != other)
+    }
+
+    /// The objection that keeps this node from serving, if there is one.
+    pub fn objection(&self) -> Option<Objection> {
+        let objection = *self.witness.objection.borrow();
+        objection.filter(|objection| objection.lineage >= self.lineage())
+    }
+
+    fn object(&self, lineage: Lineage) {
+        self.witness.hear_of(Objection { lineage, node: self.router.network().me() });
+    }
+
+    /// The last entry of Raft's log that this node has ever known to be committed.
+    pub fn committed(&self) -> Option<Tip> {
+        self.recent.lock().committed.max(self.witness.before.get().and_then(|mark| mark.committed))
+    }
+
+    pub fn note_committed(&self, lineage: Lineage, tip: Option<Tip>) {
+        let mut recent = self.recent.lock();
+        if recent.lineage == Some(lineage) {
+            recent.committed = recent.committed.max(tip);
+        }
+    }
+
+    /// Checks the `head` of a leader that a majority confirmed after this tail had reached `position`. Such a
+    /// leader has every committed command. So if it lacks one that this node has seen, the node objects.
+    ///
+    /// The tail must have caught up with the leader. Returns whether its cluster state may be used.
+    pub fn check_confirmed(&self, head: Snapshot, position: Snapshot) -> bool {
+        let Some(before) = self.witness.before.get() else { return false };
+        let (lineage, cluster_state) = self.whole();
+        let lacks_mark = head < before.moment.position || cluster_state.contradicts(before.moment);
+        if head < position || lineage == before.lineage && lacks_mark {
+            self.object(lineage);
+        }
+        let is_usable = self.objection().is_none()
+            && lineage >= before.lineage
+            && !self.is_foreign(cluster_state.cluster_id());
+        self.witness.is_reassured.fetch_or(is_usable, SeqCst);
+        is_usable
+    }
+
+    /// Whether the update is of this node's cluster, and of no lineage that has been abandoned. `source` is
+    /// remembered if it is of another cluster.
+    pub fn is_relevant(&self, source: NodeId, update: &LogUpdate) -> bool {
+        if self.is_foreign(update.cluster) {
+            *self.witness.stranger.lock() = Some(source);
+        }
+        self.accepts(&mut self.recent.lock(), update.cluster, update.lineage)
+    }
+
+    fn accepts(&self, recent: &mut Recent, cluster: Option<ClusterId>, lineage: Lineage) -> bool {
+        let is_abandoned = self.witness.before.get().is_some_and(|mark| lineage < mark.lineage);
+        !self.is_foreign(cluster) && !is_abandoned && recent.accepts(lineage)
     }
 
     /// Whether the cluster state has changed within the last `time`.
@@ -130,7 +225,20 @@ impl LogTail {
     pub fn update_from(&self, position: Snapshot) -> LogUpdate {
         let recent = self.recent.lock();
         let commands = recent.commands_after(position, self.settings.tail_page_bytes).unwrap_or_default();
-        LogUpdate { lineage: recent.lineage.unwrap_or_default(), commands, head: self.position() }
+        self.update(&recent, position, commands)
+    }
+
+    fn update(&self, recent: &Recent, position: Snapshot, commands: Vec<AppliedCommand>) -> LogUpdate {
+        let cluster_state = self.cluster_state.borrow();
+        let head = cluster_state.position();
+        LogUpdate {
+            lineage: recent.lineage.unwrap_or_default(),
+            commands,
+            head,
+            cluster: cluster_state.cluster_id(),
+            from: cluster_state.moment_at(position.min(head)),
+            committed: recent.committed,
+        }
     }
 
     /// Returns a larger update, which includes the next command whatever its size. Returns `None` if that
@@ -140,7 +248,7 @@ impl LogTail {
         let next = recent.commands.get(recent.commands.partition_point(|(at, _)| *at <= position));
         let max_bytes = self.settings.chunk_bytes.max(next.map_or(0, |next| next.1.rough_bytes()));
         let commands = recent.commands_after(position, max_bytes)?;
-        Some(LogUpdate { lineage: recent.lineage.unwrap_or_default(), commands, head: self.position() })
+        Some(self.update(&recent, position, commands))
     }
 
     pub fn whole(&self) -> (Lineage, Arc<ClusterState>) {
@@ -158,11 +266,16 @@ impl LogTail {
 
     /// Applies an update from another node, which must have been requested from a position that this tail has
     /// had. Returns the sender's position if this tail is still behind it.
-    pub fn accept(&self, LogUpdate { lineage, mut commands, head }: LogUpdate) -> Option<Snapshot> {
+    pub fn accept(&self, update: LogUpdate) -> Option<Snapshot> {
         let before = self.cluster_state();
-        if !self.recent.lock().accepts(lineage) {
+        if !self.accepts(&mut self.recent.lock(), update.cluster, update.lineage) {
             return None;
         }
+        if update.moment_by(before.position()).is_some_and(|moment| before.contradicts(moment)) {
+            self.object(update.lineage);
+            return None;
+        }
+        let LogUpdate { lineage, mut commands, head, committed, .. } = update;
         commands.retain(|(at, _)| *at > before.position());
         if !commands.is_empty() {
             let mut cluster_state = ClusterState::clone(&before);
@@ -175,6 +288,7 @@ impl LogTail {
             }
             self.publish(lineage, &cluster_state, before.position(), commands);
         }
+        self.note_committed(lineage, committed);
         Some(head).filter(|&head| self.position() < head)
     }
 
@@ -197,7 +311,13 @@ impl LogTail {
         );
         let mut recent = self.recent.lock();
         let before = self.cluster_state();
-        if !recent.accepts(lineage) || cluster_state.position() <= before.position() {
+        if !self.accepts(&mut recent, cluster_state.cluster_id(), lineage) {
+            return;
+        }
+        if cluster_state.contradicts(before.moment()) || before.contradicts(cluster_state.moment()) {
+            return self.object(lineage);
+        }
+        if cluster_state.position() <= before.position() {
             return;
         }
         // This comes first, so that no older peer is sent a command that it can't decode.
@@ -254,7 +374,7 @@ mod tests {
     fn ticks(lineage: u32, positions: RangeInclusive<u64>) -> LogUpdate {
         let head = Snapshot(*positions.end());
         let commands = positions.map(|at| (Snapshot(at), Arc::new(Command::Tick(at))));
-        LogUpdate { lineage: Lineage(lineage), commands: commands.collect(), head }
+        LogUpdate { lineage: Lineage(lineage), commands: commands.collect(), head, ..LogUpdate::default() }
     }
 
     fn take_whole(tail: &LogTail, (lineage, cluster_state): (Lineage, Arc<ClusterState>)) {
@@ -299,7 +419,7 @@ mod tests {
     #[should_panic(expected = "the cluster is at version 99")]
     async fn a_program_that_is_older_than_its_cluster_stops() {
         let commands = vec![(Snapshot(1), Arc::new(Command::RaiseVersion(Version(99))))];
-        empty_tail().accept(LogUpdate { lineage: Lineage(0), commands, head: Snapshot(1) });
+        empty_tail().accept(LogUpdate { commands, head: Snapshot(1), ..LogUpdate::default() });
     }
 
     #[tokio::test]

@@ -157,6 +157,7 @@ fn start_node(id: NodeId, hub: &LocalHub, links: Arc<Mutex<Links>>) -> Arc<Node>
         me: NodeSpec { id, name: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: (1..=VOTERS).map(|id| (NodeId(id), String::new())).collect(),
         voters: VOTERS as usize,
+        peers: Default::default(),
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings::default(),

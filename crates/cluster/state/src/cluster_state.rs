@@ -9,6 +9,7 @@ use tideline_signature::PublicKey;
 
 use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
+use crate::reigns::Reigns;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything
@@ -41,6 +42,8 @@ pub struct ClusterState {
     /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]
     pub(crate) expired_through: Snapshot,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) reigns: Option<Arc<Reigns>>,
 }
 
 impl ClusterState {

@@ -9,7 +9,9 @@ use tideline_model::{
 };
 use tideline_signature::PublicKey;
 
-use crate::{ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, ShardRef};
+use crate::{
+    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, Reign, ShardRef,
+};
 
 /// One record of the log.
 ///
@@ -169,6 +171,8 @@ pub enum Command {
         ticket: Ticket,
         command: Box<Command>,
     },
+    /// Comes before the first command that a leader appends in its term.
+    BeginReign(Reign),
 }
 
 impl Command {

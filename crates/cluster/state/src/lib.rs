@@ -23,6 +23,7 @@ mod lineage;
 mod node;
 mod placement;
 mod rebalance;
+mod reigns;
 mod replica_count;
 mod retention;
 mod rules;
@@ -39,5 +40,6 @@ pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
 pub use rebalance::{Health, SAFE_VOTERS, plan_moves, plan_voters};
+pub use reigns::{ClusterId, Moment, Reign};
 
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};

@@ -67,6 +67,7 @@ impl ClusterState {
                 self.placed_shard(*shard, *placed_at)?;
                 Ok(self.set_move(at, *shard, None))
             }
+            Command::BeginReign(reign) => Ok(self.begin_reign(at, *reign)),
             Command::Tick(count) => self.tick(at, *count),
             Command::BeginRestore { spec, seen, origin, sealed_by } => {
                 self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring)

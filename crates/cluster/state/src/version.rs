@@ -51,6 +51,7 @@ impl Command {
             // This command is newer than version 1, but it is the only way to leave that version, and every
             // node that can still be reached knows it.
             Command::RaiseVersion(_) => Version::V1,
+            Command::BeginReign(_) => Version::V4,
             Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
             Command::RaiseReplicas { .. } | Command::AddReplica { .. } => Version::V3,
             Command::ReportDeleted { .. }

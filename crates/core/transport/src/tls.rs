@@ -1,7 +1,7 @@
 //! The cluster's certificates. One authority signs a certificate for each node, and the name in it is the
 //! node's id. So a node can't pose as another, either as a client or as a server.
 //!
-//! The certificates are valid from 1975 to 4096, because a clock that jumps must not cut a node off.
+//! The certificates are valid from 1970 to 4096, because a clock that jumps must not cut a node off.
 //!
 //! Keys are P-256, and the key exchange is X25519. Both are as strong as the keys that sign receipts. By
 //! default the libraries would choose P-384, which makes a handshake several times as expensive.
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use rustls::crypto::CryptoProvider;
 use rustls::server::WebPkiClientVerifier;
@@ -42,6 +42,7 @@ impl Authority {
         let key = new_key().map_err(io::Error::other)?;
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "Tideline cluster authority");
+        params.not_before = date_time_ymd(1970, 1, 1);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let certificate = params.self_signed(&key).map_err(io::Error::other)?;
@@ -67,6 +68,7 @@ impl Authority {
             let key = new_key()?;
             let mut params = CertificateParams::new([name.clone()])?;
             params.distinguished_name.push(DnType::CommonName, name);
+            params.not_before = date_time_ymd(1970, 1, 1);
             params.extended_key_usages = purposes;
             // Strict verifiers, such as Python's, require it.
             params.use_authority_key_identifier_extension = true;
@@ -153,6 +155,20 @@ mod tests {
         server.read_tls(&mut &hello[..]).unwrap();
         server.process_new_packets().unwrap();
         assert_eq!(server.negotiated_key_exchange_group().map(|it| it.name()), Some(NamedGroup::X25519));
+    }
+
+    /// A machine whose clock has a dead battery starts in 1970.
+    #[test]
+    fn a_certificate_is_valid_at_the_earliest_time_that_a_clock_can_show() {
+        let credentials = Authority::generate().unwrap().issue(NodeId(1)).unwrap();
+        let [authority, leaf] = [credentials.authority, credentials.certificate]
+            .map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap());
+        let anchors = [webpki::anchor_from_trusted_cert(&authority).unwrap()];
+        let algorithms = cryptography().signature_verification_algorithms.all;
+        let time = rustls_pki_types::UnixTime::since_unix_epoch(std::time::Duration::ZERO);
+        let leaf = webpki::EndEntityCert::try_from(&leaf).unwrap();
+        let usage = webpki::KeyUsage::server_auth();
+        leaf.verify_for_usage(algorithms, &anchors, &[], time, usage, None, None).unwrap();
     }
 
     #[test]

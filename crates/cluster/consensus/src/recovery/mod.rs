@@ -19,8 +19,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tideline_model::{Lineage, NodeId};
 
-/// How many voters may be running on an old disk at the same time.
-const OLD_DISKS: usize = 1;
 /// Each recovery uses one era, and this is far more than a cluster will ever need. A forced recovery skips to
 /// the first era of the next lineage.
 const ERAS_IN_LINEAGE: u32 = 1 << 24;
@@ -36,6 +34,10 @@ impl Era {
 
     pub fn lineage(self) -> Lineage {
         Lineage(self.0 / ERAS_IN_LINEAGE)
+    }
+
+    fn first_of(lineage: Lineage) -> Self {
+        Era(lineage.0 * ERAS_IN_LINEAGE)
     }
 
     pub fn first_term(self) -> u64 {
@@ -54,6 +56,15 @@ pub struct Tip {
 impl Tip {
     /// The entry that names the founding voters.
     pub const FIRST: Tip = Tip { term: 0, leader: NodeId(0), index: 0 };
+
+    /// A tip that only the logs of a later lineage reach.
+    pub fn end_of(lineage: Lineage) -> Self {
+        Tip { term: Era::first_of(Lineage(lineage.0 + 1)).first_term() - 1, ..Tip::FIRST }
+    }
+
+    pub fn lineage(self) -> Lineage {
+        Era::of(self.term).lineage()
+    }
 }
 
 /// A log that reaches this tip holds every entry that was committed before the fence.
@@ -63,6 +74,10 @@ pub struct RecoveryTarget(Option<Tip>);
 impl RecoveryTarget {
     pub fn is_reached_by(self, log: Option<Tip>) -> bool {
         log >= self.0
+    }
+
+    pub fn lineage(self) -> Lineage {
+        self.0.map(Tip::lineage).unwrap_or_default()
     }
 }
 
@@ -91,7 +106,7 @@ pub enum Integrity {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VoterReport {
     /// From the node's bootstrap state: the last change of members that it knows to be committed. It is
-    /// `None` if the node has never run Raft.
+    /// `None` if the node has never been part of a cluster.
     #[serde(rename = "mark")]
     pub committed_membership: Option<Tip>,
     #[serde(rename = "memory")]
@@ -104,6 +119,12 @@ pub struct VoterReport {
     /// The voters according to the node's log: one set, or two while they are being changed.
     pub configs: Vec<BTreeSet<NodeId>>,
     pub learners: BTreeSet<NodeId>,
+    /// The last entry that the node knows to be committed, whether or not it votes or has that entry.
+    #[serde(default)]
+    pub witnessed: Option<Tip>,
+    /// Where the node's log ended before its disk lost some of it, if its marks show that.
+    #[serde(default)]
+    pub forgotten: Option<Tip>,
 }
 
 /// The reports of the nodes that have answered one round.
@@ -122,13 +143,20 @@ pub enum RecoveryStep {
     Start(RecoveryTarget),
 }
 
-/// The facts that a recovering node has before it asks anyone.
-#[derive(Clone, Debug)]
+/// The facts that a recovering node has before a round.
+#[derive(Clone, Debug, Default)]
 pub struct Recovery {
     pub me: NodeId,
     pub seeds: BTreeSet<NodeId>,
+    /// The other nodes that the configuration names. A lone seed founds a cluster only once they have answered.
+    pub peers: BTreeSet<NodeId>,
     /// Whether an operator has accepted that the best log of a bare majority may lack committed entries.
     pub forced: bool,
+    /// The last entry that any node had seen committed, in the rounds so far. The round under way is left
+    /// out, because a working log may commit more between two of its answers.
+    pub witnessed: Option<Tip>,
+    /// The latest lineage that the survey found.
+    pub surveyed: Lineage,
 }
 
 impl Recovery {
@@ -136,25 +164,27 @@ impl Recovery {
     pub fn next(&self, request: RecoveryRequest, reports: &VoterReports) -> Option<RecoveryStep> {
         let mine = reports.get(&self.me).filter(|report| report.has_done(request))?;
         if request == RecoveryRequest::Survey && self.is_founding(reports) {
-            let all_answered = self.seeds.iter().all(|seed| reports.contains_key(seed));
-            let is_seed = self.seeds.contains(&self.me);
-            return (all_answered && is_seed && mine.integrity == Integrity::Lost)
+            return (self.may_found(reports) && mine.integrity == Integrity::Lost)
                 .then_some(RecoveryStep::Found);
         }
-        let best = reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())?;
+        let best = best_log(reports)?;
         if !best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me)) {
             return Some(RecoveryStep::Outside);
         }
-        // If some node has recorded a later change of members than the best log has, these may all be former
-        // voters. Those never catch up, so any number of them may have forgotten that they were replaced.
-        let is_outdated =
-            !self.forced && reports.values().any(|report| report.committed_membership > best.tip);
-        if is_outdated || !best.configs.iter().all(|voters| self.is_quorum(voters, request, reports)) {
+        let has_quorum =
+            |forced| best.configs.iter().all(|voters| is_quorum(voters, request, reports, forced));
+        let needs_force = self.has_gone_back(reports) || !has_quorum(false);
+        if needs_force && !(self.forced && has_quorum(true)) {
             return None;
         }
+        let reserve = || Some(RecoveryRequest::Reserve(self.era_to_reserve(reports, needs_force)?));
         Some(match request {
-            RecoveryRequest::Survey => {
-                RecoveryStep::Ask(RecoveryRequest::Reserve(self.era_to_reserve(reports, best.tip?)?))
+            RecoveryRequest::Survey => RecoveryStep::Ask(reserve()?),
+            // Entries may be lost in whichever round needs force, so that must always begin a new lineage.
+            RecoveryRequest::Reserve(era) | RecoveryRequest::Fence(era)
+                if needs_force && era.lineage() <= self.surveyed =>
+            {
+                RecoveryStep::Ask(reserve()?)
             }
             RecoveryRequest::Reserve(era) => RecoveryStep::Ask(RecoveryRequest::Fence(era)),
             RecoveryRequest::Fence(_) => {
@@ -166,38 +196,96 @@ impl Recovery {
         })
     }
 
-    /// Returns the era after the highest that a survey has found. If the survey succeeded only because it was
-    /// forced, the era also begins a new lineage, which tells every node that entries may have been lost.
-    fn era_to_reserve(&self, reports: &VoterReports, best: Tip) -> Option<Era> {
-        let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
-        let next = Era(highest + 1);
-        let unforced = Self { forced: false, ..self.clone() };
-        if self.forced && unforced.next(RecoveryRequest::Survey, reports).is_none() {
-            let next_lineage = Era::of(best.term).lineage().0 + 1;
-            return Some(next.max(Era(next_lineage * ERAS_IN_LINEAGE)));
+    /// Keeps what the later rounds need to know of a round that has ended.
+    pub fn remember(&mut self, request: RecoveryRequest, reports: &VoterReports) {
+        self.witnessed = reports.values().map(|report| report.witnessed).fold(self.witnessed, Option::max);
+        if request == RecoveryRequest::Survey {
+            self.surveyed = self.latest_lineage(reports);
         }
-        Some(next)
     }
 
-    /// Whether no node that answered has ever run Raft, and some seed still lacks the first entry.
+    /// Whether there is evidence that even the best log lacks an entry that may have been committed.
+    pub fn has_gone_back(&self, reports: &VoterReports) -> bool {
+        let Some(best) = best_log(reports) else { return self.witnessed.is_some() };
+        // If some node has recorded a later change of members than the best log has, these may all be former
+        // voters. Those never catch up, so any number of them may have forgotten that they were replaced.
+        let is_outdated = reports.values().any(|report| report.committed_membership > best.tip);
+        let is_forgotten = best.configs.last().is_some_and(|voters| had_more(voters, best.tip, reports));
+        self.witnessed > best.tip || is_outdated || is_forgotten
+    }
+
+    /// Returns the era after the highest that a round has found. If the round succeeded only because it was
+    /// forced, the era also begins a new lineage, which tells every node that entries may have been lost.
+    fn era_to_reserve(&self, reports: &VoterReports, needs_force: bool) -> Option<Era> {
+        let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
+        let next = Era(highest + 1);
+        let next_lineage = Lineage(self.latest_lineage(reports).max(self.surveyed).0 + 1);
+        Some(if needs_force { next.max(Era::first_of(next_lineage)) } else { next })
+    }
+
+    fn latest_lineage(&self, reports: &VoterReports) -> Lineage {
+        let tips = reports.values().flat_map(|report| [report.tip, report.witnessed, report.forgotten]);
+        tips.fold(self.witnessed, Option::max).map(Tip::lineage).unwrap_or_default()
+    }
+
+    /// Whether no node that answered has ever been part of a cluster, and some seed still lacks the first entry.
     fn is_founding(&self, reports: &VoterReports) -> bool {
-        let is_new =
-            |report: &VoterReport| report.committed_membership.is_none() && report.tip <= Some(Tip::FIRST);
+        let is_new = |report: &VoterReport| {
+            let known = report.tip.max(report.witnessed).max(report.forgotten);
+            report.committed_membership.is_none() && known <= Some(Tip::FIRST)
+        };
         let is_empty = |seed| reports.get(seed).is_some_and(|report| report.integrity == Integrity::Lost);
         reports.values().all(is_new) && self.seeds.iter().any(is_empty)
     }
 
-    /// Whether the nodes that answered include, from every majority of `voters`, at least one that has
-    /// forgotten nothing. That takes a majority, plus one for each node that may have forgotten.
-    fn is_quorum(&self, voters: &BTreeSet<NodeId>, request: RecoveryRequest, reports: &VoterReports) -> bool {
-        let answers =
-            voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.has_done(request));
-        let with = |integrity| answers.clone().filter(|report| report.integrity == integrity).count();
-        let majority = voters.len() / 2 + 1;
-        let old = with(Integrity::Unverified).min(OLD_DISKS).min(voters.len() - majority);
-        let forgetful = if self.forced { 0 } else { old.max(with(Integrity::Lost)) };
-        answers.count() >= majority + forgetful
+    /// A lone seed on a new machine looks just like one that starts for the first time. Only its peers know better.
+    fn may_found(&self, reports: &VoterReports) -> bool {
+        let peers = self.peers.iter().filter(|_| self.seeds.len() == 1 && !self.forced);
+        self.seeds.contains(&self.me) && self.seeds.iter().chain(peers).all(|node| reports.contains_key(node))
     }
+}
+
+fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
+    reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())
+}
+
+/// Whether a majority of the voters are known to have forgotten nothing, so that no other node can add to
+/// what they say.
+pub fn is_conclusive(reports: &VoterReports) -> bool {
+    let is_verified =
+        |voter: &&NodeId| reports.get(voter).is_some_and(|it| it.integrity == Integrity::Verified);
+    let has_majority =
+        |voters: &BTreeSet<NodeId>| voters.iter().filter(is_verified).count() > voters.len() / 2;
+    best_log(reports).is_some_and(|best| best.configs.iter().all(has_majority))
+}
+
+/// Whether the nodes that answered include, from every majority of `voters`, at least one that has forgotten
+/// nothing, if there is one at all. That takes a majority, plus one for each node that may have forgotten.
+fn is_quorum(
+    voters: &BTreeSet<NodeId>,
+    request: RecoveryRequest,
+    reports: &VoterReports,
+    forced: bool,
+) -> bool {
+    let answers =
+        voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.has_done(request));
+    let with = |integrity| answers.clone().filter(|report| report.integrity == integrity).count();
+    let majority = voters.len() / 2 + 1;
+    let lost = with(Integrity::Lost);
+    let doubtful = (with(Integrity::Unverified) + lost).min(voters.len() - majority);
+    answers.count() >= majority + if forced { 0 } else { doubtful.max(lost) }
+}
+
+/// Whether a majority of `voters` may once have held an entry beyond `best`, and one of them surely did.
+fn had_more(voters: &BTreeSet<NodeId>, best: Option<Tip>, reports: &VoterReports) -> bool {
+    let answers = voters.iter().filter_map(|voter| reports.get(voter));
+    let surely = answers.clone().filter(|report| report.forgotten > best).count();
+    let is_blank = |report: &&VoterReport| {
+        report.integrity == Integrity::Lost
+            && report.committed_membership.is_none()
+            && report.forgotten.is_none()
+    };
+    surely > 0 && surely + answers.filter(is_blank).count() > voters.len() / 2
 }
 
 impl VoterReport {

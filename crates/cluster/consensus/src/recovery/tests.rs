@@ -26,6 +26,8 @@ fn report(voters: u32, integrity: Integrity, index: u64) -> VoterReport {
         tip: tip(index),
         configs,
         learners,
+        witnessed: None,
+        forgotten: None,
     }
 }
 
@@ -35,14 +37,15 @@ fn step(
     forced: bool,
     reports: impl IntoIterator<Item = VoterReport>,
 ) -> Option<RecoveryStep> {
-    Recovery { me: NodeId(1), seeds: ids(3), forced }.next(ask, &(1..).map(NodeId).zip(reports).collect())
+    Recovery { me: NodeId(1), seeds: ids(3), forced, ..Recovery::default() }
+        .next(ask, &(1..).map(NodeId).zip(reports).collect())
 }
 
 #[test]
 fn a_learner_needs_only_a_majority_of_sound_voters_and_sets_no_target() {
     let learner = NodeId(4);
     let report = |integrity, index| VoterReport { learners: [learner].into(), ..report(3, integrity, index) };
-    let recovery = Recovery { me: learner, seeds: ids(3), forced: false };
+    let recovery = Recovery { me: learner, seeds: ids(3), ..Recovery::default() };
     let mut reports =
         VoterReports::from([(NodeId(1), report(Verified, 5)), (learner, report(Unverified, 9))]);
     reports.insert(NodeId(2), report(Unverified, 7));
@@ -61,13 +64,15 @@ fn a_shorter_log_does_not_reach_the_target() {
 
 #[test]
 fn each_voter_that_may_have_forgotten_takes_one_more_answer() {
-    let cases: [(u32, &[Integrity], usize); 7] = [
+    let cases: [(u32, &[Integrity], usize); 9] = [
         (1, &[Unverified], 1),
         (2, &[Unverified], 2),
         (3, &[Verified], 2),
         (3, &[Unverified], 3),
         (5, &[Verified], 3),
-        (5, &[Unverified, Unverified], 4),
+        (5, &[Unverified], 4),
+        (5, &[Unverified, Unverified], 5),
+        (5, &[Unverified, Lost], 5),
         (5, &[Lost, Lost], 5),
     ];
     for (voters, integrities, needed) in cases {
@@ -105,7 +110,7 @@ fn only_an_empty_seed_founds_and_only_when_all_seeds_are_known_to_be_new() {
     );
     assert_eq!(survey(&[&empty, &empty, &VoterReport { tip: tip(1), ..first.clone() }]), None);
     assert_eq!(survey(&[&first, &first, &first]), Some(RecoveryStep::Ask(RecoveryRequest::Reserve(Era(2)))));
-    let outsider = Recovery { me: NodeId(4), seeds: ids(3), forced: false };
+    let outsider = Recovery { me: NodeId(4), seeds: ids(3), ..Recovery::default() };
     assert_eq!(
         outsider.next(RecoveryRequest::Survey, &ids(4).into_iter().map(|id| (id, empty.clone())).collect()),
         None
@@ -139,4 +144,27 @@ fn a_new_lineage_begins_only_if_force_was_needed() {
     assert_eq!((era.lineage(), Era(1 << 24).lineage()), (Lineage(2), Lineage(1)));
     assert_eq!(step(RecoveryRequest::Survey, true, reports(Verified)), reserves(era.0 + 1));
     assert_eq!(step(RecoveryRequest::Survey, true, reports(Lost)), reserves(3 * ERAS_IN_LINEAGE));
+}
+
+#[test]
+fn a_fence_that_needs_force_begins_a_new_lineage_although_the_survey_did_not() {
+    let reports = [Unverified, Unverified].map(|integrity| report(3, integrity, 5));
+    let reserves = RecoveryStep::Ask(RecoveryRequest::Reserve(Era(ERAS_IN_LINEAGE)));
+    assert_eq!(step(FENCE, true, reports.clone()), Some(reserves));
+    let era = Era(ERAS_IN_LINEAGE);
+    let fenced = reports.map(|report| VoterReport { fenced: era, ..report });
+    assert_eq!(
+        step(RecoveryRequest::Fence(era), true, fenced),
+        Some(RecoveryStep::Start(RecoveryTarget(tip(5))))
+    );
+}
+
+#[test]
+fn an_entry_that_only_a_minority_can_have_held_stops_no_recovery() {
+    let whole = report(3, Unverified, 5);
+    let old = VoterReport { forgotten: tip(6), ..whole.clone() };
+    let replaced = VoterReport { committed_membership: None, tip: None, ..report(3, Lost, 0) };
+    let goes_on = |reports: [&VoterReport; 3]| step(FENCE, false, reports.map(Clone::clone)).is_some();
+    assert!(goes_on([&whole, &whole, &old]) && goes_on([&whole, &whole, &replaced]));
+    assert!(!goes_on([&whole, &old, &old]) && !goes_on([&whole, &old, &replaced]));
 }

@@ -1,4 +1,4 @@
-//! The little that a voter keeps outside its data folder, so that it survives a wiped or old data disk.
+//! The record that the cluster exists. It lies outside the data folder, to survive a wiped or old data disk.
 //!
 //! It is one file, `founded`, which is a single [`frame`] with a stored [`Tip`]: the last change of members
 //! that the node knows to be committed. A node that has this file never founds a cluster. That keeps voters

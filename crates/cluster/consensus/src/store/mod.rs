@@ -9,7 +9,9 @@
 
 mod bootstrap;
 pub mod frame;
+mod held;
 mod image;
+pub mod marks;
 mod raft;
 pub mod raft_snapshot;
 
@@ -22,6 +24,7 @@ use parking_lot::Mutex;
 use tideline_codec::stored::encode;
 use tideline_model::{Error, Lineage};
 use tideline_runtime::{Disk, Env, File};
+use tideline_state::{ClusterId, Command, Reign};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -29,8 +32,9 @@ pub use bootstrap::BootstrapState;
 pub use image::{Image, JournalRecord};
 pub use raft_snapshot::open_raft_snapshot;
 
+use self::held::Held;
 use crate::recovery::{Era, Tip};
-use crate::types::RaftSnapshot;
+use crate::types::{Entry, RaftSnapshot};
 
 const JOURNAL: &str = "log/journal";
 const SNAPSHOT: &str = "log/snapshot";
@@ -43,6 +47,7 @@ pub struct Store(Arc<Shared>);
 struct Shared {
     env: Env,
     bootstrap: BootstrapState,
+    held: Arc<Mutex<Held>>,
     state: Mutex<State>,
     /// Wakes the task that writes the journal.
     work: Notify,
@@ -58,6 +63,10 @@ struct State {
     unwritten: Vec<JournalRecord>,
     /// What the bootstrap state must say before the journal is next written.
     membership_to_record: Option<Tip>,
+    /// Where the log ended before the disk lost some of it. It is kept until the log is whole again.
+    forgotten: Option<Tip>,
+    /// Whether the image has changed in a way that no record describes.
+    is_replaced: bool,
     /// Called once all records that were written before them are durable.
     waiters: Vec<Waiter>,
     failure: Option<Error>,
@@ -77,13 +86,17 @@ impl Store {
     /// Reads the store, and starts the task that writes it. Damaged files are copied aside for the operator.
     /// If the store is intact or absent, nothing is written.
     pub async fn open(env: &Env, bootstrap_disk: Arc<dyn Disk>) -> io::Result<Store> {
-        let bootstrap = BootstrapState::open(env, bootstrap_disk).await?;
+        let bootstrap = BootstrapState::open(env, bootstrap_disk.clone()).await?;
+        let held = Arc::new(Mutex::new(Held::new(bootstrap_disk.clone())));
         let disk = env.disk.clone();
         let image = env.blocking(move || load(&*disk)).await?;
-        let state = Mutex::new(State { image, ..State::default() });
+        let last_held = env.blocking(move || Held::read(&*bootstrap_disk)).await?;
+        let forgotten = last_held.filter(|&tip| Some(tip) > image.last().map(Tip::from));
+        let state = Mutex::new(State { image, forgotten, ..State::default() });
         let store = Store(Arc::new(Shared {
             env: env.clone(),
             bootstrap,
+            held,
             state,
             work: Default::default(),
             saving_snapshot: Default::default(),
@@ -106,6 +119,7 @@ impl Store {
         let mut state = self.0.state.lock();
         for record in records {
             state.note_change_of_members(&record);
+            state.forgotten.take_if(|_| matches!(record, JournalRecord::Whole));
             state.image.apply(record.clone());
             state.unwritten.push(record);
         }
@@ -131,6 +145,48 @@ impl Store {
         self.0.state.lock().failure.clone()
     }
 
+    /// Where the log ended before the disk lost some of it, if that has happened since it was last whole.
+    pub fn forgotten(&self) -> Option<Tip> {
+        self.0.state.lock().forgotten
+    }
+
+    /// Whether the log has the command that named this cluster. It decodes the whole Raft snapshot.
+    pub async fn is_of(&self, cluster: ClusterId) -> io::Result<bool> {
+        let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));
+        let read = move || snapshot.map(|it| raft_snapshot::read_contents(&it.snapshot)).transpose();
+        let compacted = self.0.env.blocking(read).await?.and_then(|it| it.cluster_state.cluster_id());
+        let naming = Command::BeginReign(Reign(cluster.0));
+        let names = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if *it.0 == naming);
+        Ok(compacted == Some(cluster) || entries.iter().any(names))
+    }
+
+    /// Empties the log, and keeps copies of its files as `log/*.abandoned`. Raft must not be running.
+    pub async fn abandon(&self) {
+        let _guard = self.0.saving_snapshot.lock().await;
+        self.persist(|disk| copy_aside(disk, "abandoned")).await;
+        {
+            let mut state = self.0.state.lock();
+            let Image { vote, reserved, .. } = state.image;
+            state.image = Image::default();
+            (state.image.vote, state.image.reserved) = (vote, reserved);
+            state.is_replaced = true;
+        }
+        // The journal goes first, for the same reason as after damage.
+        self.flush().await;
+        self.persist(|disk| disk.remove(SNAPSHOT).and_then(|()| disk.sync_folder("log"))).await;
+    }
+
+    /// Tries `work` until the disk allows it.
+    async fn persist(&self, work: fn(&dyn Disk) -> io::Result<()>) {
+        loop {
+            let disk = self.0.env.disk.clone();
+            let Err(error) = self.0.env.blocking(move || work(&*disk)).await else { return };
+            tracing::error!(%error, "can't set the log aside");
+            sleep(DISK_RETRY).await;
+        }
+    }
+
+    /// The lineage of the vote. The entries of the log may still be of an earlier one.
     pub fn lineage(&self) -> Lineage {
         self.read(|image| Era::of(image.vote.map_or(0, |vote| vote.leader_id.term)).lineage())
     }
@@ -181,24 +237,38 @@ impl Store {
     /// Appends the unwritten records with one sync, or rewrites the journal if it is not open or entries were
     /// purged. After a failure `journal` is left as `None`.
     async fn write_out(&self, journal: &mut Option<Journal>) -> io::Result<()> {
-        let (open, records, membership_to_record) = {
+        let (open, records, membership_to_record, tip) = {
             let mut state = self.0.state.lock();
             let records = std::mem::take(&mut state.unwritten);
-            if records.is_empty() && state.failure.is_none() {
+            let is_replaced = std::mem::take(&mut state.is_replaced);
+            if records.is_empty() && !is_replaced && state.failure.is_none() {
                 return Ok(());
             }
             let has_purged = records.iter().any(|record| matches!(record, JournalRecord::Purge(_)));
-            let open = journal.take().filter(|_| !has_purged);
+            let open = journal.take().filter(|_| !has_purged && !is_replaced);
             let records = if open.is_some() { records } else { state.image.records() };
-            (open, records, state.membership_to_record)
+            (
+                open,
+                records,
+                state.membership_to_record,
+                state.image.last().map(Tip::from).max(state.forgotten),
+            )
         };
         if let Some(tip) = membership_to_record {
             self.bootstrap_state().raise(tip).await?;
         }
         let disk = self.0.env.disk.clone();
-        let write = move || match open {
-            Some(open) => open.append(&records),
-            None => Journal::replace(&*disk, &records),
+        let held = self.0.held.clone();
+        let write = move || {
+            let journal = match open {
+                Some(open) => open.append(&records)?,
+                None => Journal::replace(&*disk, &records)?,
+            };
+            // The note is only evidence, so the log doesn't stop for want of it.
+            if let Some(Err(error)) = tip.map(|tip| held.lock().note(tip)) {
+                tracing::debug!(%error, "can't note where the log ends");
+            }
+            io::Result::Ok(journal)
         };
         *journal = Some(self.0.env.blocking(write).await?);
         Ok(())
@@ -244,18 +314,14 @@ impl Journal {
 fn load(disk: &dyn Disk) -> io::Result<Image> {
     let journal = disk.read(JOURNAL)?;
     let snapshot = disk.read(SNAPSHOT)?;
-    let loaded = Image::load(journal.as_deref().unwrap_or_default(), snapshot.clone());
+    let loaded = Image::load(journal.as_deref().unwrap_or_default(), snapshot);
     // An unknown record must not be treated as damage. Otherwise every voter that went back to this program
     // would cut its log off at that record.
     let (image, is_intact) =
         loaded.map_err(|error| io::Error::other(format!("a later version of Tideline wrote it: {error}")))?;
     if !is_intact {
         tracing::error!("the log is damaged; its files are kept as log/*.damaged, and it counts as empty");
-        for (path, content) in [(JOURNAL, journal), (SNAPSHOT, snapshot)] {
-            if let Some(content) = content {
-                disk.replace(&format!("{path}.damaged"), &content)?;
-            }
-        }
+        copy_aside(disk, "damaged")?;
         // The journal is marked as not whole before the snapshot is removed, so that a crash between the two
         // steps can't make what is left look complete.
         Journal::replace(disk, &image.records())?;
@@ -265,6 +331,15 @@ fn load(disk: &dyn Disk) -> io::Result<Image> {
         }
     }
     Ok(image)
+}
+
+fn copy_aside(disk: &dyn Disk, suffix: &str) -> io::Result<()> {
+    for path in [JOURNAL, SNAPSHOT] {
+        if let Some(content) = disk.read(path)? {
+            disk.replace(&format!("{path}.{suffix}"), &content)?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

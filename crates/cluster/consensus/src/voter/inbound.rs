@@ -1,11 +1,12 @@
 //! Answers the requests of other voters, and keeps from openraft those that this node must not grant.
 
 use bytes::Bytes;
-use openraft::raft::SnapshotResponse;
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 use tideline_transport::encode;
 
 use super::{Voter, metrics};
 use crate::message::{Appended, Chunk, RaftRequest};
+use crate::recovery::Tip;
 use crate::state_machine::Raft;
 use crate::store::open_raft_snapshot;
 use crate::types::Types;
@@ -23,6 +24,10 @@ impl Voter {
             self.should_start.notify_one();
             return None;
         };
+        if matches!(&request, RaftRequest::Append(append) if self.overrules_snapshot(append)) {
+            self.should_stop.notify_waiters();
+            return None;
+        }
         // A node whose disk is failing still answers heartbeats, which need no disk. So reads go on even when
         // every voter's disk is full.
         let is_heartbeat = matches!(&request, RaftRequest::Append(append) if append.entries.is_empty());
@@ -42,6 +47,15 @@ impl Voter {
             RaftRequest::Leads => encode(&raft.is_leader()),
             RaftRequest::Suspect => encode(&self.check_leader().await),
         })
+    }
+
+    /// Whether the leader has an entry of a later lineage where this node's snapshot has another. A forced
+    /// recovery has then abandoned the snapshot.
+    fn overrules_snapshot(&self, append: &AppendEntriesRequest<Types>) -> bool {
+        let covered = self.store.read(|image| image.snapshot.as_ref()?.meta.last_log_id).map(Tip::from);
+        let mut sent =
+            append.entries.iter().map(|entry| entry.log_id).chain(append.prev_log_id).map(Tip::from);
+        covered.is_some_and(|own| sent.any(|it| it.index <= own.index && it.lineage() > own.lineage()))
     }
 
     /// Collects the chunks of a Raft snapshot, and installs it after the last.

@@ -9,8 +9,8 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
-use tideline_model::{Error, ErrorCode, NodeId};
-use tideline_state::{Command, Health, Outcome};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
+use tideline_state::{Command, Health, Outcome, Reign};
 use tokio::time::{Instant, sleep};
 
 use super::{HEARTBEAT_MS, Voter, metrics};
@@ -55,15 +55,42 @@ impl Voter {
         if is_established && logged > committed + MAX_UNCOMMITTED {
             return Err(LeaderError::Refused(Error::new(ErrorCode::Overloaded, "the log's voters lag")));
         }
-        let proposals = commands.into_iter().map(Proposal);
+        // A leader that has just started must first apply its log, to know the cluster's version.
+        if self.context.tail.position() == Snapshot(0) && !confirm(raft).await {
+            return Err(LeaderError::NotLeading);
+        }
+        let opening = self.opening(raft).map(Arc::new);
+        let skipped = usize::from(opening.is_some());
+        let proposals = opening.into_iter().chain(commands).map(Proposal);
         let results = raft.client_write_many(proposals, WriteOption::default()).await;
         let results: Vec<_> = results.map_err(|_| LeaderError::Unsure)?.collect().await;
         let is_turned_away = |result: &_| matches!(result, Ok(Err(ClientWriteError::ForwardToLeader(_))));
         if results.iter().all(is_turned_away) {
             return Err(LeaderError::NotLeading);
         }
-        let outcomes = results.into_iter().map(|result| result.ok()?.ok()?.response);
+        let outcomes = results.into_iter().skip(skipped).map(|result| result.ok()?.ok()?.response);
         outcomes.collect::<Option<_>>().ok_or(LeaderError::Unsure)
+    }
+
+    /// The command that must come before any other of this leader's, unless it has taken effect already.
+    fn opening(&self, raft: &Raft) -> Option<Command> {
+        let cluster_state = self.context.tail.cluster_state();
+        if cluster_state.version() < Version::V4 {
+            return None;
+        }
+        let term = raft.metrics().borrow_watched().current_term;
+        let reign = match self.context.tail.cluster_id() {
+            // A forced recovery has lost the command that named the cluster, but the nodes keep that name.
+            Some(cluster) if cluster_state.cluster_id().is_none() => Reign(cluster.0),
+            _ => self.reign_in(term),
+        };
+        (cluster_state.moment().reign != Some(reign)).then_some(Command::BeginReign(reign))
+    }
+
+    fn reign_in(&self, term: u64) -> Reign {
+        let reign = &mut self.state.lock().reign;
+        reign.take_if(|(known, _)| *known != term);
+        reign.get_or_insert_with(|| (term, Reign(self.context.env.random()))).1
     }
 
     pub(super) async fn lead_when_elected(&self, raft: &Raft) {
@@ -83,7 +110,8 @@ impl Voter {
     }
 
     async fn lead(&self, raft: &Raft, leader: Leader) {
-        tokio::join!(self.keep_announcing(raft, leader), controller::run(&self.context, raft, &self.store));
+        let controller = controller::run(&self.context, raft, &self.store, || self.opening(raft));
+        tokio::join!(self.keep_announcing(raft, leader), controller);
     }
 
     /// Issues the announcements, and hands over the lead if this node's disk fails.
@@ -115,7 +143,8 @@ impl Voter {
         let nodes = cluster_state.nodes().map(|node| node.spec.id).chain(membership.voter_ids());
         let judged = nodes.map(|node| (node, liveness.judge(node, listened, config.settings.dead_after)));
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
-        liveness.accept_announcement(Arc::new(Announcement { edition, membership, missing }));
+        let objection = tail.objection();
+        liveness.accept_announcement(Arc::new(Announcement { edition, membership, missing, objection }));
     }
 
     /// Hands the lead to another voter, because this one's disk is failing.

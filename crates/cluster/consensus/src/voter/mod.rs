@@ -9,6 +9,7 @@ mod compact;
 mod confirmations;
 mod inbound;
 mod lead;
+mod mark;
 mod outbound;
 mod recover;
 mod timing;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
+use tideline_state::Reign;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -53,6 +55,8 @@ pub struct Voter {
     changing: tokio::sync::Mutex<()>,
     /// Signalled when there is reason to think that this node is a member, such as a Raft request from another node.
     should_start: Notify,
+    /// Signalled when Raft must stop, so that the node recovers again.
+    should_stop: Notify,
     /// Signalled when some voter's read is late, which makes this node time the leader.
     read_is_late: Notify,
     confirmations: Confirmations,
@@ -66,6 +70,13 @@ struct State {
     /// Whether the log has reached a recovery target since this process started.
     is_verified: bool,
     is_forced: bool,
+    /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
+    /// a name, since a node on an old disk may lead in it twice.
+    reign: Option<(u64, Reign)>,
+    /// Whether this process has written the log's first entry.
+    has_founded: bool,
+    /// Whether the log names no cluster although the node's mark does. It is then old, or another cluster's.
+    is_unnamed: bool,
     /// What the recovery is waiting for, if one is under way.
     recovering: Option<String>,
     incoming_snapshot: Vec<u8>,
@@ -78,33 +89,40 @@ struct State {
 impl Voter {
     pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
         let store = Store::open(&context.env, context.config.bootstrap_disk.clone()).await?;
-        context.learn_members(&store.read(|image| image.membership()));
-        Ok(Arc::new(Self {
+        let voter = Arc::new(Self {
             context,
             store,
             state: Default::default(),
             changing: Default::default(),
             should_start: Notify::new(),
+            should_stop: Notify::new(),
             read_is_late: Notify::new(),
             confirmations: Default::default(),
-        }))
+        });
+        voter.read_marks().await?;
+        Ok(voter)
     }
 
-    /// Forces the recovery that is under way. It has no effect on a later one.
+    /// Forces the recovery that is under way, or begins a forced one if a node has objected to the log. It has
+    /// no effect on a later one.
     pub fn force(&self) {
+        let is_disputed = self.context.tail.objection().is_some() && self.raft().is_some();
         let mut state = self.state.lock();
-        state.is_forced = state.recovering.is_some();
+        state.is_forced = state.recovering.is_some() || is_disputed;
+        if is_disputed {
+            self.should_stop.notify_waiters();
+        }
     }
 
     pub fn recovering(&self) -> Option<String> {
         self.state.lock().recovering.clone()
     }
 
-    /// Whether this node founded the cluster alone and has since lost its log, which no peer can give back.
+    /// Whether this node founded the cluster alone and has since lost its log or the end of it, which no peer can give back.
     pub fn has_lost_the_only_log(&self) -> bool {
         self.store.bootstrap_state().get().is_some()
             && self.context.contacts().iter().eq([&self.context.me])
-            && !self.store.read(|image| image.whole)
+            && (self.store.forgotten().is_some() || !self.store.read(|image| image.whole))
     }
 
     /// What keeps this node from voting, if anything does.
@@ -137,11 +155,13 @@ impl Voter {
         loop {
             self.should_start.notified().await;
             let Some(best) = self.recover().await else { continue };
+            self.abandon_other_history().await;
             let began = Instant::now();
             if let Some(raft) = self.start_raft().await {
                 self.tell(best, RaftRequest::Campaign);
                 tokio::select! {
                     biased;
+                    () = self.should_stop.notified() => {}
                     _ = self.watch(&raft) => {}
                     () = self.keep_timing_leader() => {}
                     () = self.keep_compacting(&raft) => {}
@@ -162,9 +182,27 @@ impl Voter {
         }
     }
 
+    /// Sets the log aside if Raft can't be trusted to mend it. Raft takes a snapshot for committed, although a
+    /// forced recovery may have abandoned it, and takes another cluster's entries for its own if their terms match.
+    async fn abandon_other_history(&self) {
+        let (tip, has_snapshot) =
+            self.store.read(|image| (image.last().map(Tip::from), image.snapshot.is_some()));
+        {
+            let mut state = self.state.lock();
+            let is_unnamed = std::mem::take(&mut state.is_unnamed);
+            let Some(target) = state.target.filter(|target| !target.is_reached_by(tip)) else { return };
+            if !is_unnamed && !(has_snapshot && tip.is_some_and(|tip| tip.lineage() < target.lineage())) {
+                return;
+            }
+            state.is_verified = false;
+        }
+        tracing::warn!("the log may be of another history; its files are kept as log/*.abandoned");
+        self.store.abandon().await;
+    }
+
     /// The work that goes on beside Raft for as long as it runs.
     async fn do_voter_duties(self: &Arc<Self>, raft: &Raft) {
-        tokio::join!(self.reach_target(raft), self.lead_when_elected(raft), self.keep_recording_membership());
+        tokio::join!(self.reach_target(raft), self.lead_when_elected(raft));
     }
 
     async fn start_raft(self: &Arc<Self>) -> Option<Raft> {
@@ -238,9 +276,7 @@ impl Voter {
             {
                 led_at = Instant::now();
             } else if led_at.elapsed() > stall_timeout {
-                if let Some(best) = self.recover().await {
-                    self.tell(best, RaftRequest::Campaign);
-                }
+                self.recover_again(raft).await;
                 stall_timeout = LONGEST_STALL.min(stall_timeout * 2);
                 led_at = Instant::now();
             }
@@ -251,6 +287,22 @@ impl Voter {
         let mut state = self.state.lock();
         state.target = None;
         state.is_verified = true;
+    }
+
+    /// Recovers while Raft runs. It gives up if the log reaches the present target after all, since after a
+    /// forced recovery the voters may never again be enough for an ordinary one until they have caught up.
+    async fn recover_again(self: &Arc<Self>, raft: &Raft) {
+        let mut changes = raft.data_metrics();
+        let reached = async {
+            while !self.may_support(self.store.read(|image| image.last())) {
+                _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            best = self.recover() => best.into_iter().for_each(|best| self.tell(best, RaftRequest::Campaign)),
+            () = reached => self.end_recovery(),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Carries out [`crate::recovery`] over the network and on the disk, both for the node that recovers and for
 //! the nodes that answer it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,32 +15,42 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
 use crate::context::Context;
-use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};
+use crate::liveness::CUT_OFF_AFTER;
 use crate::message::{LogRequest, RaftRequest, RecoveryReply};
 use crate::recovery::{
-    Era, Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReport, VoterReports,
+    Era, Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReport, VoterReports, is_conclusive,
 };
 use crate::store::{DISK_RETRY, JournalRecord};
-use crate::types::{Entry, LogId, NOBODY, Vote, members};
+use crate::types::{Entry, LogId, Membership, NOBODY, Vote, members};
 
 /// A survey writes nothing, so it can have a short timeout. The other rounds must allow for a few syncs of a slow disk.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
-/// Once a quorum has answered, the other nodes get this long. Their answers protect against more old disks
-/// than are promised.
+/// Once a majority that has forgotten nothing has answered, the other nodes get only this long.
 const GRACE: Duration = Duration::from_millis(50);
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
+/// How many silent nodes the leader calls at a time.
+const INTRODUCTIONS: usize = 16;
 
 impl Voter {
     /// Runs a recovery to its end and sets the target. Returns the voter that is best placed to campaign, or
     /// `None` if this node turns out not to be a member.
     pub(super) async fn recover(&self) -> Option<NodeId> {
         self.state.lock().recovering = Some("the other voters".into());
+        let Context { me, config, .. } = &*self.context;
+        let [seeds, peers] = [&config.seeds, &config.peers].map(|nodes| nodes.keys().copied().collect());
+        let mut recovery =
+            Recovery { me: *me, seeds, peers, witnessed: self.witnessed(), ..Recovery::default() };
+        let mut strangers = BTreeSet::new();
         let mut request = RecoveryRequest::Survey;
         let best = loop {
-            let (step, reports) = self.round(request).await;
+            recovery.forced = self.state.lock().is_forced;
+            let reports = self.round(&recovery, request, &mut strangers).await;
+            let step =
+                recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
+            recovery.remember(request, &reports);
             match step {
-                None => self.wait_for_more(&reports).await,
+                None => self.wait_for_more(&recovery, &reports, &strangers).await,
                 Some(RecoveryStep::Found) => self.found().await,
                 Some(RecoveryStep::Ask(next)) => request = next,
                 Some(RecoveryStep::Outside) => break None,
@@ -50,50 +61,101 @@ impl Voter {
                 }
             }
         };
-        let mut state = self.state.lock();
-        state.recovering = None;
-        state.is_forced = false;
+        self.end_recovery();
         best
     }
 
-    /// While there is no leader, tells the members that this node's log names about each other.
+    pub(super) fn end_recovery(&self) {
+        let mut state = self.state.lock();
+        state.recovering = None;
+        state.is_forced = false;
+    }
+
+    /// Tells nodes that may be lost who the members are, since a node without marks knows only the nodes of
+    /// its configuration, and those may be gone.
     ///
-    /// A voter that has lost its log knows only the seeds, and the votes may have moved away from them.
+    /// The leader tells the silent nodes. While there is no leader, every node tells the members.
     pub async fn keep_introducing(self: Arc<Self>) {
-        loop {
+        for turn in 0.. {
             sleep(CUT_OFF_AFTER).await;
-            if self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_none() {
-                let membership = self.store.read(|image| image.membership());
-                let tell =
-                    |node| self.context.ask::<()>(node, LogRequest::Meet(membership.clone()), SURVEY_TIMEOUT);
-                join_all(members(&membership).into_iter().map(tell)).await;
+            let membership = self.latest_membership();
+            let nodes = match self.context.liveness.recent_announcement(CUT_OFF_AFTER) {
+                None => members(&membership),
+                Some(announcement) if announcement.edition.0.node == self.context.me => {
+                    let silent = announcement.missing.keys().copied();
+                    let called = turn * INTRODUCTIONS % silent.len().max(1);
+                    silent.cycle().skip(called).take(INTRODUCTIONS).collect()
+                }
+                Some(_) => BTreeSet::new(),
+            };
+            let tell =
+                |node| self.context.ask::<()>(node, LogRequest::Meet(membership.clone()), SURVEY_TIMEOUT);
+            join_all(nodes.into_iter().map(tell)).await;
+            let stranger = *self.context.tail.witness.stranger.lock();
+            if let Some(voter) = stranger.filter(|node| members(&membership).contains(node))
+                && self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_none()
+            {
+                _ = self.context.ask::<()>(voter, LogRequest::Claim, SURVEY_TIMEOUT).await;
             }
         }
     }
 
-    /// Sends one request to every known voter and to this node itself, and returns the next step with the
-    /// reports that led to it.
-    async fn round(&self, request: RecoveryRequest) -> (Option<RecoveryStep>, VoterReports) {
-        let Context { me, config, .. } = &*self.context;
-        let seeds = config.seeds.keys().copied().collect();
-        let forced = self.state.lock().is_forced;
-        let recovery = Recovery { me: *me, seeds, forced };
-        let limit = if request == RecoveryRequest::Survey { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
+    /// The latest members that this node knows of. A node that no longer votes has an outdated log.
+    fn latest_membership(&self) -> Membership {
+        let announced = self.context.liveness.announcement().map(|it| (*it.membership).clone());
+        let marked = self.context.tail.witness.before.get().map(|mark| mark.membership.clone());
+        let logged = self.store.read(|image| image.membership());
+        marked.into_iter().chain(announced).chain([logged]).max_by_key(|it| *it.log_id()).unwrap_or_default()
+    }
+
+    /// Sends one request to every known voter and to this node itself, and returns their reports. A survey
+    /// also goes to some other nodes, which may have seen more than the voters remember.
+    ///
+    /// The nodes that answer for another cluster are put in `strangers`, and their reports are dropped.
+    async fn round(
+        &self,
+        recovery: &Recovery,
+        request: RecoveryRequest,
+        strangers: &mut BTreeSet<NodeId>,
+    ) -> VoterReports {
+        let is_survey = request == RecoveryRequest::Survey;
+        let limit = if is_survey && !recovery.forced { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
-        asked.insert(*me);
+        asked.insert(self.context.me);
+        if is_survey {
+            asked.extend(self.context.bystanders());
+            strangers.clear();
+        }
         let mut answers: FuturesUnordered<_> =
-            asked.into_iter().map(|node| self.ask(node, request, limit)).collect();
+            asked.difference(strangers).map(|&node| self.ask(node, request, limit)).collect();
         let mut reports = VoterReports::new();
+        let mut cluster = self.context.tail.cluster_id();
         let mut deadline = Instant::now() + limit;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            let Some((node, RecoveryReply { report, membership })) = answer else { continue };
-            self.context.learn_members(&membership);
-            reports.insert(node, report);
-            if recovery.next(request, &reports).is_some() {
+            let Some((node, reply)) = answer else { continue };
+            cluster = cluster.or(reply.cluster);
+            if reply.cluster.is_some() && reply.cluster != cluster {
+                strangers.insert(node);
+                continue;
+            }
+            self.context.learn_members(&reply.membership);
+            reports.insert(node, reply.report);
+            // Any node that is still to answer may be the only one that remembers the last entries. After the
+            // survey that is true only of voters, and only a forced round goes on without some of those.
+            let is_enough = is_conclusive(&reports) || !is_survey && !recovery.forced;
+            if is_enough && recovery.next(request, &reports).is_some() {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        (recovery.next(request, &reports), reports)
+        reports
+    }
+
+    /// Whether it is doubtful that the reports are of the cluster which this node was configured for.
+    fn is_outnumbered(&self, reports: &VoterReports, strangers: &BTreeSet<NodeId>) -> bool {
+        let seeds = self.context.config.seeds.keys();
+        let foreign = seeds.clone().filter(|seed| strangers.contains(seed)).count();
+        foreign > seeds.filter(|seed| reports.contains_key(seed)).count()
+            || !strangers.is_empty() && self.context.tail.cluster_id().is_none()
     }
 
     async fn ask(
@@ -129,11 +191,25 @@ impl Voter {
         routes.filter_map(|reply| ready(reply.ok())).next().await
     }
 
-    async fn wait_for_more(&self, reports: &VoterReports) {
-        let empty = reports.values().filter(|report| report.integrity == Integrity::Lost).count();
-        let answered: Vec<u32> = reports.keys().map(|node| node.0).collect();
-        let reason =
+    async fn wait_for_more(&self, recovery: &Recovery, reports: &VoterReports, strangers: &BTreeSet<NodeId>) {
+        let contacts = self.context.contacts();
+        let voters = reports.iter().filter(|(node, _)| contacts.contains(node) || **node == self.context.me);
+        let empty = voters.clone().filter(|(_, report)| report.integrity == Integrity::Lost).count();
+        let answered: Vec<u32> = voters.map(|(node, _)| node.0).collect();
+        let mut reason =
             format!("more voters: nodes {answered:?} answer, {empty} of them with an empty or damaged log");
+        if recovery.has_gone_back(reports) {
+            reason += "; none has all the changes that were seen before. Start the voter or put back the disk \
+                       that has them, or see \"A log that has gone back\" in the runbook";
+        } else if recovery.seeds.len() == 1 && reports.values().all(|report| report.tip.is_none()) {
+            let peers: Vec<u32> = recovery.peers.iter().map(|node| node.0).collect();
+            reason +=
+                &format!("; no cluster is founded until nodes {peers:?} have said that they know of none");
+        }
+        if !strangers.is_empty() {
+            let strangers: Vec<u32> = strangers.iter().map(|node| node.0).collect();
+            reason += &format!("; nodes {strangers:?} have the disks of another cluster");
+        }
         if self.state.lock().recovering.replace(reason.clone()).as_ref() != Some(&reason) {
             tracing::info!("waiting for {reason}");
         }
@@ -144,12 +220,13 @@ impl Voter {
     async fn found(&self) {
         let seeds = &self.context.config.seeds;
         let nodes = seeds.iter().map(|(&id, address)| (id, BasicNode::new(address)));
-        let membership = nodes.collect::<std::collections::BTreeMap<_, _>>().into();
+        let membership = nodes.collect::<BTreeMap<_, _>>().into();
         let log_id = LogId::new(Vote::new(0, NOBODY).leader_id, 0);
         self.store.write([
             JournalRecord::Entry(Entry { log_id, payload: EntryPayload::Membership(membership) }),
             JournalRecord::Whole,
         ]);
+        self.state.lock().has_founded = true;
         self.store.flush().await;
     }
 
@@ -157,26 +234,6 @@ impl Voter {
         while let Err(error) = self.store.bootstrap_state().raise(Tip::FIRST).await {
             self.state.lock().recovering = Some(format!("its disk: writing the bootstrap state: {error}"));
             sleep(DISK_RETRY).await;
-        }
-    }
-
-    /// Records the latest committed change of members in the bootstrap state. The store records a change only
-    /// when the next one arrives, so this takes care of the last.
-    pub(super) async fn keep_recording_membership(&self) {
-        let mut announcements = self.context.liveness.announcement.subscribe();
-        loop {
-            let changed_at = self
-                .context
-                .liveness
-                .announcement()
-                .and_then(|announcement| *announcement.membership.log_id());
-            if let Some(changed_at) = changed_at
-                && let Err(error) = self.store.bootstrap_state().raise(changed_at.into()).await
-            {
-                tracing::debug!(%error, "can't write the bootstrap state");
-            }
-            // Waking with each announcement, and not on a separate timer, saves an idle voter a wake-up.
-            _ = timeout(2 * ANNOUNCE_INTERVAL, announcements.changed()).await;
         }
     }
 
@@ -242,10 +299,11 @@ impl Voter {
     }
 
     fn report(&self) -> RecoveryReply {
+        let (witnessed, forgotten) = (self.witnessed(), self.store.forgotten());
         let state = self.state.lock();
-        self.store.read(|image| {
+        let report = self.store.read(|image| {
             let membership = image.membership();
-            let report = VoterReport {
+            VoterReport {
                 committed_membership: self.store.bootstrap_state().get(),
                 integrity: match (state.is_verified, image.whole) {
                     (true, _) => Integrity::Verified,
@@ -257,8 +315,14 @@ impl Voter {
                 tip: image.last().map(Tip::from),
                 configs: membership.get_joint_config().clone(),
                 learners: membership.membership().non_write_voter_ids().collect(),
-            };
-            RecoveryReply { report, membership }
-        })
+                witnessed,
+                forgotten,
+            }
+        });
+        RecoveryReply {
+            report,
+            membership: self.latest_membership(),
+            cluster: self.context.tail.cluster_id(),
+        }
     }
 }

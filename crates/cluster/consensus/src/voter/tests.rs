@@ -30,6 +30,7 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
         me: NodeSpec { id: me, ..NodeSpec::default() },
         seeds: [(me, String::new())].into(),
         voters: 3,
+        peers: Default::default(),
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),
     };
@@ -52,7 +53,7 @@ async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
     let mut report = voter.answer(RecoveryRequest::Survey).await.unwrap().report;
     report.tip = Some(log_id(7).into());
     let reports = nodes.keys().map(|&node| (node, report.clone())).collect();
-    let step = Recovery { me, seeds: nodes.into_keys().collect(), forced: false }
+    let step = Recovery { me, seeds: nodes.into_keys().collect(), ..Recovery::default() }
         .next(RecoveryRequest::Fence(Era(0)), &reports);
     let Some(RecoveryStep::Start(target)) = step else { panic!("{step:?}") };
     voter.state.lock().target = Some(target);
@@ -76,11 +77,13 @@ async fn the_bootstrap_state_is_written_before_raft_starts_and_follows_the_membe
     let membership = Arc::new(Membership::new(Some(log_id(5)), Default::default()));
     let edition = (Leader { term: 1, node: NodeId(2) }, 0);
     voter.context.liveness.accept_announcement(Arc::new(Announcement {
+        objection: None,
         edition,
         membership,
         missing: BTreeMap::new(),
     }));
-    _ = timeout(ANNOUNCE_INTERVAL, voter.keep_recording_membership()).await;
+    voter.context.tail.witness.is_reassured.store(true, std::sync::atomic::Ordering::SeqCst);
+    _ = timeout(ANNOUNCE_INTERVAL, voter.clone().keep_marking()).await;
     assert_eq!(voter.store.bootstrap_state().get(), Some(log_id(5).into()));
 }
 

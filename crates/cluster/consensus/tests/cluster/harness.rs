@@ -94,6 +94,8 @@ impl Network for TestNetwork {
 pub struct Cluster {
     network_state: Arc<Mutex<NetworkState>>,
     founders: u32,
+    /// The other nodes that the configuration names.
+    pub peers: Vec<u32>,
     pub voters: usize,
     pub settings: Settings,
     /// What the nodes that start from now on support.
@@ -109,6 +111,7 @@ impl Cluster {
         Self {
             network_state: Default::default(),
             founders,
+            peers: Vec::new(),
             voters: founders as usize,
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
@@ -132,6 +135,7 @@ impl Cluster {
         let config = Config {
             me: NodeSpec { id, machine: name.clone(), name, ..NodeSpec::default() },
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
+            peers: self.peers.iter().map(|&peer| (NodeId(peer), String::new())).collect(),
             voters: self.voters,
             bootstrap_disk: Arc::new(self.bootstrap_disk.entry(node).or_default().clone()),
             settings: Settings { versions: self.versions, ..self.settings.clone() },

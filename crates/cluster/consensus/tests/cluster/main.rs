@@ -3,6 +3,7 @@
 mod delays;
 mod harness;
 mod late_copies;
+mod rollbacks;
 mod slow_links;
 mod upgrades;
 mod votes;

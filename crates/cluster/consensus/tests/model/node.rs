@@ -149,6 +149,8 @@ impl Node {
             tip: self.surveyed_tip.or(self.store.tip()),
             learners: ids(groups.iter().fold(scope.members(self.store.stage()), |rest, group| rest & !group)),
             configs: groups.into_iter().map(ids).collect(),
+            witnessed: None,
+            forgotten: None,
         }
     }
 }

@@ -73,7 +73,7 @@ impl Scope {
                 return None;
             }
         }
-        let recovery = Recovery { me: id(asker), seeds: ids(self.groups[0]), forced: false };
+        let recovery = Recovery { me: id(asker), seeds: ids(self.groups[0]), ..Recovery::default() };
         let is_open = self.rounds.is_empty() && reports.len() < self.node_count();
         let node = &mut world.nodes[asker];
         node.role = match recovery.next(ask, &reports) {

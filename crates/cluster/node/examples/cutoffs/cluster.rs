@@ -105,6 +105,7 @@ fn config(id: NodeId, engine: Engine) -> Config {
         me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: [(NodeId(1), "n1".into())].into(),
         voters: 1,
+        peers: Default::default(),
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine,
         settings,

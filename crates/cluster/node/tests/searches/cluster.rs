@@ -242,6 +242,7 @@ fn start_node(
         me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
         voters: 3,
+        peers: Default::default(),
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings { log, search: tideline_search::Settings::small(), ..Settings::default() },

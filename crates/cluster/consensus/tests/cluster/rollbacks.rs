@@ -1,0 +1,381 @@
+//! Old, empty and foreign disks, replaced machines, and forced recoveries.
+
+use std::time::Duration;
+
+use tideline_model::{ErrorCode, Lineage, NodeId, Version};
+use tideline_runtime::{Disk, MemoryDisk};
+use tideline_state::Command;
+use tokio::time::sleep;
+
+use crate::A_WHILE;
+use crate::harness::Cluster;
+
+/// Long enough for every node to write its mark.
+const MARKING: Duration = Duration::from_secs(3);
+
+/// A ready cluster at version 4, with one collection.
+async fn named(founders: u32, nodes: u32, seed: u64) -> Cluster {
+    let cluster = Cluster::ready(founders, nodes, seed).await;
+    name(&cluster, nodes).await;
+    cluster
+}
+
+async fn name(cluster: &Cluster, nodes: u32) {
+    let log = cluster.log(1);
+    for node in (1..=nodes).map(NodeId) {
+        let register = Command::Register { node, replaces: None, nonce: 0, supports: Version::V4 };
+        log.commit(register).await.unwrap().unwrap();
+    }
+    log.require_version(Version::V4, "the test").await.unwrap();
+    cluster.create(1, "early").await.unwrap();
+    sleep(MARKING).await;
+}
+
+/// A copy of a node's data folder and of its marks.
+type Image = (MemoryDisk, MemoryDisk);
+
+impl Cluster {
+    fn image(&self, node: u32) -> Image {
+        (self.disks[&node].copy(), self.bootstrap_disk[&node].copy())
+    }
+
+    /// Stops the node, and gives it these folders. Empty ones are those of a new machine.
+    fn put_back(&mut self, node: u32, (data, marks): Image) {
+        self.crash(node);
+        self.disks.insert(node, data);
+        self.bootstrap_disk.insert(node, marks);
+    }
+
+    fn start_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        nodes.into_iter().for_each(|node| self.start(node));
+    }
+
+    fn crash_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        nodes.into_iter().for_each(|node| self.crash(node));
+    }
+
+    async fn create_many(&self, node: u32, prefix: &str, count: u32) {
+        for number in 0..count {
+            self.create(node, format!("{prefix}{number}")).await.unwrap();
+        }
+    }
+
+    async fn move_vote_off(&self, node: u32, through: u32) {
+        let node = NodeId(node);
+        self.log(through).commit(Command::DrainNode { node, draining: true }).await.unwrap().unwrap();
+        self.wait_for("a new voter", |log| !log.status().voters.contains(&node) && log.is_ready()).await;
+    }
+
+    /// Asserts that after a while these nodes are not ready, and refuse to read with an error that has `words`.
+    async fn expect_refusal(&self, nodes: impl IntoIterator<Item = u32>, words: &str) {
+        sleep(A_WHILE).await;
+        for node in nodes {
+            let error = self.log(node).read_index().await.err();
+            let error = error.unwrap_or_else(|| panic!("node {node} serves"));
+            assert!(error.message.contains(words) && !self.log(node).is_ready(), "node {node}: {error}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seeds_that_were_replaced_as_followers_found_no_second_cluster() {
+    let mut cluster = named(3, 6, 0).await;
+    for seed in 1..=3 {
+        cluster.move_vote_off(seed, 4).await;
+    }
+    for seed in 1..=3 {
+        cluster.put_back(seed, Image::default());
+        cluster.start(seed);
+        cluster.wait_ready().await;
+    }
+    cluster.crash_all(1..=6);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "more voters").await;
+    cluster.start_all(4..=6);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_voters_remember_who_votes_now() {
+    let mut cluster = named(3, 5, 0).await;
+    let old = cluster.image(1);
+    cluster.crash(3);
+    cluster.move_vote_off(3, 4).await;
+    cluster.start(3);
+    cluster.move_vote_off(2, 4).await;
+    cluster.put_back(2, Image::default());
+    cluster.start(2);
+    cluster.wait_ready().await;
+    cluster.create(4, "late").await.unwrap();
+    cluster.crash_all(2..=5);
+    cluster.put_back(1, old);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "waiting for").await;
+    cluster.start_all(4..=5);
+    cluster.expect_collections(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_find_their_cluster_when_the_seeds_are_gone() {
+    let mut cluster = named(3, 7, 0).await;
+    for seed in 1..=3 {
+        cluster.move_vote_off(seed, 4).await;
+        cluster.crash(seed);
+    }
+    sleep(MARKING).await;
+    cluster.crash_all(4..=7);
+    cluster.start_all(4..=7);
+    cluster.expect_collections(1).await;
+    for node in 4..=7 {
+        cluster.put_back(node, Image::default());
+        cluster.start(node);
+        cluster.expect_collections(1).await;
+    }
+    cluster.peers = vec![7];
+    cluster.start(8);
+    cluster.expect_collections(1).await;
+}
+
+/// A node's folders from a cluster whose log is longer and has higher terms than that of a new one.
+async fn foreign_image(is_named: bool) -> Image {
+    let mut earlier = Cluster::ready(3, 3, 1).await;
+    if is_named {
+        name(&earlier, 3).await;
+    }
+    for _ in 0..10 {
+        earlier.restart_on(1, earlier.disks[&1].copy());
+        earlier.wait_ready().await;
+    }
+    earlier.create_many(1, "foreign", 40).await;
+    earlier.image(1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_of_another_cluster_is_refused_by_name_and_harms_no_other_node() {
+    let (data, marks) = foreign_image(true).await;
+    let unnamed = foreign_image(false).await.0;
+    unnamed.remove("identity").unwrap();
+    let no_marks = MemoryDisk::default();
+    for (data, marks) in [(&data, None), (&unnamed, None), (&data, Some(&marks)), (&data, Some(&no_marks))] {
+        let mut cluster = named(3, 3, 0).await;
+        let own = cluster.image(1);
+        cluster.put_back(1, (data.copy(), marks.unwrap_or(&own.1).copy()));
+        cluster.start(1);
+        cluster.expect_refusal([1], "another cluster").await;
+        cluster.create(2, "late").await.unwrap();
+        assert_eq!(cluster.disks[&1].read("log/journal").unwrap(), data.read("log/journal").unwrap());
+        cluster.put_back(1, own);
+        cluster.start(1);
+        cluster.expect_collections(2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_of_another_node_is_refused_by_name() {
+    let mut cluster = named(3, 3, 0).await;
+    cluster.restart_on(1, cluster.disks[&2].copy());
+    cluster.expect_refusal([1], "that of node 2").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_marks_and_identities_heal() {
+    for (voters, file) in
+        [1, 3].into_iter().flat_map(|it| ["identity", "seen", "held"].map(|file| (it, file)))
+    {
+        let mut cluster = named(voters, voters, 0).await;
+        for node in 1..=voters {
+            cluster.crash(node);
+            let disks = if file == "identity" { &cluster.disks } else { &cluster.bootstrap_disk };
+            disks[&node].flip_bit(file, 8 * 40);
+        }
+        cluster.start_all(1..=voters);
+        cluster.expect_collections(1).await;
+        cluster.restart_on(1, foreign_image(true).await.0);
+        cluster.expect_refusal([1], "another cluster").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_old_disks_recover_from_a_third_that_has_everything() {
+    let mut cluster = named(3, 4, 0).await;
+    let old = [1, 2].map(|node| (node, cluster.disks[&node].copy()));
+    cluster.create_many(3, "late", 30).await;
+    sleep(MARKING).await;
+    old.into_iter().for_each(|(node, disk)| cluster.restart_on(node, disk));
+    cluster.expect_collections(31).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_know_that_their_disks_have_lost_even_the_very_last_commit() {
+    for is_second_empty in [false, true] {
+        let mut cluster = named(3, 3, 0).await;
+        let first = cluster.disks[&1].copy();
+        let second = if is_second_empty { MemoryDisk::default() } else { cluster.disks[&2].copy() };
+        cluster.crash(3);
+        sleep(A_WHILE / 6).await;
+        let marks = [1, 2].map(|node| cluster.bootstrap_disk[&node].read("seen").unwrap().unwrap());
+        cluster.create(1, "late").await.unwrap();
+        let kept = cluster.disks[&1].copy();
+        for ((node, data), mark) in [(1, first), (2, second)].into_iter().zip(marks) {
+            let image = (data, cluster.image(node).1);
+            image.1.replace("seen", &mark).unwrap();
+            cluster.put_back(node, image);
+        }
+        cluster.start_all(1..=3);
+        cluster.expect_refusal(1..=3, "none has all the changes").await;
+        cluster.restart_on(1, kept);
+        cluster.expect_collections(2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_voters_wait_for_the_fifth_if_two_may_have_forgotten() {
+    for is_second_empty in [false, true] {
+        let mut cluster = named(5, 5, 0).await;
+        let old = [cluster.image(1), if is_second_empty { Image::default() } else { cluster.image(2) }];
+        cluster.cut_off(&[3, 4]);
+        sleep(A_WHILE / 6).await;
+        cluster.create(5, "late").await.unwrap();
+        cluster.cut_off(&[5]);
+        (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
+        cluster.start_all(1..=2);
+        cluster.expect_refusal(1..=4, "waiting for").await;
+        cluster.cut_off(&[]);
+        cluster.expect_collections(2).await;
+    }
+}
+
+/// Only node 4, which doesn't vote, is left with any trace of ten commits. The voters are stopped.
+async fn rolled_back_but_for_node_4() -> Cluster {
+    let mut cluster = named(3, 4, 0).await;
+    let old = [1, 2, 3].map(|node| cluster.image(node));
+    cluster.create_many(4, "late", 10).await;
+    sleep(MARKING).await;
+    (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_has_seen_more_keeps_the_voters_from_going_on() {
+    let mut cluster = rolled_back_but_for_node_4().await;
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "none has all the changes").await;
+    cluster.crash(4);
+    cluster.logs().iter().for_each(|log| log.force_recovery());
+    cluster.wait_ready().await;
+    cluster.start(4);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_comes_back_having_seen_more_stops_the_cluster_until_it_is_forced() {
+    for (is_restarted, others) in [(false, 0), (false, 1), (false, 40), (true, 0), (true, 40)] {
+        let mut cluster = rolled_back_but_for_node_4().await;
+        cluster.cut_off(&[4]);
+        cluster.start_all(1..=3);
+        sleep(A_WHILE / 3).await;
+        cluster.create_many(1, "other", others).await;
+        if is_restarted {
+            cluster.crash(4);
+            cluster.start(4);
+        }
+        cluster.cut_off(&[]);
+        if others == 0 {
+            assert_eq!(cluster.log(4).read_index().await.unwrap_err().code, ErrorCode::NoQuorum);
+        }
+        cluster.expect_refusal(1..=4, "node 4 has seen changes that the log has lost").await;
+
+        cluster.crash_all(1..=4);
+        cluster.start_all(1..=3);
+        cluster.expect_refusal(1..=3, "node 4 has seen changes that the log has lost").await;
+        cluster.logs().iter().for_each(|log| log.force_recovery());
+        cluster.wait_ready().await;
+        cluster.start(4);
+        cluster.expect_collections(1 + others as usize).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_lone_seed_founds_no_second_cluster() {
+    for (peers, words) in [(vec![2], "none has all the changes"), (vec![], "node 2 has seen changes")] {
+        let mut cluster = named(1, 2, 0).await;
+        cluster.peers = peers;
+        cluster.put_back(1, Image::default());
+        cluster.start(1);
+        cluster.expect_refusal([1], words).await;
+        cluster.crash(2);
+        cluster.start(2);
+        cluster.expect_refusal(1..=2, "waiting for").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_seed_waits_for_its_peers_before_it_founds() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.peers = vec![2];
+    cluster.start(1);
+    cluster.expect_refusal([1], "until nodes [2] have said").await;
+    cluster.start(2);
+    cluster.expect_collections(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_whose_log_has_lost_its_end_says_so_until_it_is_forced() {
+    for is_zeroed in [false, true] {
+        let mut cluster = named(1, 1, 0).await;
+        let kept = cluster.disks[&1].length("log/journal").unwrap() as usize;
+        cluster.create(1, "late").await.unwrap();
+        let (data, marks) = cluster.image(1);
+        let mut journal = data.read("log/journal").unwrap().unwrap().to_vec();
+        if is_zeroed {
+            journal[kept..].fill(0)
+        } else {
+            journal.truncate(kept)
+        }
+        data.replace("log/journal", &journal).unwrap();
+        cluster.put_back(1, (data, marks));
+        for _ in 0..2 {
+            cluster.restart_on(1, cluster.disks[&1].copy());
+            cluster.expect_refusal([1], "has lost its end").await;
+        }
+        cluster.log(1).force_recovery();
+        cluster.expect_collections(1).await;
+        assert_eq!(cluster.log(1).lineage(), Lineage(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_found_after_a_forced_recovery_gives_up_its_history() {
+    for later in [1, 60] {
+        let mut cluster = named(3, 3, 0).await;
+        cluster.crash(1);
+        cluster.create_many(2, "lost", 40).await;
+        let found = cluster.disks[&2].copy();
+        [2, 3].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+        cluster.start(1);
+        cluster.expect_refusal(1..=3, "more voters").await;
+        cluster.logs().iter().for_each(|log| log.force_recovery());
+        cluster.wait_ready().await;
+        cluster.create_many(1, "later", later).await;
+        cluster.restart_on(2, found);
+        cluster.expect_collections(1 + later as usize).await;
+        assert!(cluster.disks[&2].read("log/snapshot.abandoned").unwrap().is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_recovery_waits_for_a_distant_voter() {
+    let mut cluster = named(5, 5, 0).await;
+    cluster.crash(1);
+    cluster.create_many(5, "late", 8).await;
+    cluster.crash_all(2..=5);
+    (2..=4).for_each(|node| _ = cluster.disks.insert(node, MemoryDisk::default()));
+    cluster.delay(5, Duration::from_millis(100));
+    cluster.start_all(1..=5);
+    cluster.expect_refusal(1..=5, "more voters").await;
+    for node in 1..=5 {
+        cluster.log(node).force_recovery();
+        sleep(Duration::from_secs(3)).await;
+    }
+    cluster.expect_collections(9).await;
+}

@@ -1,0 +1,110 @@
+//! Tells two histories of the log apart, even where their positions are the same.
+//!
+//! Each leader begins its commands with a random number, which names its *reign*. A leader only appends, so
+//! two logs that are in the same reign at some position hold the same commands up to there.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::Snapshot;
+
+use crate::ClusterState;
+
+/// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
+const REIGNS_KEPT: usize = 1024;
+
+/// Names the commands that one leader has appended in one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Reign(pub u64);
+
+/// Names a cluster, by its first reign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+/// A position in one particular history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    pub position: Snapshot,
+    /// It is `None` before the first reign, which comes with version 4.
+    pub reign: Option<Reign>,
+}
+
+/// The latest reigns, each with the position at which it began.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Reigns {
+    cluster: ClusterId,
+    latest: VecDeque<(Snapshot, Reign)>,
+}
+
+impl ClusterState {
+    /// It is `None` until the cluster has reached version 4.
+    pub fn cluster_id(&self) -> Option<ClusterId> {
+        Some(self.reigns.as_ref()?.cluster)
+    }
+
+    pub fn moment(&self) -> Moment {
+        let reign = self.reigns.as_ref().and_then(|reigns| Some(reigns.latest.back()?.1));
+        Moment { position: self.position, reign }
+    }
+
+    /// Where this history was at `position`. Returns `None` if that is still to come, or too long ago.
+    pub fn moment_at(&self, position: Snapshot) -> Option<Moment> {
+        if position > self.position {
+            return None;
+        }
+        let Some(reigns) = &self.reigns else { return Some(Moment { position, reign: None }) };
+        match reigns.latest.partition_point(|(began, _)| *began <= position) {
+            0 => (reigns.latest.len() < REIGNS_KEPT).then_some(Moment { position, reign: None }),
+            begun => Some(Moment { position, reign: Some(reigns.latest[begun - 1].1) }),
+        }
+    }
+
+    /// Whether this history has come to the position of `moment` by other commands.
+    pub fn contradicts(&self, moment: Moment) -> bool {
+        self.moment_at(moment.position).is_some_and(|own| own != moment)
+    }
+
+    pub(crate) fn begin_reign(&mut self, at: Snapshot, reign: Reign) -> Snapshot {
+        if self.moment().reign == Some(reign) {
+            return self.position;
+        }
+        let first = || Arc::new(Reigns { cluster: ClusterId(reign.0), latest: VecDeque::new() });
+        let latest = &mut Arc::make_mut(self.reigns.get_or_insert_with(first)).latest;
+        if latest.len() == REIGNS_KEPT {
+            latest.pop_front();
+        }
+        latest.push_back((at, reign));
+        at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Command;
+
+    fn history(reigns: impl IntoIterator<Item = (u64, u64)>) -> ClusterState {
+        let mut state = ClusterState::default();
+        for (at, reign) in reigns {
+            state.apply(Snapshot(at), &Command::BeginReign(Reign(reign))).unwrap();
+        }
+        state
+    }
+
+    #[test]
+    fn a_history_contradicts_only_a_moment_that_it_has_passed_in_another_reign() {
+        let seen = Moment { position: Snapshot(7), reign: Some(Reign(1)) };
+        assert!(!history([(2, 1), (8, 2)]).contradicts(seen));
+        assert!(!history([(2, 1), (5, 2)]).contradicts(seen));
+        assert!(history([(2, 1), (5, 2), (9, 3)]).contradicts(seen));
+        assert!(history([(8, 1)]).contradicts(seen));
+    }
+
+    #[test]
+    fn a_cluster_keeps_its_name_when_its_first_reigns_are_forgotten() {
+        let state = history((1..=2 * REIGNS_KEPT as u64).map(|at| (at, at)));
+        assert_eq!(state.cluster_id(), Some(ClusterId(1)));
+        assert!(!state.contradicts(Moment { position: Snapshot(3), reign: Some(Reign(3)) }));
+    }
+}
