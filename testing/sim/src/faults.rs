@@ -105,6 +105,11 @@ impl Faults {
         }
     }
 
+    /// Leaves all losses of synced data to some other source of faults.
+    pub fn spare_the_disks(&mut self) {
+        self.data_loss = DataLoss::Permanent;
+    }
+
     pub fn step(&mut self, cluster: &mut Cluster) {
         let now_ms = cluster.now_ms;
         let _span = tracing::error_span!("at", ms = now_ms).entered();

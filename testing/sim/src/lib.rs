@@ -10,6 +10,7 @@ mod faults;
 mod holds;
 mod links;
 mod load;
+mod lost_disks;
 mod machine;
 mod network;
 mod port;
@@ -29,6 +30,7 @@ use crate::faults::Faults;
 use crate::holds::RefusedDrops;
 pub use crate::links::run_with_broken_links;
 pub use crate::load::{BusyCluster, Outcomes, Pace, Senders};
+use crate::lost_disks::LostDisks;
 use crate::replica_growth::ReplicaGrowth;
 use crate::retention::RetentionClient;
 use crate::shortages::Shortages;
@@ -61,6 +63,8 @@ pub enum Scenario {
     MoreReplicas,
     /// Drops are refused under legal holds, which are then released.
     RefusedDrops,
+    /// Machines are replaced or go back whole, disks are mixed up, and two voters lose entries at once.
+    LostDisks,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -86,6 +90,10 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     let mut drops =
         (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(SeededRng::new(&[seed, 16])));
     let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
+    let mut lost_disks = (scenario == Scenario::LostDisks).then(|| LostDisks::new(SeededRng::new(&[seed, 6])));
+    if lost_disks.is_some() {
+        faults.spare_the_disks();
+    }
     let replicas =
         cluster.usual_replicas().min(if growth.is_some() { ReplicaGrowth::FIRST_REPLICAS } else { u32::MAX });
     let mut clients = Clients::new(seed, replicas);
@@ -94,6 +102,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);
         shortages.iter_mut().for_each(|shortages| shortages.step(&mut cluster));
+        lost_disks.iter_mut().for_each(|lost_disks| lost_disks.step(&mut cluster));
         growth.iter_mut().for_each(|growth| growth.step(&cluster));
         drops.iter_mut().for_each(|drops| drops.step(&mut cluster));
         clients.step(&cluster)?;
@@ -110,6 +119,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     clients.wind_down();
     retention.iter_mut().for_each(RetentionClient::wind_down);
     loop {
+        lost_disks.iter_mut().for_each(|lost_disks| lost_disks.operate(&mut cluster));
         clients.step(&cluster)?;
         retention.iter_mut().try_for_each(|retention| retention.step(&cluster))?;
         cluster.step();

@@ -30,6 +30,13 @@ fn late_copies_of_refused_drops_take_no_effect() {
 }
 
 #[test]
+fn replaced_machines_and_several_old_logs_break_no_promise() {
+    let failures: Vec<String> =
+        (0..100).into_par_iter().filter_map(|seed| run(seed, Scenario::LostDisks).err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| {
         assert_eq!(run(seed, Scenario::Ordinary), run(seed, Scenario::Ordinary), "seed {seed}")

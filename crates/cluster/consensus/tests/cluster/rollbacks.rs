@@ -368,6 +368,7 @@ async fn a_forced_recovery_waits_for_a_distant_voter() {
     let mut cluster = named(5, 5, 0).await;
     cluster.crash(1);
     cluster.create_many(5, "late", 8).await;
+    sleep(MARKING).await;
     cluster.crash_all(2..=5);
     (2..=4).for_each(|node| _ = cluster.disks.insert(node, MemoryDisk::default()));
     cluster.delay(5, Duration::from_millis(100));

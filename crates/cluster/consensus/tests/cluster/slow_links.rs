@@ -36,7 +36,9 @@ async fn returns_after(absent: u32, settings: Settings, commands: impl IntoItera
     // The log keeps growing meanwhile, by more commands than a tail usually keeps.
     let began = Instant::now();
     for tick in 1.. {
-        cluster.log(1).commit(Command::Tick(tick)).await.unwrap().unwrap();
+        // If the returning voter's election overtakes a tick, it is sent again, and that copy is refused.
+        _ = cluster.log(1).commit(Command::Tick(tick)).await.unwrap();
+        assert_eq!(cluster.log(1).cluster_state().ticks(), tick);
         sleep(Duration::from_millis(100)).await;
         if cluster.log(absent).is_ready() {
             break;

@@ -6,13 +6,14 @@ mod world;
 
 use stateright::{Checker, Model};
 
-use scope::Disk::{Empty, Old, Same};
+use scope::Disk::{Empty, Old, OldWithMarks, Replaced, Same};
 use scope::{Rule, Scope};
 use world::{RECOVERS, SAFE};
 
 const ONE_OLD: Scope = Scope {
     groups: &[0b111],
     restarts: &[(0, Old)],
+    overlapping: false,
     candidates: &[0, 1, 2],
     campaigns: 3,
     rounds: &[],
@@ -30,15 +31,35 @@ const ALL_WIPED: Scope = Scope {
 const FIVE: Scope = Scope {
     groups: &[0b11111],
     restarts: &[(0, Same), (1, Old)],
+    overlapping: false,
     candidates: &[3, 4],
     campaigns: 2,
     rounds: &[0b01111, 0b10000],
     without: None,
 };
+/// Like `FIVE`, but it is a learner, node 5, that recovers first. A voter in its place would be doubtful, and
+/// the second recovery would then have to hear from everyone.
+const FIVE_AND_A_LEARNER: Scope = Scope {
+    groups: &[0b011111, 0b111111],
+    restarts: &[(5, Same), (1, Old)],
+    rounds: &[0b001111, 0b010000, 0b101101],
+    ..FIVE
+};
+const TWO_OLD_AT_ONCE: Scope = Scope { restarts: &[(0, Old), (1, Old)], overlapping: true, ..ALL_WIPED };
+const OLD_AND_REPLACED: Scope = Scope { restarts: &[(0, Old), (1, Replaced)], ..TWO_OLD_AT_ONCE };
+/// Two of five voters forget at once, and no mark shows it.
+const TWO_OF_FIVE: Scope = Scope {
+    restarts: &[(0, OldWithMarks), (1, OldWithMarks)],
+    overlapping: true,
+    rounds: &[0b01111, 0b11111],
+    ..FIVE
+};
+const OLD_AND_REPLACED_OF_FIVE: Scope = Scope { restarts: &[(0, OldWithMarks), (1, Replaced)], ..TWO_OF_FIVE };
 /// Node 3 replaces node 2, and at any moment of that, one disk may be replaced by an old copy.
 const REPLACED: Scope = Scope {
     groups: &[0b0111, 0b1011],
     restarts: &[(0, Old)],
+    overlapping: false,
     candidates: &[0, 1, 2, 3],
     campaigns: 2,
     rounds: &[0b0111, 0b1011, 0b1111],
@@ -137,7 +158,7 @@ fn the_bootstrap_state_is_needed() {
 
 #[test]
 fn an_era_must_be_reserved_before_it_is_used() {
-    breaks(FIVE, Rule::Reserve);
+    breaks(FIVE_AND_A_LEARNER, Rule::Reserve);
 }
 
 #[test]
@@ -173,4 +194,26 @@ fn halfway_through_a_change_the_incoming_voters_must_answer() {
 #[test]
 fn a_change_must_be_recorded_before_the_next_is_acknowledged() {
     breaks(FORMER_VOTER_WIPED, Rule::RecordChanges);
+}
+
+#[test]
+fn three_voters_lose_nothing_silently_if_two_forget_at_once() {
+    [TWO_OLD_AT_ONCE, OLD_AND_REPLACED].into_iter().for_each(holds);
+}
+
+#[test]
+fn five_voters_survive_two_that_forget_at_once() {
+    [TWO_OF_FIVE, OLD_AND_REPLACED_OF_FIVE].into_iter().for_each(holds);
+}
+
+#[test]
+fn a_voter_must_note_where_its_log_ends() {
+    breaks(TWO_OLD_AT_ONCE, Rule::NoteWhereTheLogEnds);
+    breaks(OLD_AND_REPLACED, Rule::NoteWhereTheLogEnds);
+}
+
+#[test]
+fn every_doubtful_voter_must_be_counted() {
+    breaks(TWO_OF_FIVE, Rule::CountEveryDoubtfulVoter);
+    breaks(OLD_AND_REPLACED_OF_FIVE, Rule::CountEveryDoubtfulVoter);
 }

@@ -65,7 +65,9 @@ pub struct Node {
     pub store: Store,
     /// The oldest value that the bootstrap state can have. A real node also raises it from announcements,
     /// which can only make recoveries refuse more.
-    pub committed_membership: Tip,
+    pub committed_membership: Option<Tip>,
+    /// Where the log ended before the disk lost some of it, as the marks show.
+    pub forgotten: Option<Tip>,
     pub role: Role,
     pub target: Option<RecoveryTarget>,
     /// Used only when [`Rule::ReadLogsAfterFence`] is out.
@@ -73,8 +75,8 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(store: Store, committed_membership: Tip, role: Role) -> Self {
-        Self { store, committed_membership, role, target: None, surveyed_tip: None }
+    pub fn new(store: Store, committed_membership: Option<Tip>, role: Role) -> Self {
+        Self { store, committed_membership, forgotten: None, role, target: None, surveyed_tip: None }
     }
 
     pub fn is_running(&self) -> bool {
@@ -98,13 +100,14 @@ impl Node {
         if self.is_reached_by(self.store.tip()) {
             self.target = None;
             self.store.whole = true;
+            self.forgotten = None;
         }
     }
 
     /// A change of members is only proposed once the one before it is committed.
     pub fn record_the_change_before_last(&mut self) {
         let committed = self.store.start_of(self.store.stage().saturating_sub(1));
-        self.committed_membership = self.committed_membership.max(self.store.tip_at(committed));
+        self.committed_membership = self.committed_membership.max(Some(self.store.tip_at(committed)));
     }
 
     pub fn integrity(&self) -> Integrity {
@@ -137,7 +140,7 @@ impl Node {
             committed_membership: match scope.without {
                 Some(Rule::FoundOnce) => None,
                 Some(Rule::RecordChanges) => Some(Tip::FIRST),
-                _ => Some(self.committed_membership),
+                _ => self.committed_membership,
             },
             integrity: match self.integrity() {
                 Integrity::Unverified if !scope.keeps(Rule::AllowForOldDisks) => Integrity::Verified,
@@ -150,7 +153,7 @@ impl Node {
             learners: ids(groups.iter().fold(scope.members(self.store.stage()), |rest, group| rest & !group)),
             configs: groups.into_iter().map(ids).collect(),
             witnessed: None,
-            forgotten: None,
+            forgotten: self.forgotten.filter(|_| scope.keeps_marks()),
         }
     }
 }

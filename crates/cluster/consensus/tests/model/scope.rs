@@ -19,6 +19,8 @@ pub enum Rule {
     AskOutgoingVoters,
     AskIncomingVoters,
     RecordChanges,
+    CountEveryDoubtfulVoter,
+    NoteWhereTheLogEnds,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +29,10 @@ pub enum Disk {
     /// A copy of the disk from just after the cluster was founded.
     Old,
     Empty,
+    /// Like `Old`, but the marks go back too.
+    OldWithMarks,
+    /// A new machine, which has neither data nor marks.
+    Replaced,
 }
 
 /// A set of nodes, with a bit for each.
@@ -42,6 +48,8 @@ pub struct Scope {
     pub groups: &'static [Nodes],
     /// The restarts that may happen, each at most once and in this order.
     pub restarts: &'static [(usize, Disk)],
+    /// Whether a voter may forget while another has yet to catch up, whatever their disks.
+    pub overlapping: bool,
     pub candidates: &'static [usize],
     pub campaigns: u8,
     /// The sets of nodes that a round of recovery may reach in one step. If there are none, a round reaches
@@ -53,6 +61,12 @@ pub struct Scope {
 impl Scope {
     pub fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
+    }
+
+    /// The note of where a log ended also stops a second founding, and makes up for uncounted empty disks. So
+    /// it is taken out together with those rules.
+    pub fn keeps_marks(&self) -> bool {
+        [Rule::NoteWhereTheLogEnds, Rule::FoundOnce, Rule::CountEmptyDisks].into_iter().all(|it| self.keeps(it))
     }
 
     pub fn node_count(&self) -> usize {

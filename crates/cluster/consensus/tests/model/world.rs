@@ -48,20 +48,22 @@ impl Scope {
             other != node && counts(other, disk) && world.nodes[other].integrity() != Integrity::Verified
         };
         let mut behind = self.restarts[..world.restarts].iter().filter(is_behind);
-        if counts(node, disk) && behind.any(|&(_, earlier)| earlier == Disk::Old || disk == Disk::Old) {
+        if !self.overlapping && counts(node, disk) && behind.any(|&(_, earlier)| earlier == Disk::Old || disk == Disk::Old) {
             return None;
         }
         let node = &mut world.nodes[node];
         let store = match disk {
             Disk::Same => node.store.clone(),
-            Disk::Old => Store::founded(),
-            Disk::Empty => Store::default(),
+            Disk::Old | Disk::OldWithMarks => Store::founded(),
+            Disk::Empty | Disk::Replaced => Store::default(),
         };
-        *node = Node::new(
-            store,
-            node.committed_membership,
-            Role::Recovering(RecoveryRequest::Survey, VoterReports::new()),
-        );
+        let (membership, held) = match disk {
+            Disk::OldWithMarks => (Some(Tip::FIRST), None),
+            Disk::Replaced => (None, None),
+            _ => (node.committed_membership, node.store.tip().max(node.forgotten)),
+        };
+        *node = Node::new(store, membership, Role::Recovering(RecoveryRequest::Survey, VoterReports::new()));
+        node.forgotten = held.filter(|_| held > node.store.tip());
         world.restarts += 1;
         Some(())
     }
@@ -72,6 +74,11 @@ impl Scope {
             if reports.insert(id(node), world.nodes[node].answer(ask, self)).is_some() {
                 return None;
             }
+        }
+        if !self.keeps(Rule::CountEveryDoubtfulVoter) {
+            let mut doubtful: Vec<_> = reports.values_mut().filter(|it| it.integrity != Integrity::Verified).collect();
+            doubtful.sort_by_key(|report| report.integrity != Integrity::Lost);
+            doubtful.into_iter().skip(1).for_each(|report| report.integrity = Integrity::Verified);
         }
         let recovery = Recovery { me: id(asker), seeds: ids(self.groups[0]), ..Recovery::default() };
         let is_open = self.rounds.is_empty() && reports.len() < self.node_count();
@@ -86,6 +93,7 @@ impl Scope {
                 Role::Recovering(RecoveryRequest::Survey, VoterReports::new())
             }
             Some(RecoveryStep::Start(target)) => {
+                node.committed_membership.get_or_insert(Tip::FIRST);
                 node.target = Some(target);
                 node.settle();
                 Role::Follower
@@ -178,7 +186,7 @@ impl Model for Scope {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let nodes = vec![Node::new(Store::founded(), Tip::FIRST, Role::Follower); self.node_count()];
+        let nodes = vec![Node::new(Store::founded(), Some(Tip::FIRST), Role::Follower); self.node_count()];
         vec![World {
             nodes,
             restarts: 0,
