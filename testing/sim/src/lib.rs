@@ -90,7 +90,8 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     let mut drops =
         (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(SeededRng::new(&[seed, 16])));
     let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
-    let mut lost_disks = (scenario == Scenario::LostDisks).then(|| LostDisks::new(SeededRng::new(&[seed, 6])));
+    let mut lost_disks =
+        (scenario == Scenario::LostDisks).then(|| LostDisks::new(SeededRng::new(&[seed, 6])));
     if lost_disks.is_some() {
         faults.spare_the_disks();
     }

@@ -78,7 +78,8 @@ impl LostDisks {
                 continue;
             };
             let is_misplaced = reason.starts_with("its own disk");
-            if let Some(own) = taken.take_if(|_| is_misplaced || reason.contains("none has all the changes")) {
+            if let Some(own) = taken.take_if(|_| is_misplaced || reason.contains("none has all the changes"))
+            {
                 let disk = if is_misplaced { own } else { with_log(&cluster.machines[&id].disk, &own) };
                 restart_on(cluster, id, disk, None);
             }

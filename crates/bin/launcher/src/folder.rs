@@ -330,6 +330,17 @@ mod tests {
     }
 
     #[test]
+    fn a_seed_and_a_new_node_are_told_of_the_nodes_that_are_no_seeds() {
+        let root = tempfile::tempdir().unwrap();
+        let mut folder = ClusterFolder::found(root.path(), &[site(0), site(1)], Security::Loopback).unwrap();
+        let peers = |name| crate::read_peers(&root.path().join(name)).unwrap();
+        let ids = |name| peers(name).iter().map(|peer| peer.id.0).collect::<Vec<_>>();
+        assert_eq!([ids("n1"), ids("n2")], [vec![2], vec![]]);
+        folder.add(&site(2)).unwrap();
+        assert_eq!([ids("n1"), ids("n3")], [vec![3, 2], vec![2]]);
+    }
+
+    #[test]
     fn an_unknown_key_is_refused_by_name() {
         let root = tempfile::tempdir().unwrap();
         let path = ClusterFolder::found(root.path(), &[site(0)], Security::Loopback).unwrap().config_path(0);

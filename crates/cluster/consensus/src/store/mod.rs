@@ -14,6 +14,7 @@ mod image;
 pub mod marks;
 mod raft;
 pub mod raft_snapshot;
+mod spare;
 
 use std::io;
 use std::sync::Arc;
@@ -80,6 +81,9 @@ struct State {
 struct Journal {
     file: Box<dyn File>,
     frames: u64,
+    bytes: u64,
+    /// The length up to which the spare room is enough.
+    spared_bytes: u64,
 }
 
 impl Store {
@@ -220,6 +224,7 @@ impl Store {
 
     async fn keep_writing(self) {
         let mut journal = None;
+        let mut has_started = false;
         loop {
             self.0.work.notified().await;
             let waiters = std::mem::take(&mut self.0.state.lock().waiters);
@@ -227,8 +232,13 @@ impl Store {
                 if self.0.state.lock().failure.replace(Error::disk("writing the log", &error)).is_none() {
                     tracing::error!(%error, "can't write the log; trying again until the disk works");
                 }
+                if !has_started && error.kind() == io::ErrorKind::StorageFull {
+                    let disk = self.0.env.disk.clone();
+                    _ = self.0.env.blocking(move || spare::give_up(&*disk)).await;
+                }
                 sleep(DISK_RETRY).await;
             }
+            has_started |= journal.is_some();
             self.0.state.lock().failure = None;
             waiters.into_iter().for_each(|waiter| waiter());
         }
@@ -260,13 +270,16 @@ impl Store {
         let disk = self.0.env.disk.clone();
         let held = self.0.held.clone();
         let write = move || {
-            let journal = match open {
+            let mut journal = match open {
                 Some(open) => open.append(&records)?,
                 None => Journal::replace(&*disk, &records)?,
             };
             // The note is only evidence, so the log doesn't stop for want of it.
             if let Some(Err(error)) = tip.map(|tip| held.lock().note(tip)) {
                 tracing::debug!(%error, "can't note where the log ends");
+            }
+            if journal.bytes > journal.spared_bytes {
+                journal.spared_bytes = spare::grow(&*disk, journal.bytes).unwrap_or(journal.bytes);
             }
             io::Result::Ok(journal)
         };
@@ -299,13 +312,16 @@ impl Journal {
         let mut content = frame::seal(0, &encode(&records));
         content.extend(frame::seal(1, &encode(&Vec::<JournalRecord>::new())));
         disk.replace(JOURNAL, &content)?;
-        Ok(Self { file: disk.reopen(JOURNAL, content.len() as u64)?, frames: 2 })
+        let bytes = content.len() as u64;
+        Ok(Self { file: disk.reopen(JOURNAL, bytes)?, frames: 2, bytes, spared_bytes: 0 })
     }
 
     fn append(mut self, records: &[JournalRecord]) -> io::Result<Self> {
-        self.file.append(&frame::seal(self.frames, &encode(&records)))?;
+        let frame = frame::seal(self.frames, &encode(&records));
+        self.file.append(&frame)?;
         self.file.sync()?;
         self.frames += 1;
+        self.bytes += frame.len() as u64;
         Ok(self)
     }
 }

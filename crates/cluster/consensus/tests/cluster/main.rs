@@ -150,6 +150,16 @@ async fn a_voter_that_starts_on_a_full_disk_says_so() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_starts_on_a_disk_that_something_else_has_filled() {
+    let mut cluster = Cluster::ready(1, 1, 0).await;
+    cluster.create(1, "kept").await.unwrap();
+    let disk = cluster.disks[&1].copy();
+    disk.set_capacity(Some(disk.used_bytes()));
+    cluster.restart_on(1, disk);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_with_a_full_disk_hands_over() {
     let cluster = Cluster::ready(3, 3, 0).await;
     let leader = cluster.leader();

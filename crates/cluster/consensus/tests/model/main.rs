@@ -54,7 +54,8 @@ const TWO_OF_FIVE: Scope = Scope {
     rounds: &[0b01111, 0b11111],
     ..FIVE
 };
-const OLD_AND_REPLACED_OF_FIVE: Scope = Scope { restarts: &[(0, OldWithMarks), (1, Replaced)], ..TWO_OF_FIVE };
+const OLD_AND_REPLACED_OF_FIVE: Scope =
+    Scope { restarts: &[(0, OldWithMarks), (1, Replaced)], ..TWO_OF_FIVE };
 /// Node 3 replaces node 2, and at any moment of that, one disk may be replaced by an old copy.
 const REPLACED: Scope = Scope {
     groups: &[0b0111, 0b1011],

@@ -66,7 +66,9 @@ impl Scope {
     /// The note of where a log ended also stops a second founding, and makes up for uncounted empty disks. So
     /// it is taken out together with those rules.
     pub fn keeps_marks(&self) -> bool {
-        [Rule::NoteWhereTheLogEnds, Rule::FoundOnce, Rule::CountEmptyDisks].into_iter().all(|it| self.keeps(it))
+        [Rule::NoteWhereTheLogEnds, Rule::FoundOnce, Rule::CountEmptyDisks]
+            .into_iter()
+            .all(|it| self.keeps(it))
     }
 
     pub fn node_count(&self) -> usize {

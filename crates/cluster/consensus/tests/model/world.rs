@@ -48,7 +48,10 @@ impl Scope {
             other != node && counts(other, disk) && world.nodes[other].integrity() != Integrity::Verified
         };
         let mut behind = self.restarts[..world.restarts].iter().filter(is_behind);
-        if !self.overlapping && counts(node, disk) && behind.any(|&(_, earlier)| earlier == Disk::Old || disk == Disk::Old) {
+        if !self.overlapping
+            && counts(node, disk)
+            && behind.any(|&(_, earlier)| earlier == Disk::Old || disk == Disk::Old)
+        {
             return None;
         }
         let node = &mut world.nodes[node];
@@ -76,7 +79,8 @@ impl Scope {
             }
         }
         if !self.keeps(Rule::CountEveryDoubtfulVoter) {
-            let mut doubtful: Vec<_> = reports.values_mut().filter(|it| it.integrity != Integrity::Verified).collect();
+            let mut doubtful: Vec<_> =
+                reports.values_mut().filter(|it| it.integrity != Integrity::Verified).collect();
             doubtful.sort_by_key(|report| report.integrity != Integrity::Lost);
             doubtful.into_iter().skip(1).for_each(|report| report.integrity = Integrity::Verified);
         }

@@ -1,0 +1,33 @@
+//! The file `log/spare`, which holds room for a voter to start on a disk that something else has filled.
+//!
+//! A starting voter must write its journal anew, and then vote. Until it has, a lone node can't search, and
+//! can't even drop a collection to make room. The file's content means nothing.
+
+use std::io;
+
+use tideline_runtime::Disk;
+
+const FILE: &str = "log/spare";
+/// The room that a start needs besides a second copy of the journal.
+const MARGIN_BYTES: u64 = 64 << 10;
+/// The file grows only while this much is free, so that it doesn't take back the room that it has given up.
+const AMPLE_BYTES: u64 = 16 << 20;
+
+/// Makes the file large enough for a journal of this length, if there is room. Returns the length of journal
+/// up to which it need not be called again.
+pub fn grow(disk: &dyn Disk, journal_bytes: u64) -> io::Result<u64> {
+    let covered = journal_bytes + MARGIN_BYTES;
+    let wanted = covered + MARGIN_BYTES;
+    let length = disk.length(FILE).unwrap_or(0);
+    if length < wanted && disk.free_bytes()? > wanted + AMPLE_BYTES {
+        let mut file = if length == 0 { disk.create(FILE)? } else { disk.reopen(FILE, length)? };
+        file.append(&vec![0xff; (wanted - length) as usize])?;
+    } else if length > 4 * wanted {
+        disk.reopen(FILE, wanted)?;
+    }
+    Ok(covered)
+}
+
+pub fn give_up(disk: &dyn Disk) -> io::Result<()> {
+    disk.remove(FILE)
+}
