@@ -78,8 +78,10 @@ impl LostDisks {
                 continue;
             };
             let is_misplaced = reason.starts_with("its own disk");
-            if let Some(own) = taken.take_if(|_| is_misplaced || reason.contains("none has all the changes"))
-            {
+            // An old log may be from before its node voted, and then it is an empty one.
+            let is_needed =
+                reason.contains("none has all the changes") || reason.contains("2 of them with an empty");
+            if let Some(own) = taken.take_if(|_| is_misplaced || is_needed) {
                 let disk = if is_misplaced { own } else { with_log(&cluster.machines[&id].disk, &own) };
                 restart_on(cluster, id, disk, None);
             }

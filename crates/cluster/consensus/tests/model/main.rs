@@ -12,6 +12,7 @@ use world::{RECOVERS, SAFE};
 
 const ONE_OLD: Scope = Scope {
     groups: &[0b111],
+    changes_voters: false,
     restarts: &[(0, Old)],
     overlapping: false,
     candidates: &[0, 1, 2],
@@ -30,6 +31,7 @@ const ALL_WIPED: Scope = Scope {
 /// four nodes together, or node 4 alone.
 const FIVE: Scope = Scope {
     groups: &[0b11111],
+    changes_voters: false,
     restarts: &[(0, Same), (1, Old)],
     overlapping: false,
     candidates: &[3, 4],
@@ -59,6 +61,7 @@ const OLD_AND_REPLACED_OF_FIVE: Scope =
 /// Node 3 replaces node 2, and at any moment of that, one disk may be replaced by an old copy.
 const REPLACED: Scope = Scope {
     groups: &[0b0111, 0b1011],
+    changes_voters: true,
     restarts: &[(0, Old)],
     overlapping: false,
     candidates: &[0, 1, 2, 3],

@@ -46,6 +46,8 @@ pub type Stage = usize;
 pub struct Scope {
     /// The founding voters, and each group that may succeed them. Those yet to vote are learners.
     pub groups: &'static [Nodes],
+    /// If this is false, the later groups only supply learners.
+    pub changes_voters: bool,
     /// The restarts that may happen, each at most once and in this order.
     pub restarts: &'static [(usize, Disk)],
     /// Whether a voter may forget while another has yet to catch up, whatever their disks.
@@ -63,10 +65,10 @@ impl Scope {
         self.without != Some(rule)
     }
 
-    /// The note of where a log ended also stops a second founding, and makes up for uncounted empty disks. So
-    /// it is taken out together with those rules.
+    /// The note of where a log ended makes up for three other rules, as long as the marks survive. So it is
+    /// taken out together with each of them.
     pub fn keeps_marks(&self) -> bool {
-        [Rule::NoteWhereTheLogEnds, Rule::FoundOnce, Rule::CountEmptyDisks]
+        [Rule::NoteWhereTheLogEnds, Rule::FoundOnce, Rule::CountEmptyDisks, Rule::RecordChanges]
             .into_iter()
             .all(|it| self.keeps(it))
     }
@@ -76,7 +78,7 @@ impl Scope {
     }
 
     pub fn last_stage(&self) -> Stage {
-        2 * (self.groups.len() - 1)
+        if self.changes_voters { 2 * (self.groups.len() - 1) } else { 0 }
     }
 
     pub fn voting_groups(&self, stage: Stage) -> &[Nodes] {
