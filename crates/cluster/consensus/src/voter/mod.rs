@@ -191,7 +191,8 @@ impl Voter {
             let mut state = self.state.lock();
             let is_unnamed = std::mem::take(&mut state.is_unnamed);
             let Some(target) = state.target.filter(|target| !target.is_reached_by(tip)) else { return };
-            if !is_unnamed && !(has_snapshot && tip.is_some_and(|tip| tip.lineage() < target.lineage())) {
+            let is_overruled = has_snapshot && tip.is_some_and(|tip| tip.lineage() < target.lineage());
+            if !is_unnamed && !is_overruled {
                 return;
             }
             state.is_verified = false;
