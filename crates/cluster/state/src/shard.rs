@@ -244,10 +244,11 @@ impl ShardState {
         }
     }
 
-    /// The holders that may be copying a peer: those that have not reported since they started, and those
-    /// that lack writes which have been trimmed.
+    /// The holders that may be copying a peer, or would have to if the last purge were trimmed now: those that
+    /// have not reported since they started, and those that have not saved that purge or a trimmed write.
     pub fn stragglers(&self) -> impl Iterator<Item = NodeId> {
-        self.holders().filter(|it| it.durable < Some(self.trimmed.number)).map(|it| it.node)
+        let needed = self.trimmed.number.max(self.last_purge);
+        self.holders().filter(move |it| it.durable < Some(needed)).map(|it| it.node)
     }
 
     /// Whether parts that may hold purged documents are kept only so that a straggler can catch up.
