@@ -150,7 +150,9 @@ impl Follower {
         others.rotate_left(offset);
         others.sort_by_key(|&node| (Some(node) == leader, liveness.is_suspect(node)));
         sources.extend(others);
-        if leader.is_none() {
+        // A voter or a seed finds the others by its recovery. A follower might hand it a history that is about
+        // to be abandoned.
+        if leader.is_none() && !self.context.contacts().contains(me) {
             sources.extend(self.context.bystanders());
         }
         sources.retain(|source| source != me);

@@ -26,8 +26,14 @@ fn start(env: &Env, limit_bytes: u64) -> Arc<Log> {
     let mut settings = Settings::default();
     settings.fit_memory(limit_bytes);
     let me = NodeSpec { id: ME, name: "lone".into(), ..NodeSpec::default() };
-    let config =
-        Config { me, seeds: [(ME, String::new())].into(), voters: 1, bootstrap_disk: disk, settings };
+    let config = Config {
+        me,
+        seeds: [(ME, String::new())].into(),
+        peers: [].into(),
+        voters: 1,
+        bootstrap_disk: disk,
+        settings,
+    };
     Log::start(env.clone(), LocalHub::default().join(ME), config)
 }
 

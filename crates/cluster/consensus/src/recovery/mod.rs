@@ -157,6 +157,8 @@ pub struct Recovery {
     pub witnessed: Option<Tip>,
     /// The latest lineage that the survey found.
     pub surveyed: Lineage,
+    /// The latest lineage that the very first round found.
+    pub first_surveyed: Option<Lineage>,
 }
 
 impl Recovery {
@@ -173,16 +175,21 @@ impl Recovery {
         }
         let has_quorum =
             |forced| best.configs.iter().all(|voters| is_quorum(voters, request, reports, forced));
-        let needs_force = self.has_gone_back(reports) || !has_quorum(false);
+        let has_gone_back = self.has_gone_back(reports);
+        let needs_force = has_gone_back || !has_quorum(false);
         if needs_force && !(self.forced && has_quorum(true)) {
             return None;
         }
-        let reserve = || Some(RecoveryRequest::Reserve(self.era_to_reserve(reports, needs_force)?));
+        // The voters are forced one after another. If this one has waited through the force of the others, it
+        // joins their lineage, since yet another would end their processes.
+        let is_late = self.first_surveyed.zip(best.tip).is_some_and(|(first, best)| first < best.lineage());
+        let needs_lineage = has_gone_back || needs_force && !is_late;
+        let reserve = || Some(RecoveryRequest::Reserve(self.era_to_reserve(reports, needs_lineage)?));
         Some(match request {
             RecoveryRequest::Survey => RecoveryStep::Ask(reserve()?),
-            // Entries may be lost in whichever round needs force, so that must always begin a new lineage.
+            // Entries may be lost in whichever round needs force, so any of them may begin a new lineage.
             RecoveryRequest::Reserve(era) | RecoveryRequest::Fence(era)
-                if needs_force && era.lineage() <= self.surveyed =>
+                if needs_lineage && era.lineage() <= self.surveyed =>
             {
                 RecoveryStep::Ask(reserve()?)
             }
@@ -201,6 +208,7 @@ impl Recovery {
         self.witnessed = reports.values().map(|report| report.witnessed).fold(self.witnessed, Option::max);
         if request == RecoveryRequest::Survey {
             self.surveyed = self.latest_lineage(reports);
+            self.first_surveyed.get_or_insert(self.surveyed);
         }
     }
 
@@ -216,11 +224,11 @@ impl Recovery {
 
     /// Returns the era after the highest that a round has found. If the round succeeded only because it was
     /// forced, the era also begins a new lineage, which tells every node that entries may have been lost.
-    fn era_to_reserve(&self, reports: &VoterReports, needs_force: bool) -> Option<Era> {
+    fn era_to_reserve(&self, reports: &VoterReports, needs_lineage: bool) -> Option<Era> {
         let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
         let next = Era(highest + 1);
         let next_lineage = Lineage(self.latest_lineage(reports).max(self.surveyed).0 + 1);
-        Some(if needs_force { next.max(Era::first_of(next_lineage)) } else { next })
+        Some(if needs_lineage { next.max(Era::first_of(next_lineage)) } else { next })
     }
 
     fn latest_lineage(&self, reports: &VoterReports) -> Lineage {

@@ -168,3 +168,20 @@ fn an_entry_that_only_a_minority_can_have_held_stops_no_recovery() {
     assert!(goes_on([&whole, &whole, &old]) && goes_on([&whole, &whole, &replaced]));
     assert!(!goes_on([&whole, &old, &old]) && !goes_on([&whole, &old, &replaced]));
 }
+
+#[test]
+fn the_last_voter_to_be_forced_joins_the_lineage_that_the_others_have_begun() {
+    let reports = |third: VoterReport| {
+        let lost = VoterReport { tip: None, ..report(3, Lost, 0) };
+        (1..).map(NodeId).zip([lost.clone(), lost, third]).collect::<VoterReports>()
+    };
+    let era = Era(ERAS_IN_LINEAGE);
+    let elected = Some(Tip { term: era.first_term() + 1, ..Tip::FIRST });
+    let now = reports(VoterReport { fenced: era, tip: elected, ..report(3, Verified, 0) });
+    let reserves = |era| Some(RecoveryStep::Ask(RecoveryRequest::Reserve(Era(era))));
+    let mut recovery = Recovery { me: NodeId(1), seeds: ids(3), forced: true, ..Recovery::default() };
+    assert_eq!(recovery.next(RecoveryRequest::Survey, &now), reserves(2 * ERAS_IN_LINEAGE));
+    recovery.remember(RecoveryRequest::Survey, &reports(report(3, Unverified, 5)));
+    recovery.remember(RecoveryRequest::Survey, &now);
+    assert_eq!(recovery.next(RecoveryRequest::Survey, &now), reserves(era.0 + 1));
+}
