@@ -14,5 +14,7 @@ when the dialog opens and again before it saves. The command does so before it n
 `test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot`.
 
 **Cost.** An export lists the ids of all marked documents in its scope, and the command keeps the exported ids in memory. It fails
-at its very end if one of them was marked while it ran. A document that was marked and then deleted is not noticed, because no search
-finds it any more. That is a known issue: `test_an_export_stops_at_a_document_that_was_marked_and_then_deleted` is expected to fail.
+at its very end if one of them was marked while it ran. No search of the newest snapshot finds the marks of a deleted document. So the
+command finds the last snapshot that had it, by halving, which takes some searches for each write that deleted one
+(`test_an_export_stops_at_a_document_that_was_marked_and_then_deleted`). The console, where it is easy to search again, refuses after
+any such deletion (`test_nothing_is_exported_if_a_document_is_marked_and_then_deleted`).

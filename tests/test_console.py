@@ -526,3 +526,24 @@ def test_an_export_that_is_sorted_by_an_omitted_field_does_not_hold_its_values(v
     with page.expect_download(lambda download: "receipts" not in download.suggested_filename) as download:
         page.click("#export-jsonl")
     assert '"sort"' not in Path(download.value.path()).read_text()
+
+
+def test_nothing_is_exported_if_a_document_is_marked_and_then_deleted(visit, cluster, mail):
+    mail.add_attributes({"privileged": "boolean"})
+    page = visit(cluster, mail)
+    mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
+    mail.write(delete=["M07"])
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+
+
+def test_no_receipt_of_an_export_holds_a_value_of_an_omitted_field(visit, cluster, mail):
+    mail.write([{"id": f"N{number}", "reviewed": True} for number in range(1001)])
+    page = visit(cluster, mail)
+    page.goto(f"{cluster.urls[0]}/#search?collection={mail.name}&sort=reviewed")
+    expect(page.locator("#search-link")).to_have_attribute("href", re.compile("sort=reviewed"))
+    settled(page)
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-jsonl")
+    expect(page.locator("#search-error")).to_contain_text("the receipts would hold values of reviewed")

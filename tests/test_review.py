@@ -211,23 +211,23 @@ def test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot(cluste
     assert exported(cluster, coded, *flags, "--ignore-later-marks") == "cd"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the check looks only at documents that still exist"
-)
 def test_an_export_stops_at_a_document_that_was_marked_and_then_deleted(cluster, coded):
     flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    coded.write(delete=["d"])
+    assert "d" in exported(cluster, coded, *flags)
     coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
     coded.write(delete=["c"])
-    cluster.spawn("export", coded.name, *flags, "-o", "late.jsonl").communicate()
+    coded.write(delete=["e"])
+    assert "c has come under privileged=true" in cluster.refuse("export", coded.name, *flags, "-o", "late.jsonl")
     assert not Path("late.jsonl").exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a receipt holds the value at which its page began"
-)
 def test_the_receipts_of_an_export_hold_no_value_of_an_omitted_attribute(cluster, coded):
     coded.write(patch=[{"id": id, "set": {"family": "unmentionable"}} for id in "abcde"])
-    exported(cluster, coded, "--sort=family", "--omit=family", "--page-size=2")
+    flags = ["--sort=family", "--omit=family"]
+    assert "--page-size" in cluster.refuse("export", coded.name, *flags, "--page-size=2", "-o", "out.jsonl")
+    assert not list(Path().glob("out*"))
+    exported(cluster, coded, *flags)
     assert "unmentionable" not in Path("out.jsonl.receipts.jsonl").read_text()
 
 
@@ -244,8 +244,8 @@ def test_a_condition_that_could_be_misread_is_refused_unless_its_value_is_quoted
 
 
 def test_an_export_that_is_sorted_by_an_omitted_attribute_does_not_hold_its_values(cluster, coded):
-    flags = ["--sort=family", "--descending", "--page-size=2"]
-    assert exported(cluster, coded, *flags) == "ecdab"
+    flags = ["--sort=family", "--descending"]
+    assert exported(cluster, coded, *flags, "--page-size=2") == "ecdab"
     assert '"sort"' in Path("out.jsonl").read_text()
     for omission in ["--omit=family", "--attributes=tags"]:
         assert exported(cluster, coded, *flags, omission) == "ecdab"

@@ -96,9 +96,22 @@ async function countMarked({ collection, request: { text, vector, filter, scope,
 
 // The dialog may have stood open for long, and an export takes time too.
 async function refuseNewMarks(result, hits, warned, signal) {
-  for (const [name, ids] of await presentMarks(result, signal)) {
+  const marks = await presentMarks(result, signal);
+  if (marks.size > 0) await refuseDeleted(result, hits, signal);
+  for (const [name, ids] of marks) {
     const hit = hits.find(({ id }) => ids.has(id) && !warned.get(name)?.has(id));
     if (hit) throw new Error(`Nothing was exported, because ${hit.id} is now marked ${name}. Export again to choose what to do with it.`);
+  }
+}
+
+// No search finds the marks of a deleted document, so it may have been marked before it went.
+async function refuseDeleted({ collection, request: { scope } }, hits, signal) {
+  for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
+    const ids = hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id);
+    const page = await pageAfter(collection, { filter: { in: { _id: ids } }, scope, k: ids.length }, undefined, signal);
+    const left = new Set(page.hits.map(({ id }) => id));
+    const gone = ids.find((id) => !left.has(id));
+    if (gone) throw new Error(`Nothing was exported, because ${gone} has gone since, and may have been marked first. Search again, or use “tideline export”.`);
   }
 }
 
@@ -123,7 +136,7 @@ async function exportAll(result, format, content, warned, signal) {
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
 }
 
-async function fetchAll({ collection, request, total }, { hasText }, onProgress, signal) {
+async function fetchAll({ collection, request, total }, { names, hasText }, onProgress, signal) {
   if (total > MAX_HITS) {
     throw new Error(`a browser exports at most ${number(MAX_HITS)} documents; use “tideline export” for more`);
   }
@@ -134,6 +147,9 @@ async function fetchAll({ collection, request, total }, { hasText }, onProgress,
   // For a sample, `total` is less than the count. For a receipt whose search had no count, it is undefined.
   let wanted = total ?? Infinity;
   do {
+    if (hits.length > 0 && request.sort?.by !== undefined && !names.includes(request.sort.by)) {
+      throw new Error(`the receipts would hold values of ${request.sort.by}; tick that field, or sort by another`);
+    }
     const page = await pageAfter(collection, { ...paged, k: Math.min(k, wanted - hits.length || 1) }, hits.at(-1), signal);
     if (total === undefined) wanted = page.count;
     hits.push(...page.hits);

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
+use serde_json::json;
 use tideline_api::{Attribute, FilterBody, SearchRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
@@ -33,8 +34,12 @@ pub async fn check(
         let filter = condition(&text, &remote.schema)?;
         withheld.push((text, filter));
     }
+    let deleted = if withheld.is_empty() { Vec::new() } else { deletions(remote, exported).await? };
     for (text, filter) in withheld {
-        let now = meeting(remote, exported, &filter, None).await?;
+        let mut now = meeting(remote, exported, &filter, None).await?;
+        for (last, ids) in &deleted {
+            now.extend(among(remote, exported, ids, Some(&filter), *last).await?);
+        }
         if now.is_empty() {
             continue;
         }
@@ -49,6 +54,46 @@ pub async fn check(
         }
     }
     Ok(())
+}
+
+/// The exported documents that have been deleted since, by the last snapshot that had them. Only that snapshot
+/// shows whether they were marked before they went. It is found by halving.
+async fn deletions(remote: &Remote, exported: &Exported) -> Result<Vec<(Snapshot, BTreeSet<DocId>)>> {
+    let listing = SearchRequest { k: Some(1), scope: exported.scope.clone(), ..Default::default() };
+    let newest = remote.search(&listing).await?.snapshot;
+    if newest <= exported.snapshot {
+        return Ok(Vec::new());
+    }
+    let left = among(remote, exported, &exported.ids, None, newest).await?;
+    let mut spans = vec![(exported.snapshot, newest, &exported.ids - &left)];
+    let mut found = Vec::new();
+    while let Some((present, absent, ids)) = spans.pop() {
+        let middle = Snapshot(present.0.midpoint(absent.0));
+        if middle == present && !ids.is_empty() {
+            found.push((present, ids));
+        } else if !ids.is_empty() {
+            let left = among(remote, exported, &ids, None, middle).await?;
+            spans.extend([(present, middle, &ids - &left), (middle, absent, left)]);
+        }
+    }
+    Ok(found)
+}
+
+/// Those of `ids` that exist at `snapshot`, and pass `filter` if there is one.
+async fn among(
+    remote: &Remote,
+    exported: &Exported,
+    ids: &BTreeSet<DocId>,
+    filter: Option<&FilterBody>,
+    snapshot: Snapshot,
+) -> Result<BTreeSet<DocId>> {
+    let mut found = BTreeSet::new();
+    for ids in Vec::from_iter(ids).chunks(PAGE_SIZE as usize) {
+        let named = serde_json::from_value(json!({"in": {"_id": ids}}))?;
+        let both = FilterBody::And([named].into_iter().chain(filter.cloned()).collect());
+        found.extend(meeting(remote, exported, &both, Some(snapshot)).await?);
+    }
+    Ok(found)
 }
 
 /// The exported documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out,

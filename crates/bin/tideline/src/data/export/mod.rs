@@ -91,6 +91,9 @@ impl Content {
     }
 }
 
+const SORT_IN_RECEIPTS: &str = "nothing was exported, because the receipt of each later page would hold a value of the \
+    omitted attribute. Sort by another, or give a --page-size that takes all matches at once";
+
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         collection,
@@ -131,6 +134,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let keep = |page: &mut SearchResponse| {
         // A hit's `sort` is the value of an attribute, so it is left out if that is.
         if hides_sort {
+            ensure!(ids.is_empty(), SORT_IN_RECEIPTS);
             page.hits.iter_mut().for_each(|hit| hit.sort = None);
         }
         ids.extend(page.hits.iter().map(|hit| hit.id.clone()));
