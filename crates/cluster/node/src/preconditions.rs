@@ -36,6 +36,8 @@ pub(crate) struct Preconditions<'a> {
     /// The documents that a filter chose after this snapshot. They may have been deleted since, but not purged.
     chosen: Option<(Snapshot, Vec<DocId>)>,
     last_check: Mutex<Option<PassedCheck>>,
+    /// Without an access filter, a snapshot up to which all the documents were found and none was purged.
+    found_at: Mutex<Option<Snapshot>>,
 }
 
 /// A check at whose snapshot every document passed the access filter, apart from those that didn't exist.
@@ -62,6 +64,7 @@ impl<'a> Preconditions<'a> {
             access_filter,
             moving: BTreeMap::new(),
             last_check: Mutex::default(),
+            found_at: Mutex::default(),
             chosen: None,
         };
         let Some(access_filter) = &this.access_filter else { return Ok(this) };
@@ -103,6 +106,9 @@ impl<'a> Preconditions<'a> {
         if self.access_filter.is_none() && self.are_all_here(&cluster_state)? {
             return Ok(None);
         }
+        if self.are_found_and_unpurged(&cluster_state).await? {
+            return Ok(None);
+        }
         if let Some(checked) = self.check_changes_only(&cluster_state).await? {
             return Ok(Some(checked));
         }
@@ -115,7 +121,10 @@ impl<'a> Preconditions<'a> {
             let message = format!("{} has no document {:?}", self.collection, self.ids[index].as_str());
             return Err(Error::new(ErrorCode::NotFound, message).within(format_args!("patch[{index}]")));
         }
-        let Some(access_filter) = &self.access_filter else { return Ok(None) };
+        let Some(access_filter) = &self.access_filter else {
+            *self.found_at.lock() = Some(at);
+            return Ok(None);
+        };
         if let Some(index) = presence.iter().position(|&it| it == Presence::Fails) {
             return Err(outside("the current version of", &self.ids[index]));
         }
@@ -154,6 +163,20 @@ impl<'a> Preconditions<'a> {
         }
         *self.last_check.lock() = Some(PassedCheck { at, absent });
         Ok(Some(Checked { at, attributes: access_filter.attributes() }))
+    }
+
+    /// Whether an earlier check found all the documents, and none has been purged since. This is quick enough
+    /// to fit between two purges, which looking up all the documents of a large patch again is not.
+    async fn are_found_and_unpurged(&self, cluster_state: &ClusterState) -> Result<bool> {
+        let found_at = self.found_at.lock().take();
+        let Some(found_at) = found_at.filter(|_| cluster_state.version() >= Version::V4) else {
+            return Ok(false);
+        };
+        let collection = cluster_state.collection(self.collection)?;
+        let purged = self.node.replication.purged_after(collection, found_at).await?;
+        let are_unpurged = !self.ids.iter().any(|id| purged.contains(id));
+        *self.found_at.lock() = are_unpurged.then_some(collection.last_write);
+        Ok(are_unpurged)
     }
 
     /// The refusal is that of a purge during the choice, after which a retry chooses again.

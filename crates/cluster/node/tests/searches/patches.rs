@@ -158,12 +158,7 @@ async fn a_patch_by_filter_sets_a_limited_number_of_values_in_all() {
     assert_eq!(count, 513);
 }
 
-/// Patches the 2,000 documents of `m1` with a key for that matter, over links so slow that looking them all up
-/// takes far longer than the gap between two writes to `m2`. `rival` runs before each of those, with its number.
-async fn tag_beside_a_load(rival: impl AsyncFn(&Node, u32)) -> (Arc<Node>, Cluster, Result<u64, ErrorCode>) {
-    let (cluster, node) = node_with_mail().await;
-    let many = Vec::from_iter((2..2000).map(|number| upsert(&format!("m1-{number}"), "m1")));
-    let listed_at = write(&node, ANYONE, many).await.unwrap();
+fn slow_down_links(cluster: &Cluster) {
     let mut free_at = BTreeMap::new();
     cluster.tamper(move |packet| {
         let micros = 1000 + 20 * packet.after(Duration::ZERO)[0].1.len() as u64;
@@ -171,6 +166,15 @@ async fn tag_beside_a_load(rival: impl AsyncFn(&Node, u32)) -> (Arc<Node>, Clust
         *link = Instant::now().max(*link) + Duration::from_micros(micros);
         packet.after(*link - Instant::now())
     });
+}
+
+/// Patches the 2,000 documents of `m1` with a key for that matter, over links so slow that looking them all up
+/// takes far longer than the gap between two writes to `m2`. `rival` runs before each of those, with its number.
+async fn tag_beside_a_load(rival: impl AsyncFn(&Node, u32)) -> (Arc<Node>, Cluster, Result<u64, ErrorCode>) {
+    let (cluster, node) = node_with_mail().await;
+    let many = Vec::from_iter((2..2000).map(|number| upsert(&format!("m1-{number}"), "m1")));
+    let listed_at = write(&node, ANYONE, many).await.unwrap();
+    slow_down_links(&cluster);
     let load = async {
         for batch in 0.. {
             tokio::time::sleep(Duration::from_millis(60)).await;
@@ -227,4 +231,44 @@ async fn a_patch_that_is_too_large_to_try_on_every_document_is_refused() {
     let edit = setting("matter", keyword(&"x".repeat(1 << 20)));
     let patches = Vec::from_iter(ids().map(|id| Change::Patch(Patch::new(id.into(), edit.clone()))));
     assert_eq!(write(&node, target, patches).await, Err(ErrorCode::TooLarge));
+}
+
+/// Patches 2,000 documents by id while others are purged. With the purge numbered `fatal`, one of its own is.
+/// It also returns the number of the last purge.
+async fn tag_beside_purges(fatal: Option<u32>) -> (Result<(), ErrorCode>, u32) {
+    let (cluster, node) = node_with_mail().await;
+    let ids = || (0..2000).map(|number| format!("m1-{number}"));
+    write(&node, ANYONE, Vec::from_iter(ids().map(|id| upsert(&id, "m1")))).await.unwrap();
+    slow_down_links(&cluster);
+    let (last, purged_at) = (Cell::new(0), Cell::new(None));
+    let purges = async {
+        for batch in 0.. {
+            tokio::time::sleep(Duration::from_millis(60)).await;
+            last.set(batch);
+            let is_fatal = fatal == Some(batch);
+            let id = if is_fatal { "m1-7".into() } else { format!("m2-{batch}").into() };
+            let number = node.purge(MAIL, [id].into()).await.unwrap();
+            purged_at.set(purged_at.get().or(is_fatal.then_some(number)));
+        }
+    };
+    let edit = setting("note", keyword("x"));
+    let changes = ids().map(|id| Change::Patch(Patch::new(id.into(), edit.clone()))).collect();
+    let outcome = tokio::select! {
+        biased;
+        outcome = node.write(ANYONE, Write { changes }) => outcome,
+        () = purges => unreachable!("the purges never end"),
+    };
+    assert!(outcome.iter().zip(purged_at.get()).all(|(&patched_at, purged_at)| patched_at < purged_at));
+    (outcome.map(drop).map_err(|error| error.code), last.get())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_patch_by_id_gets_through_beside_purges_of_other_documents() {
+    let (outcome, last) = tag_beside_purges(None).await;
+    assert_eq!(outcome, Ok(()));
+    let mut outcomes = Vec::new();
+    for fatal in last.saturating_sub(4)..=last {
+        outcomes.push(tag_beside_purges(Some(fatal)).await.0);
+    }
+    assert!(outcomes.contains(&Err(ErrorCode::NotFound)), "{outcomes:?}");
 }
