@@ -1,11 +1,17 @@
-# C: an erasure waits for ever on a disk that writes have filled (open)
+# C: an erasure waits for ever on a disk that writes have filled (partly open)
 
-**How it shows.** Writes may take all but the reserve. An erasure needs room for a copy of one file beside the reserve,
-so it waits until the disk grows or a collection is dropped. No node serves the content meanwhile, and `erasing` names
-the node.
+**How it showed.** Writes could take all but the reserve. An erasure needs room for a copy of one file beside the
+reserve, so it waited until the disk grew or a collection was dropped. No node serves the content meanwhile, and
+`erasing` names the node.
 
-**What was considered.** Writes could be made to leave room for the node's largest file. That gives up the promise that
-writes go on while an erasure waits, which `an_erasure_waits_for_room_and_leaves_the_reserve_alone` checks, and the
-audit log and copies could still take the room. It was not built.
+**Fix.** A replica refuses documents and patches that would take the room for a copy of their collection's largest file
+on the node. Deletes and purges go on.
 
-**Test.** `writes_leave_the_room_that_an_erasure_needs`, which is expected to fail.
+**Test.** `writes_leave_the_room_that_an_erasure_needs`.
+
+**Cost.** A disk takes up to about 2 GiB less, and each write measures its free space once more.
+
+**What is open.** A collection with smaller files, the audit log or another program can still take the room. Counting the
+files of all collections would give up the promise that other writes go on while an erasure waits, which
+`an_erasure_waits_for_room_and_leaves_the_reserve_alone` checks.
+`writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_needs` is expected to fail.

@@ -1,12 +1,20 @@
-# C: purged content stays in a basis, and briefly in a resent part (open)
+# C: purged content stayed in a resent part, and stays in a basis (partly open)
 
-**How it shows.** A shard's basis stays as it was fitted, on a sample that may have held the purged vectors. A small
-write that is sent again after the purge of its document, or a patch that the purge got refused, lies in the log of
-parts for up to three minutes. No request can read either.
+**How it showed.** A small write that was sent again after the purge of its document, or a patch that the purge got
+refused, lay in the log of parts for up to three minutes.
 
-**What was considered.** Nothing records which vectors a basis was fitted on, and all of a node's shards share it, so
-each purge would have to fit again and rewrite the whole collection. A part could be expired at once, but that expires
-every write in flight, so retries beside purges would get other writes refused. Neither was built.
+**Cause.** Only a part that was older than a purge was expired as soon as it was overdue.
 
-**Tests.** `a_purge_leaves_no_basis_that_was_fitted_on_its_vectors` and
-`a_write_that_is_sent_again_after_its_purge_leaves_the_disks_at_once`, which are expected to fail.
+**Fix.** That now holds for every part of a shard that has had a purge. It also expires the slow writes in flight, so a
+write that was expired is stored again with a later expiry, which the parts of quicker ones don't reach.
+
+**Tests.** `a_write_that_is_sent_again_after_its_purge_leaves_the_disks_at_once` and
+`a_slow_write_gets_through_although_repeated_writes_keep_being_expired`.
+
+**Cost.** Beside such parts, a write that takes over five seconds may be stored twice. `erasing` still doesn't wait for
+the few seconds in which a part is overdue.
+
+**What is open.** A shard's basis stays as it was fitted, on a sample that may have held the purged vectors. No request
+can read it. Nothing records which vectors a basis was fitted on, and all of a node's shards share it, so each purge
+would have to fit again and rewrite the whole collection. That was not built.
+`a_purge_leaves_no_basis_that_was_fitted_on_its_vectors` is expected to fail.

@@ -64,6 +64,12 @@ impl DecodedPart {
         self.part_bytes >= BULK_BYTES || self.memory.bytes() >= 8 * BULK_BYTES
     }
 
+    /// Whether it holds documents or patches, and not only removals.
+    pub fn has_content(&self) -> bool {
+        let mut changes = self.shares.iter().flat_map(|share| &share.changes);
+        changes.any(|change| change.document().is_some() || change.patch().is_some())
+    }
+
     /// What this counts in the cache of prepared parts. A small part takes many times its size there, and its
     /// memory may have been granted without a look at the limit.
     pub fn cached_bytes(&self) -> u64 {

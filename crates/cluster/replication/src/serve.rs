@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
 use tideline_index::FileListing;
-use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_state::{Incarnation, ShardRef};
 use tideline_transport::{decode, encode};
@@ -81,6 +81,9 @@ impl Replication {
         let decode_part =
             |part: &Part| self.decode_part(schema.clone(), part.clone(), Source::Coordinator, all_bytes);
         let decoded = try_join_all(parts.iter().map(decode_part)).await?;
+        if let Some(part) = parts.first().filter(|_| decoded.iter().any(DecodedPart::has_content)) {
+            self.require_room_to_erase(part.shard.collection, all_bytes).await?;
+        }
         let bulk = parts.iter().zip(&decoded).filter(|(_, decoded)| decoded.is_bulk());
         try_join_all(bulk.map(|(part, _)| self.await_space_to_checkpoint(part, all_bytes))).await?;
         let index = |(part, decoded): (&Part, DecodedPart)| {
@@ -98,6 +101,21 @@ impl Replication {
         let unsaved_bytes = replica.await_checkpoints(&self.settings).await + part.size();
         let disk = self.env.disk.clone();
         let bytes = self.settings.checkpoint_min_free_bytes() + unsaved_bytes + all_bytes;
+        self.env.blocking(move || require_free_space(&*disk, bytes)).await
+    }
+
+    /// Checks that the collection's largest file could still be rewritten after taking `bytes` more. Otherwise
+    /// its own writes could fill the disk so far that a purge would never be erased.
+    async fn require_room_to_erase(&self, collection: CollectionId, bytes: u64) -> Result<()> {
+        let [first, last] = [0, u32::MAX].map(|shard| ShardRef { collection, shard: ShardId(shard) });
+        let (mut largest_bytes, mut unsaved_bytes) = (0, 0);
+        for index in self.replica_table.borrow().replicas.range(first..=last).filter_map(|it| it.1.index()) {
+            largest_bytes = index.largest_file_bytes().max(largest_bytes);
+            unsaved_bytes += index.unsaved_bytes();
+        }
+        // An erasure leaves the reserve and a quarter free. The rest is for deletes, purges and the log.
+        let bytes = self.settings.reserve_bytes * 3 / 2 + largest_bytes + unsaved_bytes + bytes;
+        let disk = self.env.disk.clone();
         self.env.blocking(move || require_free_space(&*disk, bytes)).await
     }
 

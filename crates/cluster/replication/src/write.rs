@@ -169,12 +169,18 @@ impl Replication {
         mut group: Group,
     ) -> Result<Snapshot> {
         let mut round = 1;
+        let mut margin = 0;
         loop {
-            let commit = self.store(&self.log.cluster_state(), id, split, key, &mut group).await?;
+            let cluster_state = self.log.cluster_state();
+            let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
+            let commit = self.store(&cluster_state, id, split, key, expires, &mut group).await?;
             match self.commit_if(commit, &command, check, &mut group).await? {
-                Err(Refusal::TooFewCopies(_) | Refusal::Expired) if round < MAX_ROUNDS => round += 1,
+                Err(Refusal::TooFewCopies(_)) if round < MAX_ROUNDS => {}
+                // Otherwise a steady stream of abandoned parts would expire a slow write every time.
+                Err(Refusal::Expired) if round < MAX_ROUNDS => margin += self.settings.part_lifetime,
                 outcome => return Ok(outcome?),
             }
+            round += 1;
         }
     }
 
@@ -236,10 +242,10 @@ impl Replication {
         id: CollectionId,
         split: &Split,
         key: IdempotencyHash,
+        expires: Snapshot,
         group: &mut Group,
     ) -> Result<Commit> {
         let collection = cluster_state.collection_by_id(id)?;
-        let expires = cluster_state.expiry_after(self.settings.part_lifetime);
         let mut quorum = QuorumTracker::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
         let is_small = split.bytes() < self.settings.small_write_bytes;
         let account = Some(RequestContext::current().account);

@@ -5,6 +5,7 @@
 //! expire the part early.
 //!
 //! That also expires every write in flight that began earlier, whose coordinator then has to store it again.
+//! It then chooses a later expiry, which the parts of quicker writes can't bring about.
 //! The clock therefore decides only how much work is wasted, and never what is safe.
 
 use tideline_model::Snapshot;
@@ -32,8 +33,8 @@ pub(crate) struct Uncommitted {
 /// Returns the position to propose in a `Command::Expire`, if some part has waited long enough.
 ///
 /// An overdue part normally gets a long grace period, which outlasts the slowest write anywhere in the
-/// cluster. It gets none if disk or memory is short, or if it is older than a purge of its shard and so may
-/// hold purged documents.
+/// cluster. It gets none if disk or memory is short, or if its shard has had a purge. It may then hold
+/// purged documents, even if it came later, since a client may have sent an old write again.
 pub(crate) fn worth_expiring(
     parts: &[Uncommitted],
     cluster_state: &ClusterState,
@@ -44,11 +45,9 @@ pub(crate) fn worth_expiring(
     let bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let is_disk_short = bytes * SHORT_DISK_RATIO > free_bytes.saturating_sub(settings.reserve_bytes);
     let is_memory_short = parts.len() as u64 * MEMORY_BYTES_PER_PART > settings.memory_bytes;
-    let predates_purge = |part: &Uncommitted| {
-        let began = Snapshot(part.expires.0.saturating_sub(settings.part_lifetime));
-        cluster_state.shard(part.shard).is_some_and(|shard| began < shard.last_purge)
-    };
-    let is_due = |part: &&Uncommitted| match is_disk_short || is_memory_short || predates_purge(part) {
+    let may_hold_purged =
+        |part: &Uncommitted| cluster_state.shard(part.shard).is_some_and(|it| it.last_purge > Snapshot(0));
+    let is_due = |part: &&Uncommitted| match is_disk_short || is_memory_short || may_hold_purged(part) {
         true => now >= part.overdue_at,
         false => now >= part.overdue_at + settings.abandoned_part_grace,
     };

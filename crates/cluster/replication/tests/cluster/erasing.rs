@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tideline_model::{Change, Digest, Document, NodeId, Write};
 use tideline_replication::Settings;
 use tideline_state::Command;
@@ -42,10 +43,20 @@ async fn a_node_that_lost_its_replicas_while_it_was_down_is_erasing_until_it_has
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waited in vain until all have erased")]
 async fn writes_leave_the_room_that_an_erasure_needs() {
+    purge_after_filling_the_disks("cases").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "waited in vain until all have erased")]
+async fn writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_needs() {
+    purge_after_filling_the_disks("other").await;
+}
+
+async fn purge_after_filling_the_disks(filled: &str) {
     let index = tideline_index::Settings::default();
     let mut cluster = Cluster::with(Settings { index, reserve_bytes: 100_000, ..Settings::small() }, 3).await;
+    cluster.create("other", 16, 3).await;
     let changes = (0..100).flat_map(|id| upsert(id).changes).collect();
     cluster.try_write(Write { changes }, None).await.unwrap();
     cluster.await_collection_of_parts().await;
@@ -53,7 +64,7 @@ async fn writes_leave_the_room_that_an_erasure_needs() {
         disk.set_capacity(Some(2 * disk.used_bytes() + 200_000));
     }
     for id in 100.. {
-        if cluster.try_write(upsert(id), None).await.is_err() {
+        if cluster.node(SPARE).replication.write(filled, upsert(id), None).await.is_err() {
             break;
         }
         cluster.await_collection_of_parts().await;
@@ -64,7 +75,6 @@ async fn writes_leave_the_room_that_an_erasure_needs() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purged document is still in a part")]
 async fn a_write_that_is_sent_again_after_its_purge_leaves_the_disks_at_once() {
     let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
     let mut cluster =
@@ -75,4 +85,21 @@ async fn a_write_that_is_sent_again_after_its_purge_leaves_the_disks_at_once() {
     cluster.try_write(upsert(0), Some("a")).await.unwrap();
     sleep(Duration::from_secs(30)).await;
     assert!(cluster.node(1).replication.status().part_bytes == 0, "the purged document is still in a part");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_gets_through_although_repeated_writes_keep_being_expired() {
+    let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
+    let cluster =
+        Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
+    cluster.node(1).replication.write("cases", purge(0), None).await.unwrap();
+    let repeater = cluster.node(1).replication.clone();
+    tokio::spawn(async move {
+        while repeater.write("cases", upsert(0), Some("a")).await.is_ok() {
+            sleep(Duration::from_millis(300)).await;
+        }
+    });
+    sleep(Duration::from_secs(1)).await;
+    let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
+    cluster.node(2).replication.write_if("cases", upsert(1), None, Some(&slow_check)).await.unwrap();
 }

@@ -178,6 +178,11 @@ impl ShardStore {
         self.state().segments.iter().filter(|segment| segment.file.is_none()).map(|it| it.bytes).sum()
     }
 
+    /// The most disk that one step of an erasure needs.
+    pub fn largest_file_bytes(&self) -> u64 {
+        self.state().segments.iter().map(|segment| segment.bytes).max().unwrap_or(0)
+    }
+
     /// About how much disk the shard takes, counting what the next checkpoint will write.
     pub fn stored_bytes(&self) -> u64 {
         self.state().segments.iter().map(|segment| segment.bytes).sum()
