@@ -8,6 +8,7 @@
 that was read. Everywhere, a backup checks that all its files are there before it commits, and deletes only files that
 it listed before that.
 
-**Test.** `test_a_backup_is_refused_while_another_writes_to_the_archive`. The refusal on S3 has no test.
+**Test.** `test_a_backup_is_refused_while_another_writes_to_the_archive`. For S3,
+`test_a_backup_to_s3_is_refused_if_another_has_just_replaced_the_manifest`.
 
 **Cost.** A store that rejects conditional writes needs `AWS_CONDITIONAL_PUT=disabled`.

@@ -4,6 +4,7 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow
 import pytest
 
 from support import eventually
@@ -41,6 +42,63 @@ def test_idempotency_keys_outlast_restores_but_only_those_of_restored_writes(cas
     case.ok("DELETE", "")
     case.ok("PUT", "", {})
     assert case.write("a", idempotency_key="first") > again
+
+
+def test_idempotency_keys_come_with_an_archive_to_another_cluster(case, own_cluster):
+    with ThreadPoolExecutor(16) as pool:
+        keys = [f"key{number}" for number in range(1100)]
+        numbers = list(pool.map(lambda key: case.write(key, idempotency_key=key), keys))
+        case.ok("POST", "/write", {"patch": [{"id": "key0", "set": {"note": "privileged"}}]})
+        case.backup()
+        manifest = (case.folder / "manifest.json").read_bytes()
+        case.write("lost", idempotency_key="lost")
+        # This stands for a backup that is interrupted just before it replaces the manifest.
+        case.backup()
+        (case.folder / "manifest.json").write_bytes(manifest)
+        own_cluster.run("restore", "--archive", "archive")
+        elsewhere = Case(own_cluster, case.name)
+        assert list(pool.map(lambda key: elsewhere.write(key, idempotency_key=key), keys)) == numbers
+    again = elsewhere.write("lost", idempotency_key="lost")
+    assert elsewhere.ok("GET", "/documents/lost")
+
+    elsewhere.backup()
+    case.drop_and_restore()
+    assert [case.write(key, idempotency_key=key) for key in ("key0", "lost")] == [numbers[0], again]
+    assert case.ok("GET", "/documents/key0")["attributes"]["note"] == "privileged"
+
+
+def test_a_restore_takes_no_damaged_keys_and_none_that_have_ended(case, own_cluster):
+    first = case.write("a", idempotency_key="key")
+    case.backup()
+    case.ok("DELETE", "")
+    file = case.folder / "idempotency-keys"
+    page = json.loads(pyarrow.input_stream(file, compression="zstd").read())
+    file.write_bytes(file.read_bytes()[:-1])
+    assert "is damaged" in case.cluster.refuse("restore", "--archive", "archive")
+
+    page["keys"][0]["ends_at"] -= 27 * 3600
+    file.write_bytes(pyarrow.compress(json.dumps(page).encode(), "zstd", asbytes=True))
+    own_cluster.run("restore", "--archive", "archive")
+    assert Case(own_cluster, case.name).write("a", idempotency_key="key") > first
+    case.ok("DELETE", "")
+
+
+def test_the_archive_of_another_cluster_inherits_no_keys_of_a_namesake(case, own_cluster):
+    # The other cluster's seal must fall within the life of a collection of that name here.
+    twin = Case(own_cluster, case.name)
+    twin.ok("PUT", "", {})
+    twin.write("theirs", idempotency_key="key")
+    Case(case.cluster).backup("ahead")
+    for _ in range(50):
+        case.write("ours")
+    case.backup()
+    own_cluster.run("restore", "--archive", "ahead")
+    through = json.loads((case.folder / "manifest.json").read_text())["seal"]["through"]
+    while twin.write("later") <= through:
+        pass
+    twin.drop_and_restore()
+    twin.write("theirs", idempotency_key="key")
+    assert twin.found() == ["ours", "theirs"]
 
 
 def test_a_lost_snapshot_stays_lost_through_further_restores_on_any_cluster(case, own_cluster):

@@ -145,6 +145,32 @@ pub struct HistoryBody {
     pub purged: Vec<Snapshot>,
 }
 
+/// One page of the idempotency keys that a collection's writes of the last day had.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct IdempotencyKeys {
+    /// The numbers with which the keys may have been hashed.
+    pub salts: Vec<u64>,
+    /// The keys in the order of their hashes. There are none after the last page.
+    pub keys: Vec<ArchivedKey>,
+}
+object!(IdempotencyKeys);
+
+/// What is needed to recognise a write that is sent again.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct ArchivedKey {
+    /// The key's hash. Pass a page's last as `after` to get the next page.
+    pub hash: String,
+    /// A digest of the write.
+    pub digest: String,
+    #[schema(value_type = u64)]
+    pub number: Snapshot,
+    /// When the key may be forgotten, in seconds since 1970.
+    pub ends_at: u64,
+}
+object!(ArchivedKey);
+
 /// A request to create a collection that will be filled from an archive.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]

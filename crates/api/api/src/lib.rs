@@ -46,8 +46,8 @@ pub use findings::{
     CountsBody, Explanation, Findings, GroupBody, ReadingBody, TermBody, TermFigures, TokenBody,
 };
 pub use history::{
-    ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgePreview, PurgeRequest, RestoreRequest, Seal,
-    SnapshotRange,
+    ArchivedKey, ArchivedWrite, BeginRestore, Erased, HistoryBody, IdempotencyKeys, PurgePreview,
+    PurgeRequest, RestoreRequest, Seal, SnapshotRange,
 };
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};

@@ -13,10 +13,12 @@ use tideline_client::Client;
 use tideline_model::{Change, DocId, Snapshot, Write};
 
 use crate::folder::drafted;
-use crate::format::{ArchiveManifest, ChainHead, MANIFEST, RUN_SUFFIX, Run, RunWriter, VERSION, head_of};
+use crate::format::{
+    ArchiveManifest, ChainHead, KEYS, MANIFEST, RUN_SUFFIX, Run, RunWriter, VERSION, head_of,
+};
 use crate::restore::note_erasures;
 use crate::store::Claim;
-use crate::{Archive, with_retries};
+use crate::{Archive, keys, with_retries};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
 /// came after its seal.
@@ -70,8 +72,12 @@ pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Res
         backup.require_sequel(old, &seal).await?;
     }
     let files_before = archive.files(collection).await?;
-    match backup.write_runs(claim.manifest.as_ref(), seal).await {
-        Ok(manifest) => backup.finish(manifest, &claim).await,
+    let written = async {
+        let manifest = backup.write_runs(claim.manifest.as_ref(), seal).await?;
+        Ok((manifest, keys::fetch(client, collection).await?))
+    };
+    match written.await {
+        Ok((manifest, keys)) => backup.finish(manifest, keys, &claim).await,
         Err(error) => {
             // If this fails too, the next backup deletes the files.
             _ = backup.take_back(&claim, &files_before).await;
@@ -214,7 +220,12 @@ impl Backup<'_> {
 
     /// Replaces the manifest, and deletes the files that it doesn't need. They are listed first, so
     /// that those of a backup which begins just afterwards are safe even without a lock.
-    async fn finish(self, manifest: ArchiveManifest, claim: &Claim) -> Result<BackupSummary> {
+    async fn finish(
+        self,
+        manifest: ArchiveManifest,
+        keys: Option<Vec<u8>>,
+        claim: &Claim,
+    ) -> Result<BackupSummary> {
         let files = self.archive.files(self.collection).await?;
         let is_there = |run: &Run| files.get(&run.file_name()) == Some(&run.bytes);
         let is_unchanged = self.archive.manifest(self.collection).await? == claim.manifest;
@@ -222,6 +233,11 @@ impl Backup<'_> {
             is_unchanged && manifest.runs.iter().all(is_there),
             "another backup is writing to this archive"
         );
+        match keys {
+            Some(keys) => self.archive.put(self.collection, KEYS, keys).await?,
+            None if files.contains_key(KEYS) => self.archive.delete(self.collection, KEYS).await?,
+            None => {}
+        }
         self.archive.put_manifest(&manifest, claim).await?;
         self.delete_unlisted(files.into_keys(), &manifest.runs).await?;
         Ok(BackupSummary { last_write: manifest.seal.last_write, ..self.copied })
@@ -242,7 +258,8 @@ impl Backup<'_> {
     async fn delete_unlisted(&self, names: impl Iterator<Item = String>, runs: &[Run]) -> Result<()> {
         let listed: BTreeSet<String> = runs.iter().map(Run::file_name).collect();
         for name in names.filter(|name| !listed.contains(name)) {
-            let is_draft = drafted(&name).is_some_and(|name| name == MANIFEST || name.ends_with(RUN_SUFFIX));
+            let is_draft = drafted(&name)
+                .is_some_and(|name| [MANIFEST, KEYS].contains(&name) || name.ends_with(RUN_SUFFIX));
             if is_draft || name.ends_with(RUN_SUFFIX) {
                 self.archive.delete(self.collection, &name).await?;
             }

@@ -3,6 +3,7 @@
 //! ```text
 //! <collection>/manifest.json                  a `ArchiveManifest`; replacing it is what ends a backup
 //! <collection>/<write>-<digest>.jsonl.zst     a run of writes, one `ArchivedWrite` a line, in zstd
+//! <collection>/idempotency-keys               optional; see `keys.rs`
 //! ```
 //!
 //! Nothing here depends on shards or on an index. The list of runs is not signed, and doesn't need
@@ -18,6 +19,7 @@ use tideline_model::{Digest, Schema, Snapshot, Write};
 
 pub const VERSION: u32 = 1;
 pub const MANIFEST: &str = "manifest.json";
+pub const KEYS: &str = "idempotency-keys";
 pub const RUN_SUFFIX: &str = ".jsonl.zst";
 const ZSTD_LEVEL: i32 = 3;
 /// The limits on one run. Runs are kept small because each is restored in one commit, and is

@@ -8,6 +8,7 @@
 mod backup;
 mod folder;
 mod format;
+mod keys;
 mod replay;
 mod restore;
 mod saved;

@@ -10,7 +10,7 @@ use tideline_client::{Client, CollectionBody, Failure};
 use tideline_model::{Change, DocId, ErrorCode, Write};
 
 use crate::format::ChainHead;
-use crate::{ATTEMPTS, Archive, with_retries};
+use crate::{ATTEMPTS, Archive, keys, with_retries};
 
 /// Restores the collection under its old name and with its old write numbers, on any number of
 /// shards. If it is interrupted, the collection stays closed, and calling this again resumes.
@@ -24,6 +24,9 @@ pub async fn restore(
     let manifest = archive.require_manifest(collection).await?;
     let begin = BeginRestore { seal: manifest.seal.clone(), shards, replicas };
     let begun = with_retries(|| client.begin_restore(&begin)).await?;
+    if begun.restoring {
+        keys::send(client, collection, archive).await?;
+    }
     let mut runs = pin!(archive.runs(&manifest, 0..manifest.runs.len()));
     let mut unexplained = BTreeSet::new();
     while let Some(writes) = runs.try_next().await? {

@@ -199,7 +199,7 @@ impl Archive {
         }
     }
 
-    async fn put(&self, collection: &str, name: &str, bytes: Vec<u8>) -> Result<()> {
+    pub(crate) async fn put(&self, collection: &str, name: &str, bytes: Vec<u8>) -> Result<()> {
         let Some(file) = self.folder_of(collection).map(|folder| folder.join(name)) else {
             return Ok(self.store.put(&path(collection, name), bytes.into()).await.map(drop)?);
         };
@@ -211,7 +211,7 @@ impl Archive {
         Some(self.folder.as_ref()?.join(collection))
     }
 
-    async fn get(&self, collection: &str, name: &str) -> Result<Option<Vec<u8>>> {
+    pub(crate) async fn get(&self, collection: &str, name: &str) -> Result<Option<Vec<u8>>> {
         match self.store.get(&path(collection, name)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?.into())),

@@ -4,8 +4,8 @@
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    BeginRestore, CollectionBody, HistoryBody, PurgePreview, PurgeRequest, Receipt, RerunRequest,
-    RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, WriteResponse,
+    BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, PurgePreview, PurgeRequest, Receipt,
+    RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, WriteResponse,
 };
 use tideline_model::{DocId, Snapshot};
 
@@ -60,6 +60,16 @@ impl Client {
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {
         let request = self.request(Method::GET, &["v1", "collections", collection, "history"]);
         read(request.query(&[("after", after), ("through", through)])).await
+    }
+
+    pub async fn idempotency_keys(&self, collection: &str, after: Option<&str>) -> Result<IdempotencyKeys> {
+        let request = self.request(Method::GET, &["v1", "collections", collection, "idempotency"]);
+        read(request.query(&[("after", after)])).await
+    }
+
+    pub async fn restore_idempotency_keys(&self, collection: &str, body: &IdempotencyKeys) -> Result<()> {
+        perform(self.request(Method::POST, &["v1", "collections", collection, "idempotency"]).json(body))
+            .await
     }
 
     pub async fn begin_restore(&self, body: &BeginRestore) -> Result<CollectionBody> {

@@ -19,6 +19,7 @@ mod config;
 mod context;
 mod export;
 mod follow;
+mod keys;
 mod leader_requests;
 mod liveness;
 pub mod message;
@@ -200,6 +201,7 @@ impl Log {
                     Some(encode(&(self.relay(request, position).await, self.context.liveness.leader())))
                 }
                 LogRequest::CatchUp(request) => Some(encode(&catch_up::answer(&self.context, request).await)),
+                LogRequest::Keys(wanted) => Some(encode(&self.own_keys(wanted).await)),
                 LogRequest::Forward(call) => self.context.router.handle(call).await,
                 LogRequest::Meet(membership) => {
                     self.context.learn_members(&membership);

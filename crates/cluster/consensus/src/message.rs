@@ -8,9 +8,9 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Error, NodeId, Snapshot};
+use tideline_model::{CollectionId, Digest, Error, NodeId, Snapshot};
 use tideline_routing::ForwardedCall;
-use tideline_state::{ClusterId, Command, Outcome};
+use tideline_state::{ClusterId, Command, IdempotencyHash, Outcome};
 
 use crate::liveness::{Announcement, Edition};
 use crate::recovery::{RecoveryRequest, VoterReport};
@@ -46,6 +46,8 @@ pub enum LogRequest {
         request: LeaderRequest,
         position: Snapshot,
     },
+    /// The reply is an `Option<Vec<KeptKey>>`. This needs cluster version 4.
+    Keys(KeysWanted),
     /// A call to any service that goes through a relay. The node's router handles it.
     Forward(ForwardedCall),
     /// Asks for more than a `Pull` may bring. The reply is a [`CatchUpReply`].
@@ -54,6 +56,14 @@ pub enum LogRequest {
     Object(Option<ClusterId>, Objection),
     /// Tells a node of another cluster that the sender knows it as one of its own voters. The reply is `()`.
     Claim,
+}
+
+/// Asks a voter that has reached `position` for a page of a collection's idempotency keys.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct KeysWanted {
+    pub position: Snapshot,
+    pub collection: CollectionId,
+    pub after: Option<IdempotencyHash>,
 }
 
 /// A child's poll of its parent in the tree of followers.

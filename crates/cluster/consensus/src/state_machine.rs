@@ -11,7 +11,9 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use tideline_model::Snapshot;
 use tideline_runtime::Env;
+use tideline_state::KeptKey;
 
+use crate::message::KeysWanted;
 use crate::recovery::Tip;
 use crate::store::Store;
 use crate::store::raft_snapshot::{self, Contents};
@@ -51,6 +53,13 @@ impl StateMachine {
 
     pub fn key_bytes(&self) -> u64 {
         self.state.contents.keys.rough_bytes()
+    }
+
+    pub fn keys(&self, KeysWanted { position, collection, after }: KeysWanted) -> Option<Vec<KeptKey>> {
+        const KEYS_PER_PAGE: usize = 1024;
+        let Contents { cluster_state, keys } = &self.state.contents;
+        (cluster_state.position() >= position)
+            .then(|| keys.page(cluster_state, collection, after, KEYS_PER_PAGE))
     }
 
     /// Publishes the cluster state, unless it is from before a forced recovery that this node has heard of.

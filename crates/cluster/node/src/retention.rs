@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Change, DocId, Error, Result, Snapshot, Write};
+use tideline_model::{Change, CollectionId, DocId, Error, Result, Snapshot, Version, Write};
 use tideline_signature::PublicKey;
-use tideline_state::{ClusterState, Collection, CollectionSpec, Command, Origin};
+use tideline_state::{ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, Origin};
 use tokio::time::timeout;
 
 use crate::Node;
@@ -26,6 +26,40 @@ impl Node {
         self.collection(collection).await?.require_no_hold()?;
         let write = Write { changes: ids.into_iter().map(Change::Purge).collect() };
         self.replication.write(collection, write, None).await
+    }
+
+    /// Returns [`ClusterState::key_salts`], and the next page of the collection's idempotency keys. Below
+    /// version 4 the log doesn't know which keys are whose.
+    pub async fn idempotency_keys(
+        &self,
+        collection: &str,
+        after: Option<IdempotencyHash>,
+    ) -> Result<(Vec<CollectionId>, Vec<KeptKey>)> {
+        let cluster_state = self.log.read_index().await?;
+        let collection = cluster_state.collection(collection)?;
+        collection.require_whole()?;
+        if cluster_state.version() < Version::V4 {
+            return Ok(Default::default());
+        }
+        Ok((cluster_state.key_salts(collection), self.log.keys(collection.id, after).await?))
+    }
+
+    /// Gives a collection that is being restored those of the keys whose writes are in its archive.
+    pub async fn restore_idempotency_keys(
+        &self,
+        collection: &str,
+        salts: Vec<CollectionId>,
+        mut keys: Vec<KeptKey>,
+    ) -> Result<()> {
+        let cluster_state = self.log.read_index().await?;
+        let collection = cluster_state.collection(collection)?;
+        let is_archived =
+            |key: &KeptKey| collection.origin.as_ref().is_some_and(|it| key.number <= it.last_write);
+        keys.retain(|key| key.ticks_left > 0 && is_archived(key));
+        if keys.is_empty() || cluster_state.version() < Version::V4 {
+            return Ok(());
+        }
+        self.commit(Command::RestoreKeys { collection: collection.id, salts, keys }).await.map(drop)
     }
 
     pub async fn place_hold(&self, collection: &str, label: String) -> Result<()> {

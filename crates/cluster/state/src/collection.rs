@@ -54,6 +54,9 @@ pub struct Collection {
     pub lost: Option<Arc<Vec<SnapshotRange>>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<Ancestor>,
+    /// The ids with which its archive's idempotency keys were hashed, each with the tick at which they end.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restored_salts: Vec<(CollectionId, u64)>,
 }
 
 impl Collection {

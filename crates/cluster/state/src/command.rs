@@ -121,6 +121,13 @@ pub enum Command {
     },
     /// Appends a batch of an archive's writes to the collection that is being restored.
     Restore(RestoreBatch),
+    /// Gives the collection that is being restored some of its archive's idempotency keys.
+    RestoreKeys {
+        collection: CollectionId,
+        /// See [`crate::ClusterState::key_salts`].
+        salts: Vec<CollectionId>,
+        keys: Vec<crate::KeptKey>,
+    },
     /// Places a legal hold, which forbids purging from the collection and dropping it.
     PlaceHold {
         collection: CollectionId,
@@ -197,6 +204,7 @@ impl Command {
             Self::Report { progress, .. } => progress.len() / 3,
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
             Self::TrimPurged(shards) => shards.len() / 3,
+            Self::RestoreKeys { keys, .. } => keys.len() / 2,
             Self::AddNodes(nodes) => nodes.len(),
             Self::CreateCollection { spec, .. } | Self::BeginRestore { spec, .. } => {
                 spec.schema.attributes.len()

@@ -104,7 +104,7 @@ impl AttributeBits {
 
 /// An idempotency key, hashed with its collection to a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct IdempotencyHash(#[serde(with = "serde_bytes")] [u8; 16]);
+pub struct IdempotencyHash(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 impl IdempotencyHash {
     /// The hash of a key that the client chose.
@@ -116,6 +116,17 @@ impl IdempotencyHash {
     pub fn drawn(random: u128) -> Self {
         Self(random.to_le_bytes())
     }
+}
+
+/// What the log remembers of one idempotency key, on its way to or from an archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeptKey {
+    pub hash: IdempotencyHash,
+    /// The first half of the write's fingerprint or digest.
+    #[serde(with = "serde_bytes")]
+    pub digest: [u8; 16],
+    pub number: Snapshot,
+    pub ticks_left: u64,
 }
 
 /// The first half of a digest. Voters hold a whole day's keys in memory, and 128 bits are enough.

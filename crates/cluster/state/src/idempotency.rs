@@ -1,20 +1,22 @@
 //! Remembers the outcomes of recent writes, so that a write that is sent again takes effect only once.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::once;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
-use tideline_model::{Error, ErrorCode, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Version};
 
 use crate::commit::shorten;
 use crate::tickets::TicketTable;
-use crate::{ClusterState, Command, Commit, IdempotencyHash, Outcome};
+use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptKey, Outcome};
 
 /// The least time between two ticks. If the leader's timer is slow or starts again, keys only last longer.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
-const TICKS_IN_GENERATION: u64 = 6;
+pub(crate) const TICKS_IN_GENERATION: u64 = 6;
 /// Keys are promised to last 24 hours. They are kept for 25, in case timers run fast.
 pub(crate) const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
 
@@ -24,10 +26,17 @@ pub(crate) const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
 /// whole generation expires at once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdempotencyTable {
+    /// The keys that came from archives, by the tick at which they end.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    restored: BTreeMap<u64, Arc<KeysByCollection>>,
     generations: VecDeque<Arc<Generation>>,
     #[serde(default, skip_serializing_if = "TicketTable::is_empty")]
     tickets: TicketTable,
 }
+
+/// For each key, the first half of the write's fingerprint or digest, and the write's number.
+type Keys = BTreeMap<IdempotencyHash, (ByteArray<16>, Snapshot)>;
+type KeysByCollection = BTreeMap<CollectionId, Keys>;
 
 /// The keys that were first used within one hour.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,8 +46,10 @@ struct Generation {
     /// The latest expiry of its commits. Before this position a duplicate of one of them would be accepted if
     /// its key were forgotten, so the generation is kept at least until then.
     expires: Snapshot,
-    /// For each key, the first half of the write's fingerprint or digest, and the write's number.
-    writes: BTreeMap<IdempotencyHash, (ByteArray<16>, Snapshot)>,
+    /// The keys from before version 4, whose collections are unknown.
+    writes: Keys,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    by_collection: KeysByCollection,
 }
 
 impl IdempotencyTable {
@@ -53,16 +64,22 @@ impl IdempotencyTable {
             });
         }
         if let Command::Commit(commit) | Command::Purge(commit) = command
-            && let Some(outcome) = self.recall(commit)
+            && let Some(outcome) = self.recall(state, commit)
         {
             return outcome;
         }
         let effective = state.apply(at, command)?;
         match command {
-            Command::Commit(commit) | Command::Purge(commit) => self.remember(commit, at, state.ticks()),
-            Command::Tick(_) => self.generations.retain(|generation| {
-                state.ticks() < generation.ends_at_tick + TICKS_KEPT || at < generation.expires
-            }),
+            Command::Commit(commit) | Command::Purge(commit) => self.remember(state, commit, at),
+            Command::RestoreKeys { collection, keys, .. } if effective == at => {
+                self.restore(*collection, keys, state.ticks())
+            }
+            Command::Tick(_) => {
+                self.restored.retain(|&end, _| state.ticks() < end);
+                self.generations.retain(|generation| {
+                    state.ticks() < generation.ends_at_tick + TICKS_KEPT || at < generation.expires
+                })
+            }
             _ => {}
         }
         Ok(effective)
@@ -71,15 +88,80 @@ impl IdempotencyTable {
     /// About how much memory the table takes.
     pub fn rough_bytes(&self) -> u64 {
         const BYTES_PER_KEY: u64 = 100;
-        self.generations.iter().map(|generation| BYTES_PER_KEY * generation.writes.len() as u64).sum()
+        let older = self.generations.iter().map(|generation| &generation.writes);
+        let all = self.groups().flat_map(|(_, group)| group.values()).chain(older);
+        all.map(|keys| BYTES_PER_KEY * keys.len() as u64).sum()
+    }
+
+    /// The first `count` keys of the collection's writes whose hashes come after `after`, for an archive.
+    pub fn page(
+        &self,
+        state: &ClusterState,
+        collection: CollectionId,
+        after: Option<IdempotencyHash>,
+        count: usize,
+    ) -> Vec<KeptKey> {
+        let mut page = BTreeMap::new();
+        for (end, keys, through) in self.keys_of(state, collection) {
+            let later = keys.range((after.map_or(Unbounded, Excluded), Unbounded));
+            for (&hash, &(digest, number)) in later.filter(|(_, write)| write.1 <= through) {
+                if page.len() == count && page.last_key_value().is_some_and(|(last, _)| *last < hash) {
+                    break;
+                }
+                let ticks_left = end.saturating_sub(state.ticks());
+                page.insert(hash, KeptKey { hash, digest: *digest, number, ticks_left });
+                if page.len() > count {
+                    page.pop_last();
+                }
+            }
+        }
+        page.into_values().collect()
+    }
+
+    /// Each group of keys that end together, with the tick at which they do.
+    fn groups(&self) -> impl Iterator<Item = (u64, &KeysByCollection)> {
+        let own = self.generations.iter().map(|it| (it.ends_at_tick + TICKS_KEPT, &it.by_collection));
+        own.chain(self.restored.iter().map(|(&end, group)| (end, &**group)))
+    }
+
+    /// The keys of a collection and of its ancestors. Each lot comes after the tick at which it ends, and
+    /// before the last write for which it counts.
+    fn keys_of<'a>(
+        &'a self,
+        state: &'a ClusterState,
+        id: CollectionId,
+    ) -> impl Iterator<Item = (u64, &'a Keys, Snapshot)> {
+        let ancestors = state.collections.get(&id).into_iter().flat_map(|it| &it.ancestors);
+        let owners = once((id, Snapshot(u64::MAX))).chain(ancestors.map(|it| (it.id, it.through)));
+        owners.flat_map(|(id, through)| {
+            self.groups().filter_map(move |(end, group)| Some((end, group.get(&id)?, through)))
+        })
+    }
+
+    fn find(&self, state: &ClusterState, commit: &Commit) -> Option<(ByteArray<16>, Snapshot)> {
+        let mut hashes = once((commit.key, Snapshot(u64::MAX))).chain(commit.inherited_keys.iter().copied());
+        hashes.find_map(|(hash, through)| {
+            let older = self.generations.iter().map(|generation| (&generation.writes, through));
+            let newer = self.keys_of(state, commit.collection).map(|(_, keys, through)| (keys, through));
+            older
+                .chain(newer)
+                .find_map(|(keys, through)| keys.get(&hash).copied().filter(|it| it.1 <= through))
+        })
+    }
+
+    fn restore(&mut self, collection: CollectionId, keys: &[KeptKey], ticks: u64) {
+        for key in keys {
+            // Rounding up to whole generations keeps the groups few.
+            let ticks_left = key.ticks_left.min(TICKS_KEPT + TICKS_IN_GENERATION);
+            let end = (ticks + ticks_left).next_multiple_of(TICKS_IN_GENERATION);
+            let group = Arc::make_mut(self.restored.entry(end).or_default());
+            group.entry(collection).or_default().insert(key.hash, (key.digest.into(), key.number));
+        }
     }
 
     /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different write.
-    fn recall(&self, commit: &Commit) -> Option<Outcome> {
-        let find = |key| self.generations.iter().find_map(|each| each.writes.get(key));
-        let mut inherited = commit.inherited_keys.iter();
-        let &(digest, number) = find(&commit.key)
-            .or_else(|| inherited.find_map(|(key, through)| find(key).filter(|write| write.1 <= *through)))?;
+    fn recall(&self, state: &ClusterState, commit: &Commit) -> Option<Outcome> {
+        let (digest, number) = self.find(state, commit)?;
         if *digest != shorten(commit.fingerprint.unwrap_or(commit.digest)) {
             let message = format!("write {number} had this idempotency key and another body");
             return Some(Err(Error::new(ErrorCode::Conflict, message).into()));
@@ -87,15 +169,18 @@ impl IdempotencyTable {
         Some(Ok(number))
     }
 
-    fn remember(&mut self, commit: &Commit, number: Snapshot, ticks: u64) {
+    fn remember(&mut self, state: &ClusterState, commit: &Commit, number: Snapshot) {
+        let ticks = state.ticks();
         if self.generations.back().is_none_or(|newest| newest.ends_at_tick <= ticks) {
             let ends_at_tick = ticks + TICKS_IN_GENERATION;
             self.generations.push_back(Arc::new(Generation { ends_at_tick, ..Generation::default() }));
         }
         let newest = Arc::make_mut(self.generations.back_mut().expect("there is a generation"));
         newest.expires = newest.expires.max(commit.expires);
-        newest
-            .writes
-            .insert(commit.key, (shorten(commit.fingerprint.unwrap_or(commit.digest)).into(), number));
+        let keys = match state.version() >= Version::V4 {
+            true => newest.by_collection.entry(commit.collection).or_default(),
+            false => &mut newest.writes,
+        };
+        keys.insert(commit.key, (shorten(commit.fingerprint.unwrap_or(commit.digest)).into(), number));
     }
 }

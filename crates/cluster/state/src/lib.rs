@@ -34,7 +34,7 @@ mod version;
 pub use cluster_state::ClusterState;
 pub use collection::{Ancestor, Collection, CollectionSpec, Origin, SnapshotRange};
 pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, Ticket};
-pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, PartCopies};
+pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies};
 pub use credentials::{ApiKey, SignerRecord};
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use node::{Incarnation, NodeSpec, NodeState};

@@ -1,14 +1,19 @@
 //! What a restored collection has in common with those that had its name before: which of their
 //! snapshots it still has, and which of their idempotency keys still count.
 
+use std::collections::BTreeSet;
+use std::iter::once;
 use std::sync::Arc;
 
 use tideline_model::{CollectionId, Snapshot, Version};
 use tideline_signature::PublicKey;
 
 use crate::collection::Namesakes;
-use crate::idempotency::TICKS_KEPT;
-use crate::{Ancestor, ClusterState, Collection, IdempotencyHash, Origin, SnapshotRange};
+use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
+use crate::{Ancestor, ClusterState, Collection, IdempotencyHash, Origin, Outcome, SnapshotRange};
+
+/// A key outlasts this many restores within its day.
+const MAX_SALTS: usize = 64;
 
 impl ClusterState {
     /// The snapshots that must be refused, because they may have shown writes which the collection lacks.
@@ -26,9 +31,42 @@ impl ClusterState {
 
     /// The hashes that a client's key had in the collection's ancestors. Each counts only for writes up to
     /// the number beside it, since the later ones were not restored.
+    ///
+    /// The hashes that it may have in the collection's archive follow. An id of another cluster may also be
+    /// that of an unrelated collection here, so they get the number 0, and count only among the keys that are
+    /// known to be this collection's.
     pub fn inherited_keys(&self, collection: &Collection, key: &str) -> Vec<(IdempotencyHash, Snapshot)> {
         let recent = collection.ancestors.iter().filter(|it| self.ticks < it.keys_end_at_tick);
-        recent.map(|it| (IdempotencyHash::chosen(it.id, key), it.through)).collect()
+        let restored = self.restored_salts(collection).map(|salt| (salt, Snapshot(0)));
+        let salts = recent.map(|it| (it.id, it.through)).chain(restored);
+        salts.map(|(salt, through)| (IdempotencyHash::chosen(salt, key), through)).collect()
+    }
+
+    /// The ids with which the keys of the collection's recent writes may have been hashed, newest first.
+    pub fn key_salts(&self, collection: &Collection) -> Vec<CollectionId> {
+        let ancestors = collection.ancestors.iter().rev().map(|it| it.id);
+        let mut seen = BTreeSet::new();
+        let salts = once(collection.id).chain(ancestors).chain(self.restored_salts(collection));
+        salts.filter(|&salt| seen.insert(salt)).take(MAX_SALTS).collect()
+    }
+
+    fn restored_salts(&self, collection: &Collection) -> impl Iterator<Item = CollectionId> {
+        collection.restored_salts.iter().filter(|(_, end)| self.ticks < *end).map(|(salt, _)| *salt)
+    }
+
+    /// Changes nothing once the collection is open, since its own writes may have keys by then.
+    pub(crate) fn restore_salts(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        salts: &[CollectionId],
+    ) -> Outcome {
+        if !self.collection_by_id(id)?.is_restoring {
+            return Ok(self.position);
+        }
+        let end = self.ticks + TICKS_KEPT + TICKS_IN_GENERATION;
+        self.collection_mut(id).restored_salts = salts.iter().take(MAX_SALTS).map(|&it| (it, end)).collect();
+        Ok(at)
     }
 
     /// Remembers a collection that is being dropped, before its name is marked as dropped.

@@ -76,6 +76,7 @@ impl ClusterState {
                 self.begin_restore(at, spec, *seen, origin, None, PlacementOrder::Groups)
             }
             Command::Restore(restore) => self.restore(at, restore),
+            Command::RestoreKeys { collection, salts, .. } => self.restore_salts(at, *collection, salts),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label),
             Command::ReleaseHold { collection, label, placed_at } => {
                 self.release_hold(at, *collection, label, *placed_at)
@@ -223,6 +224,7 @@ impl ClusterState {
             is_restoring: false,
             lost: None,
             ancestors: Vec::new(),
+            restored_salts: Vec::new(),
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));

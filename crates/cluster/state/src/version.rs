@@ -15,6 +15,7 @@ impl Command {
     pub fn since(&self) -> Version {
         match self {
             Command::BeginRestore { origin, .. } if !origin.lost.is_empty() => Version::V4,
+            Command::RestoreKeys { .. } => Version::V4,
             Command::Commit(commit)
                 if commit.patched.is_some()
                     || commit.fingerprint.is_some()

@@ -55,6 +55,7 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         ("PUT" | "DELETE", "/v1/collections/{name}" | "/v1/collections/{name}/holds/{label}")
         | ("PATCH", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")
+        | ("GET", "/v1/collections/{name}/idempotency")
         | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {
             Permission::Collection(AccessRole::Admin)
         }

@@ -8,6 +8,7 @@ mod documents;
 mod embed;
 mod health;
 mod history;
+mod idempotency;
 mod keys;
 mod report;
 mod rerun;
@@ -73,6 +74,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(history::seal))
         .routes(routes!(history::read))
         .routes(routes!(history::begin_restore, history::restore))
+        .routes(routes!(idempotency::read, idempotency::restore))
         .routes(routes!(keys::whoami))
         .routes(routes!(keys::list))
         .routes(routes!(keys::create, keys::revoke))

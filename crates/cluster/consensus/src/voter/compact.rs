@@ -1,4 +1,4 @@
-//! Bounds the memory that a voter's log and idempotency keys take.
+//! Bounds the memory that a voter's log and idempotency keys take, and hands the keys out.
 //!
 //! openraft compacts by the number of entries alone, but all of them are in memory, and one that names
 //! hundreds of shards is hundreds of times as large as most.
@@ -9,10 +9,11 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use tideline_model::{Result, Snapshot};
 use tideline_runtime::Purpose;
-use tideline_state::Command;
+use tideline_state::{Command, KeptKey};
 use tokio::time::sleep;
 
 use super::Voter;
+use crate::message::KeysWanted;
 use crate::state_machine::Raft;
 
 /// The least time between two looks at the log's size, since each reads every entry.
@@ -21,6 +22,11 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const LIMIT_PER_KEY_BYTE: u64 = 4;
 
 impl Voter {
+    /// Returns `None` if this node doesn't run Raft, or is behind the asker.
+    pub async fn keys(&self, wanted: KeysWanted) -> Option<Vec<KeptKey>> {
+        self.raft()?.with_state_machine(move |it| Box::pin(async move { it.keys(wanted) })).await.ok()?
+    }
+
     /// Fails with `memory_full` if the commands would add keys, and the keys have filled this node. None may
     /// be forgotten early, so writes must wait until some expire. Purges and look-ups of keys go on.
     pub(super) async fn require_room_for_keys(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<()> {

@@ -23,7 +23,7 @@ enum Care {
 
 /// Applies an edit to an archive, which must have exactly one run.
 fn forge(archive: &Path, edit: Edit, care: Care) {
-    let [run_path, manifest_path] = &files_under(archive)[..] else { panic!("two files") };
+    let [run_path, _keys, manifest_path] = &files_under(archive)[..] else { panic!("three files") };
     let lines = zstd::decode_all(&*std::fs::read(run_path).unwrap()).unwrap();
     let mut writes: Vec<Value> = serde_json::Deserializer::from_slice(&lines).into_iter().flatten().collect();
     edit(&mut writes);
