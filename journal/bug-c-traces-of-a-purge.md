@@ -16,5 +16,6 @@ the few seconds in which a part is overdue.
 
 **What is open.** A shard's basis stays as it was fitted, on a sample that may have held the purged vectors. No request
 can read it. Nothing records which vectors a basis was fitted on, and all of a node's shards share it, so each purge
-would have to fit again and rewrite the whole collection. That was not built.
+would have to fit again and rewrite the whole collection. Copies also carry a basis to nodes that never held the purged
+shard, so those would have to take part and count in `erasing`. That was not built.
 `a_purge_leaves_no_basis_that_was_fitted_on_its_vectors` is expected to fail.
