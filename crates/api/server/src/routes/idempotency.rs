@@ -20,6 +20,8 @@ use crate::reply::{HandlerResult, json};
 /// One request becomes one entry of the log, which must stay small.
 const MAX_KEYS: usize = 1024;
 const MAX_SALTS: usize = 64;
+/// No position of the log is higher, since it would not be exact in JSON.
+const MAX_NUMBER: u64 = 1 << 53;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +64,10 @@ pub async fn restore(
         return Err(
             Error::invalid(format!("a page has at most {MAX_KEYS} keys and {MAX_SALTS} salts")).into()
         );
+    }
+    let mut numbers = keys.iter().flat_map(|key| [key.number.0, key.ends_at]).chain(salts.iter().copied());
+    if numbers.any(|number| number > MAX_NUMBER) {
+        return Err(Error::invalid(format!("the numbers in a page are at most {MAX_NUMBER}")).into());
     }
     let keys = keys.iter().map(kept).collect::<Result<_>>()?;
     app.node.restore_idempotency_keys(&name, salts.into_iter().map(CollectionId).collect(), keys).await?;
