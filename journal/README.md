@@ -118,3 +118,122 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The first release against its targets](figures-of-the-first-release.md): every row of version 0.1 beside FAISS and tantivy, with the misses.
 - [A benchmark that can't flatter](bench.md): open loop, and answers checked beside writes.
 - [Synthetic corpora](corpus.md): what they imitate, and what they don't.
+
+## The bugs of version 0.3
+
+One entry for each bug that was found at `bcd56c1`, or while those were mended. A letter names a group: A the log and the replicas,
+B import and export, C archives and receipts, D access, and E memory and time.
+
+- [A1: One loss of power destroyed acknowledged writes](bug-a1-torn-copy.md)
+- [A2: Replaced seeds founded a second cluster](bug-a2-second-cluster.md)
+- [A3: A disk of an earlier cluster erased a new one](bug-a3-foreign-disk.md)
+- [A4: One old disk revived former voters](bug-a4-former-voters.md)
+- [A5: Two old disks rolled the log back in silence](bug-a5-two-old-disks.md)
+- [A6: A replaced lone voter founded an empty cluster](bug-a6-lone-voter.md)
+- [A7: A log that had lost its end passed for a torn write](bug-a7-log-cut-short.md)
+- [A8: A refused purge or drop could still be carried out](bug-a8-refusal-is-final.md)
+- [A9: Writes to a lost shard were acknowledged](bug-a9-writes-to-a-lost-shard.md)
+- [A10: A disk that was found after a forced recovery forked the cluster](bug-a10-found-disk.md)
+- [A11: A forced recovery discarded the best log](bug-a11-distant-survivor.md)
+- [A12: Removed nodes kept their votes](bug-a12-removed-voters.md)
+- [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
+- [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
+- [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
+- [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
+- [A: Forcing the last voter could end the others](bug-a-forced-twice.md)
+- [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
+- [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
+- [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
+- [B1: a resumed import wiped tags](bug-b1-resume-wipes-tags.md)
+- [B2: two custodians' copies became one document](bug-b2-custodians-merged.md)
+- [B3: a mailbox was read as one message](bug-b3-mailbox-as-one-message.md)
+- [B4: an unclosed quote swallowed the rest of a CSV file](bug-b4-unclosed-quote.md)
+- [B5: HTML mail lost words](bug-b5-html-loses-words.md)
+- [B6: the HTML part was dropped beside a plain one](bug-b6-html-part-dropped.md)
+- [B7: flawed MIME was left encoded](bug-b7-mime-left-undecoded.md)
+- [B8: text without a usable charset was garbled](bug-b8-charset-garbled.md)
+- [B9: the column of texts was not found](bug-b9-text-column.md)
+- [B10: A document that was marked and recoded was exported without a warning](bug-b10-marked-since-the-search.md)
+- [B11: The console never checked a field of privilege that was added later](bug-b11-new-privilege-field.md)
+- [B12: A tag typed right after `j` acted as shortcuts](bug-b12-typed-tag-goes-astray.md)
+- [B13: Some conditions withheld nothing](bug-b13-misread-conditions.md)
+- [B14: An omitted attribute was exported in `sort`](bug-b14-omitted-attribute-in-sort.md)
+- [B15: `--ignore` kept nested attributes](bug-b15-ignore-nested.md)
+- [B16: mail dates were misread](bug-b16-mail-dates.md)
+- [B17: `like` took fullwidth `＊` and `？` for wildcards](bug-b17-fullwidth-wildcards.md)
+- [B18: one message exhausted the memory](bug-b18-mail-exhausts-memory.md)
+- [B: The console named only the last failed save](bug-b-failed-saves.md)
+- [B: line ends, envelopes and headers lost mail](bug-b-lines-and-envelopes.md)
+- [B: Python's `upload` dropped a named index](bug-b-named-index.md)
+- [B: Parquet files were read unchecked](bug-b-parquet-unchecked.md)
+- [B: `--rejects` truncated any file](bug-b-rejects-truncates.md)
+- [C1: a backup that could not be restored](bug-c1-run-too-long.md)
+- [C2: a restore forgot idempotency keys](bug-c2-keys-after-restore.md)
+- [C3: a lost snapshot was answered after a second restore](bug-c3-lost-snapshots.md)
+- [C4: a restore took an erasure that no purge explains](bug-c4-unexplained-erasure.md)
+- [C5: a patch of a deleted document was acknowledged after a restore](bug-c5-patch-after-restore.md)
+- [C6: a restored archive's keys were trusted for every collection](bug-c6-inherited-keys.md)
+- [C7: `verify` passed a saved answer whose content was forged](bug-c7-forged-content.md)
+- [C8: purged text in the draft of an interrupted backup](bug-c8-drafts-in-archive.md)
+- [C9: a patch that raced a purge was never erased](bug-c9-patch-races-purge.md)
+- [C10: a refused backup had stored the other history](bug-c10-refused-backup.md)
+- [C11: after a rotation the list had no key in use](bug-c11-keys-after-a-rotation.md)
+- [C12: commands did not sync their folders](bug-c12-unsynced-folders.md)
+- [C13: no backup ended while purges went on](bug-c13-backup-under-purges.md)
+- [C14: a stolen key got false hits VERIFIED, even after a rotation](bug-c14-stolen-key.md)
+- [C15: a search near 64 MiB got a receipt that could not be rerun](bug-c15-receipt-too-large.md)
+- [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
+- [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
+- [C: one seal could make all later backups unrestorable](bug-c-highest-seal.md)
+- [C: a restore of all collections failed on lost+found](bug-c-lost-and-found.md)
+- [C: an erasure waits for ever on a disk that writes have filled (partly open)](bug-c-no-room-to-erase.md)
+- [C: a purge was abandoned if its client hung up](bug-c-purge-hang-up.md)
+- [C: a rerun had less time than its report, or twice its own](bug-c-rerun-timeouts.md)
+- [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
+- [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
+- [C: purged content stayed in a resent part, and stays in a basis (partly open)](bug-c-traces-of-a-purge.md)
+- [C: two backups into one archive had no lock](bug-c-two-backups.md)
+- [D1: Any web page could use a node without keys](bug-d1-web-pages.md)
+- [D2: A key read hidden documents at an earlier snapshot](bug-d2-hidden-at-old-snapshots.md)
+- [D3: a client with no key took a node past its memory limit](bug-d3-strangers-take-memory.md)
+- [D4: the audit log filled the disk to the last byte](bug-d4-audit-log-fills-the-disk.md)
+- [D5: A node without its root key was open while it started](bug-d5-open-while-starting.md)
+- [D6: the root key could switch the audit log off](bug-d6-root-key-escapes-the-audit.md)
+- [D7: requests went unrecorded](bug-d7-unrecorded-requests.md)
+- [D8: An admin with a weight was no admin of the cluster](bug-d8-weighted-admin.md)
+- [D9: strangers could fill the ordinary log](bug-d9-strangers-fill-the-log.md)
+- [D: archives had the mode of the umask](bug-d-archive-mode.md)
+- [D: audit files got the umask's mode](bug-d-audit-file-mode.md)
+- [E1: deletes put every node into a crash loop](bug-e1-deletes-fill-memory.md)
+- [E2: the Raft log ignores the memory limit](bug-e2-log-outgrows-memory.md)
+- [E3: many `text` attributes make every checkpoint run out of memory](bug-e3-text-attribute-lengths.md)
+- [E4: one patch with a long keyword stops all searches](bug-e4-long-keyword-in-a-patch.md)
+- [E5: small patches of long lists keep a shard from opening](bug-e5-amended-long-lists.md)
+- [E6: One unreadable block was SIGBUS at every start](bug-e6-unreadable-block.md)
+- [E7: a sort by keywords that are prefixes of each other overflowed the stack](bug-e7-sort-of-prefixes.md)
+- [E8: searches took memory that they had not reserved](bug-e8-search-memory.md)
+- [E9: one large search took several times the memory limit](bug-e9-large-filters.md)
+- [E10: nested `PRE/n` under `NOT W/n` took over 640 MiB](bug-e10-not-near-lists.md)
+- [E11: a patch by filter is copied for every shard before memory is reserved](bug-e11-patch-copied-for-each-shard.md)
+- [E12: a backup took a node far past its memory limit](bug-e12-history-pages.md)
+- [E13: one crafted word made `apply~` stop all searches](bug-e13-stem-of-a-long-word.md)
+- [E14: patterns on long values, and long `in` lists, outlived their deadline](bug-e14-long-steps.md)
+- [E15: four `explain` requests stopped large writes](bug-e15-explain-in-turns.md)
+- [E16: A node never rejoined while purges went on](bug-e16-rejoin-under-purges.md)
+- [E17: A damaged replica stayed out if the copy didn't fit beside it](bug-e17-no-room-for-a-copy.md)
+- [E18: a frame that took over three seconds never arrived](bug-e18-large-frame-never-arrives.md)
+- [E19: A key with a filter couldn't tag in bulk beside a load](bug-e19-bulk-tagging-beside-a-load.md)
+- [E20: `timeout_ms` didn't cover the wait for the log](bug-e20-deadline-and-the-log.md)
+- [E21: a hang-up went unnoticed if a byte followed the body](bug-e21-unnoticed-hang-up.md)
+- [E22: a pool of clients starved its own searches](bug-e22-pool-starves-its-searches.md)
+- [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
+- [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
+- [E: one user's deep searches got other users refused](bug-e-heavy-user-gets-others-refused.md)
+- [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
+- [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
+- [E: patches stay on the heap, and a restart ignores a lowered limit](bug-e-rows-stay-in-memory.md)
+- [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
+- [E: whether a sort was `too_large` depended on the layout](bug-e-sort-too-large.md)
+- [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
+- [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
+- [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)
