@@ -28,9 +28,10 @@ impl Outbox {
         routes
     }
 
-    /// Whether the first link of the route is busy with earlier frames, and getting them through.
+    /// Whether the link to `node` is busy with earlier frames, and getting them through. A busy link to a
+    /// relay doesn't count, since it says nothing of the nodes behind it.
     pub fn is_moving_backlog(&self, node: NodeId, route: Route) -> bool {
-        self.network.is_moving_backlog(if let Route::Via(relay) = route { relay } else { node })
+        route == Route::Direct && self.network.is_moving_backlog(node)
     }
 
     /// Each relay gets one frame for all like orders.

@@ -254,6 +254,7 @@ mod tests {
             let batch = sender.take(true);
             let bytes = batch.piece.len() + batch.frames.iter().map(Bytes::len).sum::<usize>();
             tokio::time::advance(Duration::from_micros(bytes as u64)).await;
+            assert!(Duration::from_micros(bytes as u64) < MOVING_FOR, "no sign of life during {bytes} bytes");
             receiver.note_arrival(&batch);
             sender.note_arrival(&receiver.take(true));
             arrived.extend(whole_frames(batch, &mut pieces));

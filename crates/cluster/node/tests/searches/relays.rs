@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -142,6 +143,16 @@ async fn a_false_report_that_a_node_is_unreachable_changes_no_answer() {
         failovers += timed(&mut cluster).await.1;
     }
     assert!(failovers > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_link_to_a_relay_is_no_sign_of_life_from_behind_it() {
+    let mut cluster = Cluster::of(NODES, 1, 1).await;
+    cluster.are_links_busy.store(true, Relaxed);
+    cluster.tamper(|packet| {
+        if packet.from == WITHOUT_SHARDS && packet.to.0 == 2 { Vec::new() } else { packet.pass() }
+    });
+    assert!(timed(&mut cluster).await.1 > 0);
 }
 
 #[tokio::test(start_paused = true)]
