@@ -5,7 +5,8 @@
 **The cause.** That user's queue counted as everybody's, and each refusal started shedding for all, so the others could no longer wait out a burst.
 
 **The fix.** Admission keeps its signs of an overload twice: for all users, and for those who have had at most twice the typical CPU time. The
-latter are judged only by their own.
+latter are judged only by their own. So is a user with fewer than three searches in flight: one costly search made an ordinary user count as heavy, and with one
+in fifty costly, 73 of about 12,000 were still refused.
 
 **The test.** `a_user_with_300_deep_searches_in_flight_gets_nobody_else_refused` in `scheduler/src/admission/clients.rs`. Before, 229 of about 12,000 were refused at
 0.8 of the core's rate. Runs of `benchmarks/load.py` on a busy machine varied too much to confirm it: both programs missed from 0 to 31%.

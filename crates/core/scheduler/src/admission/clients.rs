@@ -44,7 +44,8 @@ impl Node {
 }
 
 /// How long each search of a crowd took, at `load` times the core's rate and with a burst in every fifth second.
-async fn crowd(node: &Arc<Node>, load: f64, goals: f64) -> Vec<Option<Duration>> {
+/// One search in `costly_every` has an extra cost, which makes up half of the load.
+async fn crowd(node: &Arc<Node>, load: f64, goals: f64, costly_every: u32) -> Vec<Option<Duration>> {
     let (mut rng, start, mut searches) = (SeededRng::new(&[1]), Instant::now(), JoinSet::new());
     let mut second: f64 = 0.0;
     while second < goals {
@@ -52,14 +53,16 @@ async fn crowd(node: &Arc<Node>, load: f64, goals: f64) -> Vec<Option<Duration>>
         second += rng.exponential() / (500.0 * load * burst);
         sleep_until(start + GOAL.mul_f64(second)).await;
         let (node, user) = (node.clone(), 1 + rng.below(USERS - 1));
-        searches.spawn(async move { node.search(user, GOAL / 500).await });
+        let is_costly = costly_every == 1 || rng.below(costly_every.into()) == 0;
+        let cost = GOAL / 1000 * if is_costly { 1 + costly_every } else { 1 };
+        searches.spawn(async move { node.search(user, cost).await });
     }
     searches.join_all().await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_user_with_300_deep_searches_in_flight_gets_nobody_else_refused() {
-    for load in [0.5, 0.7, 0.8, 0.9] {
+    for (load, costly_every) in [(0.5, 1), (0.7, 1), (0.8, 1), (0.9, 1), (0.7, 50), (0.8, 50)] {
         let node = Node::new();
         let _greedy = JoinSet::from_iter((0..300).map(|_| {
             let node = node.clone();
@@ -70,7 +73,7 @@ async fn a_user_with_300_deep_searches_in_flight_gets_nobody_else_refused() {
                 }
             }
         }));
-        let others = crowd(&node, load, 30.0).await;
+        let others = crowd(&node, load, 30.0, costly_every).await;
         let refused = others.iter().filter(|took| took.is_none()).count();
         let late = others.iter().flatten().filter(|&&took| took > GOAL).count();
         assert!(refused == 0 && 100 * late < others.len(), "{refused} refused and {late} late at {load}");
@@ -120,4 +123,46 @@ async fn searches_are_refused_once_they_keep_waiting_for_an_async_thread() {
         }
         assert_eq!(refused > 0, is_overload, "{wait:?} for {goals} goals");
     }
+}
+
+/// Each search needs the one async thread ten times, and a refusal three times. The clock counts whole
+/// milliseconds, so the goal is long.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "were answered late")]
+async fn an_overload_of_the_async_threads_is_refused_from_its_start() {
+    const TURN: Duration = Duration::from_millis(3);
+    let goal = 30_000 * TURN;
+    let (admission, thread) = (Admission::new(goal), Arc::new(Mutex::new(())));
+    let mut searches = JoinSet::new();
+    // For three goals the thread has half as much as it can do, and then twice as much.
+    for gap in [vec![20 * TURN; 4500], vec![5 * TURN; 90_000]].concat() {
+        sleep(gap).await;
+        let (admission, thread, came) = (admission.clone(), thread.clone(), Instant::now());
+        let context = RequestContext::new(Account::default());
+        searches.spawn(context.clone().scope(async move {
+            let take_turn = async || {
+                let _held = thread.lock().await;
+                sleep(TURN).await;
+            };
+            take_turn().await;
+            context.add(Phase::Admission, came.elapsed());
+            if admission.shed().is_err() {
+                for _ in 0..2 {
+                    take_turn().await;
+                }
+                return None;
+            }
+            let permit = admission.admit(Demand::Read).await.ok()?;
+            let began = Instant::now();
+            for _ in 1..10 {
+                take_turn().await;
+            }
+            permit.report(&context, began.elapsed(), true);
+            Some(came.elapsed())
+        }));
+    }
+    let answered = Vec::from_iter(searches.join_all().await.into_iter().flatten());
+    let is_in_time = |some: &[Duration]| 100 * some.iter().filter(|&&took| took > goal).count() < some.len();
+    assert!(is_in_time(&answered[answered.len() / 2..]), "it never recovered");
+    assert!(is_in_time(&answered), "the first searches were answered late");
 }

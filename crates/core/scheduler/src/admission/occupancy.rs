@@ -26,6 +26,10 @@ impl Occupancy {
         self.total
     }
 
+    pub fn of_user(&self, account: Account) -> u32 {
+        self.keys.get(&account.key).and_then(|key| key.users.get(&account.user)).map_or(0, |&count| count)
+    }
+
     pub fn add(&mut self, account: Account, count: u32) {
         let key = self.keys.entry(account.key).or_default();
         key.weight = account.weight.max(1).into();

@@ -60,6 +60,9 @@ const PASSED_FOR_GOALS: f64 = 1.5;
 /// overdue for this many goals.
 const IN_ORDER_GOALS: u32 = 2;
 const QUEUE_TIMEOUT_GOALS: f64 = 5.0;
+/// A user is heavy only with this many searches in flight. One costly search can give anybody far more CPU time
+/// than most have had.
+const HEAVY_SEARCHES: u32 = 3;
 
 /// So many small writes may run on a coordinator, times the searches' headroom, within the two bounds. The
 /// upper bound keeps a flood of large writes waiting in their senders' memory, and not in ours.
@@ -256,13 +259,18 @@ impl<W> Policy<W> {
         }
     }
 
+    fn is_heavy(&self, account: Account, now: Instant) -> bool {
+        let in_flight = self.reads.running.of_user(account) + self.reads.waiting.of_user(account);
+        in_flight >= HEAVY_SEARCHES && self.usage.is_heavy(account, now)
+    }
+
     fn pressure_on(&self, account: Account, now: Instant) -> &Pressure {
-        if self.usage.is_heavy(account, now) { &self.of_all } else { &self.of_ordinary }
+        if self.is_heavy(account, now) { &self.of_all } else { &self.of_ordinary }
     }
 
     /// The pressures to which a search of this account adds.
     fn pressures_by(&mut self, account: Account, now: Instant) -> impl Iterator<Item = &mut Pressure> {
-        let of_ordinary = (!self.usage.is_heavy(account, now)).then_some(&mut self.of_ordinary);
+        let of_ordinary = (!self.is_heavy(account, now)).then_some(&mut self.of_ordinary);
         of_ordinary.into_iter().chain([&mut self.of_all])
     }
 
