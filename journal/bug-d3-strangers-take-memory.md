@@ -7,12 +7,20 @@
 of 16 streams was looked at. The description was encoded for each request. The peer port had no bound at all.
 
 **The fix.** Each port has a `transport::Lobby`, whose size follows from the memory limit. A connection sits in it until it has shown a key or
-a certificate. When it is full, the address that holds the most loses its oldest connection, so a flood from elsewhere does not evict a peer.
+a certificate. When it is full, the address that holds the most loses its largest connection, so a flood from elsewhere does not evict a peer.
 A stranger is read 1 KiB at a time, not while its last requests have yet to start or it takes no answers, and only a little while a key is checked. It is charged for each byte and each
 HTTP/2 request (`server/src/listener/stranger.rs`). The description is encoded once.
 
 **The test.** `test_strangers_keep_a_node_within_its_memory_limit` in `tests/test_strangers_and_audit.py`, and `unfinished_handshakes_are_few_and_keep_no_peer_out`.
 
-**The cost.** On a node of 1 GiB, about 340 TLS connections can be without a key at once, and more wait to be accepted. If they stay idle for
-a second meanwhile, they are closed. An HTTP/2 upload with a wrong key is reset, and gets no 401, once it passes a thirty-second of the
-memory limit. A flood from a peer's own address, or from hundreds of addresses, can make that peer repeat a handshake.
+**What the first fix broke.** A burst of honest clients filled the lobby to the brim, so the first bytes of one evicted another: up to 14 of 3,000
+were cut off. Newcomers now fill only half with their seats, and only what they have sent counts against them. An HTTP/2 connection's charge never fell, so
+health checks were cut off after 4,000 requests, and a large upload with a wrong key was reset. Answered requests and discarded bodies are now refunded.
+The tests are `test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served`, `test_health_checks_can_keep_their_http2_connection` and
+`test_a_large_http2_upload_with_a_wrong_key_is_told_so`.
+
+**The cost.** On a node of 1 GiB, about 340 TLS connections can be without a key at once, and 170 of them in their first second. More wait to be accepted. If they
+stay idle for a second meanwhile, they are closed. A flood from a peer's own address, or from hundreds of addresses, can make that peer repeat a handshake.
+
+**Still open.** A connection that has shown a key is read freely, so its headers can expand as before: one took a node of 128 MiB to 253 MiB. A cure has to
+reserve them before HTTP/2 decodes them, and none has been tried. `test_the_headers_of_a_client_with_a_key_keep_a_node_within_its_memory_limit` is expected to fail.

@@ -10,6 +10,7 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import httpx
 import pytest
 
 from support import PROGRAM, TIMEOUT_S, eventually
@@ -18,7 +19,7 @@ MIB = 1 << 20
 MEMORY_LIMIT_MIB = 128
 CASES = "/v1/collections/cases"
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-HEADERS, SETTINGS, UNKNOWN = 1, 4, 0xEE
+HEADERS, SETTINGS, PING, UNKNOWN = 1, 4, 6, 0xEE
 
 needs_mounts = pytest.mark.skipif(
     os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
@@ -77,6 +78,20 @@ class Node:
 
     def connect(self):
         return socket.create_connection(("127.0.0.1", self.port), timeout=TIMEOUT_S)
+
+    def http2(self):
+        return httpx.Client(
+            base_url=f"http://127.0.0.1:{self.port}",
+            http1=False,
+            http2=True,
+            timeout=TIMEOUT_S,
+            trust_env=False,
+        )
+
+    def peak_mib(self):
+        return (
+            int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]) >> 10
+        )
 
     def begin(self, request, name, length, sent=b""):
         """Sends the head of a request, and as much of what follows as is given."""
@@ -140,8 +155,55 @@ def test_strangers_keep_a_node_within_its_memory_limit(tmp_path, attack):
                 client.sendall(PREFACE + message)
         assert node.ask(node.key, f"GET {CASES}")[0] == 200
         time.sleep(1)
-        peak_kib = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]
-        assert int(peak_kib) >> 10 < MEMORY_LIMIT_MIB
+        assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="nothing reserves the headers that HTTP/2 decodes")
+def test_the_headers_of_a_client_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
+        bearer = f"Bearer {node.key}".encode()
+        key = b"\x57" + bytes([len(bearer)]) + bearer
+        client.sendall(PREFACE + frame(SETTINGS, 0, 0) + get(0, b"/v1/whoami", key + b"\x40\x01a\x00"))
+        answer = b""
+        while b'"ada"' not in answer:
+            answer += client.recv(MIB) or pytest.fail("the key was refused")
+        # Each search waits for a body that never comes.
+        path = f"{CASES}/search".encode()
+        head = b"\x83\x86\x04" + bytes([len(path)]) + path + b"\x01\x09localhost\xbf" + b"\xbe" * 470
+        with suppress(OSError):
+            client.sendall(b"".join(frame(HEADERS, 4, 1 + 2 * number, head) for number in range(1, 4000)))
+            client.sendall(frame(PING, 0, 0, b"all read"))
+            while b"all read" not in answer and (more := client.recv(MIB)):
+                answer += more
+        if node.peak_mib() >= MEMORY_LIMIT_MIB:
+            raise MemoryError(f"the node took {node.peak_mib()} MiB")
+
+
+def test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served(tmp_path):
+    """They all connect before the first sends its key. The lobby of this node has 128 seats."""
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as held:
+        request = f"GET /v1/whoami HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {node.key}\r\n\r\n"
+        began = time.monotonic()
+        clients = [held.enter_context(node.connect()) for _ in range(190)]
+        time.sleep(0.1)
+        served = 0
+        with suppress(ConnectionError):
+            for client in reversed(clients):
+                client.sendall(request.encode())
+            served = sum(client.recv(12) == b"HTTP/1.1 200" for client in clients)
+        # On a machine that stalls, a client may use up the second that it has to show its key.
+        assert served == len(clients) or time.monotonic() - began > 1
+
+
+def test_health_checks_can_keep_their_http2_connection(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.http2() as client:
+        assert all(client.get("/livez").is_success for _ in range(600))
+
+
+def test_a_large_http2_upload_with_a_wrong_key_is_told_so(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.http2() as client:
+        answer = client.post(f"{CASES}/write", content=bytes(6 * MIB), headers={"authorization": "Bearer no"})
+        assert answer.status_code == 401
 
 
 def test_strangers_leave_nothing_in_the_ordinary_log(tmp_path):
@@ -162,6 +224,13 @@ def test_a_request_with_too_long_a_user_has_a_line(tmp_path):
     with Node(tmp_path) as node:
         assert node.ask(node.key, f"GET {CASES}", x_request_id="long", tideline_user="u" * 300)[0] == 400
         assert [line["status"] for line in node.lines("long")] == [400]
+
+
+@pytest.mark.parametrize("unrouted", ["GET /v1/secrets", "PATCH /v1/whoami"])
+def test_a_request_that_no_route_takes_has_a_line_if_its_key_is_valid(tmp_path, unrouted):
+    with Node(tmp_path) as node:
+        assert [node.ask(key, unrouted, x_request_id="lost")[0] for key in (node.key, "no")] == [404, 404]
+        assert [(line["key"], line["status"]) for line in node.lines("lost")] == [("ada", 404)]
 
 
 def test_no_padding_hides_which_document_was_fetched(tmp_path):

@@ -52,7 +52,8 @@ pub(crate) fn listen(
     let tls = Arc::new(credentials.as_server().map_err(io::Error::other)?).into();
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let handshakes = (descriptors / DESCRIPTORS_DIVISOR).min(MOST_HANDSHAKES);
-    let lobby = Lobby::new((memory_limit_bytes / MEMORY_DIVISOR).min(handshakes * HANDSHAKE_BYTES));
+    let lobby_bytes = (memory_limit_bytes / MEMORY_DIVISOR).min(handshakes * HANDSHAKE_BYTES);
+    let lobby = Lobby::new(lobby_bytes, Duration::ZERO);
     let (proven, incoming) = mpsc::unbounded();
     tokio::spawn(keep_accepting(listener, tls, lobby, proven));
     let incoming = incoming.map(io::Result::Ok);

@@ -1,8 +1,12 @@
 //! Bounds the memory of all connections to a port that have not yet proved who they are.
 //!
 //! A fixed number of places would let strangers take them all and keep everyone else out. So a
-//! newcomer always gets in, and the address that holds the most loses its oldest connection.
+//! newcomer always gets in, and the address that holds the most loses its largest connection.
+//!
+//! A burst of honest clients must not evict its own members. So newcomers may fill only half of the
+//! lobby with their seats, and what counts against them is only what they have sent.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -17,6 +21,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// The connections of one port that have shown no key or certificate.
 pub struct Lobby {
     limit_bytes: u64,
+    /// For how long a connection is a newcomer.
+    grace: Duration,
     seats: Mutex<Seats>,
 }
 
@@ -24,86 +30,91 @@ pub struct Lobby {
 struct Seats {
     entered: u64,
     bytes: u64,
-    by_address: BTreeMap<IpAddr, Party>,
-}
-
-/// The connections from one address, in the order in which they came.
-#[derive(Default)]
-struct Party {
-    bytes: u64,
+    /// In the order in which they came.
     guests: BTreeMap<u64, Guest>,
 }
 
 struct Guest {
-    bytes: u64,
-    since: Instant,
+    address: IpAddr,
+    seat_bytes: u64,
+    /// What it has been charged on top of its seat.
+    grown_bytes: u64,
+    is_new_until: Instant,
     evicted: CancellationToken,
 }
 
 /// One connection's place in the lobby, until it leaves or this is dropped.
 pub struct Seat {
     lobby: Arc<Lobby>,
-    address: IpAddr,
     number: u64,
     evicted: CancellationToken,
 }
 
 impl Lobby {
-    pub fn new(limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, seats: Mutex::default() })
+    pub fn new(limit_bytes: u64, grace: Duration) -> Arc<Self> {
+        Arc::new(Self { limit_bytes, grace, seats: Mutex::default() })
     }
 
-    /// Waits while a newcomer of `bytes` would evict a connection that is younger than `age`.
-    pub async fn wait_for_room(&self, bytes: u64, age: Duration) {
-        let must_wait = |seats: &Seats| {
-            seats.bytes + bytes > self.limit_bytes
-                && seats.next_to_evict().is_some_and(|(_, _, guest)| guest.since.elapsed() < age)
-        };
+    /// Waits while the seats of newcomers take half of the lobby.
+    pub async fn wait_for_room(&self) {
+        let half = self.limit_bytes / 2;
+        let must_wait = |seats: &Seats| seats.bytes > half && seats.newcomers_bytes() > half;
         while must_wait(&self.seats.lock()) {
             sleep(LOOK_EVERY).await;
         }
     }
 
-    /// Seats a connection that is taken to hold `bytes`, and evicts others if there is no room.
-    pub fn enter(self: &Arc<Self>, address: IpAddr, bytes: u64) -> Seat {
+    /// Seats a connection that is taken to hold `seat_bytes`, and evicts others if there is no room.
+    pub fn enter(self: &Arc<Self>, address: IpAddr, seat_bytes: u64) -> Seat {
         let evicted = CancellationToken::new();
         let mut seats = self.seats.lock();
-        seats.shrink_to(self.limit_bytes.saturating_sub(bytes));
+        seats.shrink_to(self.limit_bytes.saturating_sub(seat_bytes));
         seats.entered += 1;
-        seats.bytes += bytes;
-        let number = seats.entered;
-        let party = seats.by_address.entry(address).or_default();
-        party.bytes += bytes;
-        party.guests.insert(number, Guest { bytes, since: Instant::now(), evicted: evicted.clone() });
-        Seat { lobby: self.clone(), address, number, evicted }
+        seats.bytes += seat_bytes;
+        let (number, is_new_until) = (seats.entered, Instant::now() + self.grace);
+        let guest = Guest { address, seat_bytes, grown_bytes: 0, is_new_until, evicted: evicted.clone() };
+        seats.guests.insert(number, guest);
+        Seat { lobby: self.clone(), number, evicted }
+    }
+}
+
+impl Guest {
+    fn bytes(&self) -> u64 {
+        self.seat_bytes + self.grown_bytes
+    }
+
+    /// What counts against it when some connection has to go.
+    fn blame(&self, now: Instant) -> u64 {
+        if now < self.is_new_until { self.grown_bytes } else { self.bytes() }
     }
 }
 
 impl Seats {
-    fn next_to_evict(&self) -> Option<(IpAddr, u64, &Guest)> {
-        let oldest = self.by_address.iter().filter_map(|(&address, party)| {
-            party.guests.first_key_value().map(|(&number, guest)| (party.bytes, (address, number, guest)))
-        });
-        oldest.max_by_key(|&(bytes, (_, number, _))| (bytes, u64::MAX - number)).map(|(_, next)| next)
+    fn newcomers_bytes(&self) -> u64 {
+        let now = Instant::now();
+        let newcomers = self.guests.values().rev().take_while(|guest| now < guest.is_new_until);
+        newcomers.map(|guest| guest.seat_bytes).sum()
+    }
+
+    /// Of equals, the oldest goes first.
+    fn next_to_evict(&self) -> Option<u64> {
+        let now = Instant::now();
+        let mut by_address = BTreeMap::<IpAddr, u64>::new();
+        self.guests.values().for_each(|it| *by_address.entry(it.address).or_default() += it.blame(now));
+        let ranked = self.guests.iter().map(|(&n, it)| (by_address[&it.address], it.blame(now), Reverse(n)));
+        ranked.max().map(|(_, _, Reverse(number))| number)
     }
 
     fn shrink_to(&mut self, limit_bytes: u64) {
         while self.bytes > limit_bytes
-            && let Some((address, number, guest)) = self.next_to_evict()
+            && let Some(guest) = self.next_to_evict().and_then(|number| self.remove(number))
         {
             guest.evicted.cancel();
-            self.remove(address, number);
         }
     }
 
-    fn remove(&mut self, address: IpAddr, number: u64) {
-        let Some(party) = self.by_address.get_mut(&address) else { return };
-        let Some(guest) = party.guests.remove(&number) else { return };
-        party.bytes -= guest.bytes;
-        self.bytes -= guest.bytes;
-        if party.guests.is_empty() {
-            self.by_address.remove(&address);
-        }
+    fn remove(&mut self, number: u64) -> Option<Guest> {
+        self.guests.remove(&number).inspect(|guest| self.bytes -= guest.bytes())
     }
 }
 
@@ -114,25 +125,30 @@ impl Seat {
     }
 
     pub fn bytes(&self) -> u64 {
-        let seats = self.lobby.seats.lock();
-        let guest = seats.by_address.get(&self.address).and_then(|party| party.guests.get(&self.number));
-        guest.map_or(0, |guest| guest.bytes)
+        self.lobby.seats.lock().guests.get(&self.number).map_or(0, Guest::bytes)
     }
 
     /// Adds to what the connection is taken to hold. That may evict it or others.
     pub fn grow(&self, bytes: u64) {
         let mut seats = self.lobby.seats.lock();
-        let Some(party) = seats.by_address.get_mut(&self.address) else { return };
-        let Some(guest) = party.guests.get_mut(&self.number) else { return };
-        guest.bytes += bytes;
-        party.bytes += bytes;
+        let Some(guest) = seats.guests.get_mut(&self.number) else { return };
+        guest.grown_bytes += bytes;
         seats.bytes += bytes;
         seats.shrink_to(self.lobby.limit_bytes);
     }
 
+    /// Takes back some of what it has grown by.
+    pub fn shrink(&self, bytes: u64) {
+        let mut seats = self.lobby.seats.lock();
+        let Some(guest) = seats.guests.get_mut(&self.number) else { return };
+        let bytes = bytes.min(guest.grown_bytes);
+        guest.grown_bytes -= bytes;
+        seats.bytes -= bytes;
+    }
+
     /// Gives the seat up, because the connection has proved who it is.
     pub fn leave(&self) {
-        self.lobby.seats.lock().remove(self.address, self.number);
+        self.lobby.seats.lock().remove(self.number);
     }
 }
 
@@ -148,15 +164,28 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_from_one_address_evicts_only_its_own_oldest_connections() {
-        let lobby = Lobby::new(100);
+        let lobby = Lobby::new(100, Duration::ZERO);
         let peer = lobby.enter([10, 0, 0, 1].into(), 10);
         let flood = Vec::from_iter((0..1000).map(|_| lobby.enter([10, 0, 0, 2].into(), 10)));
         let seated = || flood.iter().filter(|seat| !seat.evicted.is_cancelled()).count();
         assert_eq!(seated(), 9);
+        assert!(flood[990].evicted.is_cancelled() && !flood[991].evicted.is_cancelled());
         flood[999].grow(40);
-        assert_eq!(seated(), 5);
-        assert!(!peer.evicted.is_cancelled() && !flood[999].evicted.is_cancelled());
+        assert_eq!((seated(), lobby.seats.lock().bytes), (8, 90));
+        assert!(!peer.evicted.is_cancelled() && flood[999].evicted.is_cancelled());
         drop((peer, flood));
         assert_eq!(lobby.seats.lock().bytes, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn newcomers_outlast_idle_connections_and_a_greedy_one_from_their_own_address() {
+        let lobby = Lobby::new(1000, Duration::from_secs(1));
+        let _idle = Vec::from_iter((0..100).map(|host| lobby.enter([10, 0, 1, host].into(), 10)));
+        sleep(Duration::from_secs(1)).await;
+        let burst = Vec::from_iter((0..50).map(|_| lobby.enter([10, 0, 0, 1].into(), 10)));
+        burst[..9].iter().for_each(|seat| seat.grow(1));
+        let greedy = lobby.enter([10, 0, 0, 1].into(), 10);
+        (0..1000).for_each(|_| greedy.grow(1));
+        assert!(greedy.evicted.is_cancelled() && burst.iter().all(|seat| !seat.evicted.is_cancelled()));
     }
 }

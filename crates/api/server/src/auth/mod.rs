@@ -19,6 +19,7 @@ use std::sync::Arc;
 use axum::RequestExt;
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::http::Method;
+use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tideline_api::USER_HEADER;
@@ -86,16 +87,10 @@ pub async fn authorize(
     if permission == Permission::Nothing {
         return next.run(request).await;
     }
-    let streams = request.extensions().get::<Arc<Streams>>().cloned();
-    let key_check = streams.as_ref().and_then(|streams| streams.stranger.await_key_check());
-    let caller = match Caller::identify(&app, route.as_str(), &mut request).await {
+    let caller = match identify(&app, route.as_str(), &mut request).await {
         Ok(caller) => caller,
-        Err(error) => {
-            drop(key_check);
-            return refuse(request, error).await;
-        }
+        Err(error) => return refuse(request, error).await,
     };
-    streams.inspect(|streams| streams.mark_authenticated());
     let user = user_in(request.headers());
     let flaw = user.clone().and_then(|_| check_length(&request)).err();
     let user = user.unwrap_or_default();
@@ -123,6 +118,30 @@ pub async fn authorize(
     let mut response = context.clone().scope(authenticated.serve(request, next)).await;
     response.extensions_mut().insert(context);
     response
+}
+
+/// Finds the caller, and lifts the limits that their connection had as a stranger's.
+async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Caller> {
+    let streams = request.extensions().get::<Arc<Streams>>().cloned();
+    let _key_check = streams.as_ref().and_then(|streams| streams.stranger.await_key_check());
+    let caller = Caller::identify(app, route, request).await?;
+    streams.inspect(|streams| streams.mark_authenticated());
+    Ok(caller)
+}
+
+/// Refuses a request that no route takes. That needs no key, but one that is valid gets its line.
+pub async fn refuse_unrouted(app: &App, mut request: Request, error: Error) -> Response {
+    let mut record = None;
+    if let Some(audit) = app.audit.as_ref().filter(|_| request.headers().contains_key(AUTHORIZATION))
+        && let Ok(caller) = identify(app, "", &mut request).await
+    {
+        let entry = entry_for(&request, &caller, user_in(request.headers()).unwrap_or_default());
+        record = Some(audit.record(entry, priority(&caller, false)).await);
+    }
+    let response = refuse(request, error).await;
+    let Some(record) = record else { return response };
+    let recorded = record.end(response.status().as_u16(), None).await;
+    recorded.map_or_else(|error| ErrorResponse::from(error).into_response(), |()| response)
 }
 
 impl AuthenticatedRequest<'_> {

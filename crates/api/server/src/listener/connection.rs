@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{Request, Response, Version};
 use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
+use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
@@ -87,7 +87,7 @@ impl Connection {
         let Self { from, router, streams, idle, stopping } = self;
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
-            streams.stranger.note_request(&request);
+            let charged_bytes = streams.stranger.note_request(&request);
             let pause = streams.stranger.pause();
             let (router, streams, socket) = (router.clone(), streams.clone(), socket.clone());
             let decoded_at = Instant::now();
@@ -95,7 +95,7 @@ impl Connection {
                 request.extensions_mut().insert(ThreadWait(decoded_at.elapsed()));
                 // The request is now counted or refused, so the next ones may be decoded.
                 drop(pause);
-                answer(router, streams, socket, request).await
+                answer(router, streams, socket, request, charged_bytes).await
             }
         });
         let stream = Metered::new(stream, streams.stranger.clone());
@@ -146,10 +146,15 @@ async fn answer(
     mut router: Router,
     streams: Arc<Streams>,
     socket: Socket,
-    mut request: Request<Incoming>,
+    request: Request<Incoming>,
+    charged_bytes: u64,
 ) -> Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error>>, h2::Error> {
     let is_multiplexed = request.version() == Version::HTTP_2;
-    let stream = streams.open(is_multiplexed).ok_or(h2::Reason::REFUSED_STREAM)?;
+    let stream = streams.open(is_multiplexed, charged_bytes).ok_or(h2::Reason::REFUSED_STREAM)?;
+    let stranger = streams.stranger.clone();
+    let note_taken =
+        move |frame: &Frame<Bytes>| stranger.note_body_taken(frame.data_ref().map_or(0, Bytes::len) as u64);
+    let mut request = request.map(|body| body.inspect_frame(note_taken));
     request.extensions_mut().insert(streams);
     let Ok(response) = tokio::select! {
         biased;

@@ -113,7 +113,7 @@ impl Listener {
     ) -> ! {
         let places = Arc::new(Semaphore::new(self.limits.connections));
         let stream_permits = Arc::new(Semaphore::new(self.limits.streams));
-        let lobby = Lobby::new(memory.limit_bytes() / STRANGERS_DIVISOR);
+        let lobby = Lobby::new(memory.limit_bytes() / STRANGERS_DIVISOR, TIME_TO_SHOW_KEY);
         let seat_bytes = CONNECTION_BYTES + if self.tls.is_some() { TLS_BYTES } else { 0 };
         loop {
             let place = places.clone().acquire_owned().await;
@@ -128,7 +128,7 @@ impl Listener {
                     continue;
                 }
             };
-            lobby.wait_for_room(seat_bytes, TIME_TO_SHOW_KEY).await;
+            lobby.wait_for_room().await;
             let stranger = Stranger::new(lobby.enter(from.ip(), seat_bytes));
             let router = router.clone();
             let stopping = stopping.clone();

@@ -2,13 +2,14 @@
 //!
 //! HTTP/2 decodes all that it can read before it hands over the first request, and a byte of
 //! headers can become a hundred. So a stranger is read in small slices, and only while the node has
-//! dealt with the slices before. All that it has sent counts against its seat in the lobby.
+//! dealt with the slices before. What it has sent counts against its seat in the lobby, unless it is
+//! known to have been freed.
 
 use std::io::{self, IoSlice};
 use std::mem::take;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 
 use axum::http::{Request, Version};
@@ -22,8 +23,12 @@ const REQUEST_BYTES: u64 = 16 << 10;
 const HEADER_BYTES: u64 = 128;
 /// HTTP/1.1 has one request at a time and buffers of a fixed size, so it is charged no further.
 const MOST_HTTP1_BYTES: u64 = 768 << 10;
-/// The charge of an HTTP/2 connection never falls, since nothing tells what it has freed. Beyond
-/// this it is closed in good order, so that a health check which keeps its connection is not cut off.
+/// A buffer that grows by doubling can be twice as large as what it holds.
+const BUFFERED_FACTOR: u64 = 2;
+/// The first bodies stay charged after they have been taken, since the buffer that they came through stays too.
+const KEPT_BODY_BYTES: u64 = 384 << 10;
+/// Nothing tells when the other bytes of an HTTP/2 connection are freed. Beyond this charge it is
+/// closed in good order, so that a health check which keeps its connection is not cut off.
 const WORN_OUT_BYTES: u64 = 2 << 20;
 /// While a key is being checked, nothing takes the bodies, and the smallest frames hold this many
 /// times their size. So reading then stops at the second charge, which a small body stays under.
@@ -37,6 +42,7 @@ pub(crate) struct Stranger {
     speaks_http1: AtomicBool,
     pauses: AtomicUsize,
     key_checks: AtomicUsize,
+    taken_body_bytes: AtomicU64,
     reader: AtomicWaker,
 }
 
@@ -55,6 +61,7 @@ impl Stranger {
             speaks_http1: false.into(),
             pauses: 0.into(),
             key_checks: 0.into(),
+            taken_body_bytes: 0.into(),
             reader,
         })
     }
@@ -96,10 +103,27 @@ impl Stranger {
         })
     }
 
-    pub(super) fn note_request<B>(&self, request: &Request<B>) {
+    /// Returns what the request has been charged.
+    pub(super) fn note_request<B>(&self, request: &Request<B>) -> u64 {
         self.speaks_http1.store(request.version() != Version::HTTP_2, SeqCst);
-        if request.version() == Version::HTTP_2 {
-            self.charge(REQUEST_BYTES + HEADER_BYTES * request.headers().len() as u64);
+        if request.version() != Version::HTTP_2 {
+            return 0;
+        }
+        let bytes = REQUEST_BYTES + HEADER_BYTES * request.headers().len() as u64;
+        self.charge(bytes);
+        bytes
+    }
+
+    /// A route has taken this much of a body. For a stranger it does so to throw it away.
+    pub(super) fn note_body_taken(&self, bytes: u64) {
+        if !self.is_admitted() && self.taken_body_bytes.fetch_add(bytes, SeqCst) >= KEPT_BODY_BYTES {
+            self.refund(BUFFERED_FACTOR * bytes);
+        }
+    }
+
+    pub(super) fn refund(&self, bytes: u64) {
+        if !self.is_admitted() && !self.speaks_http1.load(SeqCst) {
+            self.seat.shrink(bytes);
         }
     }
 
@@ -163,8 +187,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         let bytes = slice.filled().len();
         buffer.advance(bytes);
         self.has_read_slice = true;
-        // A buffer that grows by doubling can be twice as large as what it holds.
-        self.stranger.charge(if is_piling_up { PILED_UP_FACTOR } else { 2 } * bytes as u64);
+        self.stranger.charge(if is_piling_up { PILED_UP_FACTOR } else { BUFFERED_FACTOR } * bytes as u64);
         Poll::Ready(Ok(()))
     }
 }

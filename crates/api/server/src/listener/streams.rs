@@ -40,6 +40,8 @@ struct State {
 pub(super) struct Stream {
     streams: Arc<Streams>,
     number: u64,
+    /// What a stranger gets back when the stream closes.
+    charged_bytes: u64,
     _permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -63,7 +65,7 @@ impl Streams {
 
     /// Opens a stream, or returns `None` if there is no room. An HTTP/1.1 connection is not
     /// multiplexed, and always has room for its one request.
-    pub(super) fn open(self: &Arc<Self>, is_multiplexed: bool) -> Option<Stream> {
+    pub(super) fn open(self: &Arc<Self>, is_multiplexed: bool, charged_bytes: u64) -> Option<Stream> {
         let mut state = self.state.lock();
         let mut permit = None;
         if is_multiplexed && self.stranger.is_admitted() {
@@ -74,7 +76,7 @@ impl Streams {
         state.opened += 1;
         let number = state.opened;
         state.open.insert(number, None);
-        Some(Stream { streams: self.clone(), number, _permit: permit })
+        Some(Stream { streams: self.clone(), number, charged_bytes, _permit: permit })
     }
 
     /// Resolves once no request has been open for `timeout`.
@@ -114,6 +116,7 @@ impl Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
+        self.streams.stranger.refund(self.charged_bytes);
         let mut state = self.streams.state.lock();
         state.open.remove(&self.number);
         state.last_closed_at = Instant::now();

@@ -17,8 +17,10 @@ mod search;
 
 use std::sync::Arc;
 
-use axum::body::{Body, Bytes};
+use axum::body::Bytes;
+use axum::extract::Request;
 use axum::http::{Method, Uri};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Router, middleware};
 use tideline_api::{Bounds, ErrorBody, RelatedBody, nearest};
@@ -31,10 +33,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::App;
-use crate::auth::{authorize, user_parameter};
-use crate::body::discard;
+use crate::auth::{authorize, refuse_unrouted, user_parameter};
 use crate::observe::observe;
-use crate::reply::{ErrorResponse, encoded, to_json};
+use crate::reply::{encoded, to_json};
 
 type Shared = axum::extract::State<Arc<App>>;
 
@@ -98,8 +99,10 @@ pub fn router(app: Arc<App>) -> Router {
         .route("/openapi.json", get(move || async move { encoded(description) }))
         .route_layer(middleware::from_fn_with_state(app.clone(), authorize))
         .merge(console::router())
-        .method_not_allowed_fallback(|method, uri, body| refuse(wrong_method(method, uri), body))
-        .fallback(move |uri, body| refuse(unknown_route(uri, &patterns), body))
+        .method_not_allowed_fallback(|app, method, uri, request| {
+            refuse(app, request, wrong_method(method, uri))
+        })
+        .fallback(move |app, uri, request| refuse(app, request, unknown_route(uri, &patterns)))
         .layer(middleware::from_fn_with_state(app.clone(), observe))
         .with_state(app)
 }
@@ -145,26 +148,25 @@ fn describe_keys(description: &mut openapi::OpenApi) {
         Some(vec![SecurityRequirement::new("key", [""; 0]), SecurityRequirement::default()]);
 }
 
-async fn refuse(refusal: ErrorResponse, body: Body) -> ErrorResponse {
-    discard(body).await;
-    refusal
+async fn refuse(app: Shared, request: Request, error: Error) -> Response {
+    refuse_unrouted(&app, request, error).await
 }
 
 /// The status is 404 and not 405, because every status that a client can get must belong to one of
 /// the API's error codes.
-fn wrong_method(method: Method, uri: Uri) -> ErrorResponse {
+fn wrong_method(method: Method, uri: Uri) -> Error {
     let message = format!("{} takes no {method}; the Allow header says what it takes", uri.path());
-    Error::new(ErrorCode::NotFound, message).into()
+    Error::new(ErrorCode::NotFound, message)
 }
 
-fn unknown_route(uri: Uri, patterns: &[String]) -> ErrorResponse {
+fn unknown_route(uri: Uri, patterns: &[String]) -> Error {
     let path = uri.path();
     let guesses: Vec<String> = patterns.iter().map(|pattern| filled_from(path, pattern)).collect();
     let hint = match nearest(path, guesses.iter().map(String::as_str)) {
         Some(guess) => format!("did you mean {guess}?"),
         None => "/openapi.json lists them".to_owned(),
     };
-    Error::new(ErrorCode::NotFound, format!("there is no route {path}; {hint}")).into()
+    Error::new(ErrorCode::NotFound, format!("there is no route {path}; {hint}"))
 }
 
 /// Fills each placeholder of a route's `pattern` with the segment that `path` has at the same
