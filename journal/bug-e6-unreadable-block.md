@@ -13,3 +13,7 @@ plus ten times what the check took. A block that fails under a running node's ma
 and `a_lost_shard_takes_no_writes_and_comes_back_when_its_file_can_be_read_again`.
 
 **Cost.** A replica that waits for a copy spends up to a tenth of the time reading its files.
+
+**A bug of the fix.** The records in an unreadable block were not in the catalog, so garbage collection deleted their file. A
+fault that passed, such as a loose cable, thus destroyed acknowledged writes. Such a file is now set aside as `.kept`, reported, and read
+again at each start (`a_file_that_could_not_be_read_at_one_start_is_still_there_at_the_next`). An operator must delete it.

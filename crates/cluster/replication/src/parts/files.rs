@@ -62,8 +62,10 @@ struct Tail {
 struct Catalog {
     entries: BTreeMap<Digest, Entry>,
     file_lengths: BTreeMap<u64, u64>,
-    /// The parts in the files that [`PartFiles::keep_all`] has set aside, which are never collected.
+    /// The parts in the files that have been set aside, which are never collected.
     kept: BTreeMap<Digest, Entry>,
+    /// Whether those of them that the log names have been copied to the other files.
+    has_copied_kept: bool,
     /// The cluster state's `discarded_at` when the files were last known to hold no purged documents.
     swept_at: Snapshot,
 }
@@ -87,10 +89,16 @@ impl PartFiles {
         for name in disk.list(FOLDER)? {
             let Ok(number) = name.trim_end_matches(KEPT).parse() else { continue };
             let path = format!("{FOLDER}/{name}");
+            let mut content = FileReader::open(&*disk, &path)?;
+            let records = scan(number, &mut content)?;
             if name.ends_with(KEPT) {
-                add_records(&*disk, &path, number, &mut catalog.kept)?;
+                add_records(&*disk, &path, records, &mut catalog.kept)?;
+            } else if content.has_unreadable_blocks {
+                // The fault may pass, and the blocks may hold the only copy of a write.
+                disk.rename(&path, &kept_path_of(number))?;
+                add_records(&*disk, &kept_path_of(number), records, &mut catalog.kept)?;
             } else {
-                add_records(&*disk, &path, number, &mut catalog.entries)?;
+                add_records(&*disk, &path, records, &mut catalog.entries)?;
                 catalog.file_lengths.insert(number, disk.length(&path)?);
             }
             last_number = number;
@@ -186,7 +194,29 @@ impl PartFiles {
             self.sweep(tail, &tainted)?;
             self.catalog.lock().swept_at = cluster_state.discarded_at();
         }
+        self.copy_kept(tail, cluster_state)?;
         sparse.map_or(Ok(()), |number| self.vacate(tail, number))
+    }
+
+    /// Copies the kept parts that the log names to the end of the log, once. They may be in no checkpoint yet,
+    /// and an operator may delete the kept files.
+    fn copy_kept(&self, tail: &mut Tail, cluster_state: &ClusterState) -> io::Result<()> {
+        let named = self.catalog.lock().kept_to_copy(cluster_state);
+        for (file, entries) in named {
+            self.require_room_for(entries.values())?;
+            let mut parts = Vec::new();
+            for (name, entry) in entries {
+                match self.read_from(&kept_path_of(file), name, entry) {
+                    Err(error) if is_shortage(&error) => return Err(error),
+                    part => parts.extend(part.ok().flatten().map(|part| (part, entry.lease))),
+                }
+            }
+            if !parts.is_empty() {
+                self.append_to(tail, &parts, Instant::now())?;
+            }
+        }
+        self.catalog.lock().has_copied_kept = true;
+        Ok(())
     }
 
     /// Deletes these files now, because they may hold purged documents. The parts in them that are still
@@ -204,15 +234,20 @@ impl PartFiles {
     fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
-        let bytes: usize = entries.values().map(|entry| HEADER_BYTES + entry.length).sum();
-        if self.disk.free_bytes()? < self.min_free_bytes + bytes as u64 {
-            return Err(io::Error::new(io::ErrorKind::StorageFull, format!("no room to move {bytes} bytes")));
-        }
+        self.require_room_for(entries.values())?;
         let mut parts = Vec::new();
         for (name, entry) in entries {
             parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
         }
         if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
+    }
+
+    fn require_room_for<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> io::Result<()> {
+        let bytes: usize = entries.map(|entry| HEADER_BYTES + entry.length).sum();
+        if self.disk.free_bytes()? < self.min_free_bytes + bytes as u64 {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, format!("no room to move {bytes} bytes")));
+        }
+        Ok(())
     }
 
     fn remove(&self, tail: &mut Tail, number: u64) -> io::Result<()> {
@@ -283,6 +318,20 @@ impl PartFiles {
 }
 
 impl Catalog {
+    /// The kept parts that the log names and that no other file has, by their files.
+    fn kept_to_copy(&self, cluster_state: &ClusterState) -> BTreeMap<u64, BTreeMap<Digest, Entry>> {
+        let mut files = BTreeMap::<u64, BTreeMap<_, _>>::new();
+        for (&name, &entry) in self.kept.iter().take_while(|_| !self.has_copied_kept) {
+            if !self.entries.contains_key(&name)
+                && let Some(lease @ Lease::Committed(_)) =
+                    entry.lease.reviewed(entry.shard, name, cluster_state)
+            {
+                files.entry(entry.file).or_default().insert(name, Entry { lease, ..entry });
+            }
+        }
+        files
+    }
+
     /// Drops the entries whose leases are over. Returns how many bytes are still needed in each file that has any.
     fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
         let mut needed_bytes = BTreeMap::new();
@@ -317,10 +366,10 @@ fn kept_path_of(number: u64) -> String {
 fn add_records(
     disk: &dyn Disk,
     path: &str,
-    file: u64,
+    records: Vec<(Digest, Entry)>,
     entries: &mut BTreeMap<Digest, Entry>,
 ) -> io::Result<()> {
-    for (name, entry) in scan(file, FileReader::open(disk, path)?)? {
+    for (name, entry) in records {
         let is_intact = || match disk.read_uncached(path, entry.offset, entry.length) {
             Err(error) if is_shortage(&error) => Err(error),
             read => Ok(read.is_ok_and(|bytes| Digest::of(&bytes) == name)),
@@ -356,7 +405,7 @@ fn parse_header(bytes: &[u8]) -> Option<(ShardRef, Digest, usize)> {
 
 /// Finds a file's records. After damage it searches byte by byte for the next header, so only the damaged
 /// records are lost.
-fn scan(file: u64, mut content: FileReader) -> io::Result<Vec<(Digest, Entry)>> {
+fn scan(file: u64, content: &mut FileReader) -> io::Result<Vec<(Digest, Entry)>> {
     let mut entries = Vec::new();
     let mut at = 0;
     while at < content.length {

@@ -14,13 +14,15 @@ pub(super) struct FileReader<'a> {
     disk: &'a dyn Disk,
     path: &'a str,
     pub length: usize,
+    pub has_unreadable_blocks: bool,
     window_start: usize,
     window: Bytes,
 }
 
 impl<'a> FileReader<'a> {
     pub fn open(disk: &'a dyn Disk, path: &'a str) -> io::Result<Self> {
-        Ok(Self { disk, path, length: disk.length(path)? as usize, window_start: 0, window: Bytes::new() })
+        let length = disk.length(path)? as usize;
+        Ok(Self { disk, path, length, has_unreadable_blocks: false, window_start: 0, window: Bytes::new() })
     }
 
     /// Returns the bytes from `offset` on: at least the few that are `wanted`, unless the file ends first.
@@ -32,10 +34,11 @@ impl<'a> FileReader<'a> {
         Ok(self.window.get(offset - self.window_start..).unwrap_or_default())
     }
 
-    fn read_or_zeros(&self, offset: usize, length: usize) -> io::Result<Bytes> {
+    fn read_or_zeros(&mut self, offset: usize, length: usize) -> io::Result<Bytes> {
         match self.disk.read_at(self.path, offset as u64, length) {
             Err(error) if !is_shortage(&error) && length == BLOCK_BYTES => {
                 tracing::error!(self.path, offset, %error, "can't read a block");
+                self.has_unreadable_blocks = true;
                 Ok(vec![0; length].into())
             }
             Err(error) if !is_shortage(&error) => {

@@ -108,3 +108,24 @@ async fn an_old_disk_still_gives_up_a_collection_that_was_dropped() {
     cluster.replace_disk(1, old.clone()).await;
     until("all is deleted", || contents(&old, "/").is_empty()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleting_kept_parts_loses_no_write_that_the_log_has() {
+    let checkpoint_age = Duration::from_secs(3600);
+    let mut cluster = Cluster::with(Settings { checkpoint_age, ..Settings::small() }, 3).await;
+    cluster.write(1).await;
+    sleep(Duration::from_secs(2)).await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    restart_with_log(&cluster, old_log.copy()).await;
+    // This log has the write, but has lost the nodes' last start, so they set their parts aside.
+    restart_with_log(&cluster, old_log).await;
+    for node in [1, 2, 3] {
+        let disk = cluster.node(node).disk.clone();
+        let kept: Vec<_> = disk.files().into_iter().filter(|(path, _)| path.contains(".kept")).collect();
+        assert!(!kept.is_empty());
+        kept.iter().for_each(|(path, _)| disk.remove(path).unwrap());
+        disk.sync_folder("parts").unwrap();
+    }
+    restart_with_log(&cluster, cluster.node(VOTER).disk.copy()).await;
+    cluster.check().await;
+}

@@ -139,3 +139,12 @@ fn an_unreadable_block_costs_only_the_records_in_it() {
     let is_read = |fill: &u8| files.read(part(*fill, 1).0.name).is_ok_and(|part| part.is_some());
     assert!((0..26).chain(53..100).all(|fill| is_read(&fill)));
 }
+
+#[test]
+fn a_file_that_could_not_be_read_at_one_start_is_still_there_at_the_next() {
+    let disk = MemoryDisk::default();
+    open(&disk).append(&[part(0, 1), part(1, 1)], Instant::now()).unwrap();
+    disk.set_unreadable(&path_of(1), Some(0));
+    open(&disk).collect(&ClusterState::default()).unwrap();
+    assert_eq!(readable(&open(&disk.copy())), [0, 1]);
+}
