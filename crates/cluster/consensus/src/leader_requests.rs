@@ -157,7 +157,8 @@ impl Log {
                     timeout_at(pending.ends_at, sleep(head_start * index)).await.ok()?;
                 }
                 let ending = self.keep_attempting(route, leader.node, pending).await?;
-                if index > 0 {
+                // A refusal overtakes a try that is stuck in the leader's log, which says nothing about the routes.
+                if index > 0 && ending.is_ok() {
                     self.routes.prefer(route, leader, &pending.request);
                 }
                 Some(ending)
@@ -189,7 +190,13 @@ impl Log {
                 let tried = Instant::now();
                 pending.unsure.fetch_add(1, Relaxed);
                 let reply = self.attempt(route, leader, pending.request.clone(), limit).await;
-                pending.unsure.fetch_sub(usize::from(!matches!(reply, Err(LeaderError::Unsure))), Relaxed);
+                let is_unsure = match &reply {
+                    Err(LeaderError::Refused(_)) if route == self.context.me => false,
+                    // A relay may take another copy of the request to another leader.
+                    Err(LeaderError::Refused(error)) => route != leader || !pending.trusts(error),
+                    reply => matches!(reply, Err(LeaderError::Unsure)),
+                };
+                pending.unsure.fetch_sub(usize::from(!is_unsure), Relaxed);
                 match reply {
                     Ok(outcome) => return Some(Ok(outcome)),
                     Err(LeaderError::Refused(refusal)) => return Some(Err(refusal)),
@@ -298,6 +305,22 @@ fn doubted(refusal: Refusal, command: &Command, has_other_tries: bool) -> Refusa
 impl PendingRequest {
     fn new(request: LeaderRequest) -> Self {
         Self { request, ends_at: Instant::now() + RETRY_WINDOW, unsure: AtomicUsize::new(0) }
+    }
+
+    /// Whether this refusal, which another node has given before the log, can be taken for final.
+    ///
+    /// A leader remembers that it had no room for a ticket, but only until it restarts. That is not enough for a
+    /// command that destroys something, or allows that.
+    fn trusts(&self, refusal: &Error) -> bool {
+        use Command::{Commit, DropCollection, Purge, ReleaseHold, RemoveNode};
+        let LeaderRequest::Commit(commands) = &self.request else { return true };
+        let is_doubtful = |command: &Arc<Command>| {
+            let is_write_without_ticket = matches!(**command, Commit(_));
+            let command = command.without_ticket();
+            is_write_without_ticket
+                || matches!(command, DropCollection(_) | Purge(_) | ReleaseHold { .. } | RemoveNode(_))
+        };
+        refusal.code != ErrorCode::NoQuorum && !commands.iter().any(is_doubtful)
     }
 
     fn is_read(&self) -> bool {

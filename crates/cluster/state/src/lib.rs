@@ -43,3 +43,4 @@ pub use rebalance::{Health, SAFE_VOTERS, plan_moves, plan_voters};
 pub use reigns::{ClusterId, Moment, Reign};
 
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};
+pub use tickets::TicketTable;

@@ -15,7 +15,7 @@ const SESSIONS_KEPT: usize = 16;
 
 /// The outcomes that some sender may still be waiting for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct TicketTable(BTreeMap<NodeId, VecDeque<Session>>);
+pub struct TicketTable(BTreeMap<NodeId, VecDeque<Session>>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Session {

@@ -10,7 +10,7 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
-use tideline_state::{Command, Health, Outcome, Reign};
+use tideline_state::{Command, Health, Outcome, Refusal, Reign};
 use tokio::time::{Instant, sleep};
 
 use super::{HEARTBEAT_MS, Voter, metrics};
@@ -35,14 +35,12 @@ impl Voter {
         }
     }
 
-    /// Appends the commands to the log, and waits for their outcomes.
-    async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
+    /// Fails if the log can't take these commands now.
+    async fn require_room(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<(), Error> {
         if let Some(failure) = self.store.failure() {
-            return Err(LeaderError::Refused(
-                failure.within(format!("node {}", self.context.config.me.name)),
-            ));
+            return Err(failure.within(format!("node {}", self.context.config.me.name)));
         }
-        self.require_room_for_keys(raft, &commands).await.map_err(LeaderError::Refused)?;
+        self.require_room_for_keys(raft, commands).await?;
         let committed = raft.metrics().borrow_watched().local_committed.next_index();
         let logged = self.store.read(|image| image.last()).next_index();
         // The limit applies only once this leader is established. One that has just started doesn't know yet
@@ -53,8 +51,34 @@ impl Voter {
             .announcement()
             .is_some_and(|announcement| announcement.edition.0.node == self.context.me);
         if is_established && logged > committed + MAX_UNCOMMITTED {
-            return Err(LeaderError::Refused(Error::new(ErrorCode::Overloaded, "the log's voters lag")));
+            return Err(Error::new(ErrorCode::Overloaded, "the log's voters lag"));
         }
+        Ok(())
+    }
+
+    /// Decides whether the commands go into the log. The network may repeat a request, so once a copy has been
+    /// turned away none is let in, and once a copy has been let in no refusal is final.
+    async fn admit(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<(), LeaderError> {
+        let room = self.require_room(raft, commands).await;
+        let Some(Command::Once { ticket, .. }) = commands.first().map(Arc::as_ref) else {
+            return room.map_err(LeaderError::Refused);
+        };
+        let admissions = &mut self.state.lock().admissions;
+        match admissions.recall(ticket) {
+            Some(Ok(_)) => {
+                room.map_err(|error| LeaderError::Refused(Error { code: ErrorCode::OutcomeUnknown, ..error }))
+            }
+            Some(Err(refusal)) => Err(LeaderError::Refused(refusal.into())),
+            None => {
+                admissions.remember(ticket, room.clone().map(|()| Snapshot(0)).map_err(Refusal::Other));
+                room.map_err(LeaderError::Refused)
+            }
+        }
+    }
+
+    /// Appends the commands to the log, and waits for their outcomes.
+    async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
+        self.admit(raft, &commands).await?;
         // A leader that has just started must first apply its log, to know the cluster's version.
         if self.context.tail.position() == Snapshot(0) && !confirm(raft).await {
             return Err(LeaderError::NotLeading);

@@ -21,7 +21,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
-use tideline_state::Reign;
+use tideline_state::{Reign, TicketTable};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -84,6 +84,8 @@ struct State {
     nominated: Option<(Leader, u32)>,
     append_pause: Option<challenge::AppendPause>,
     slow_leader: Option<timing::SlowLeader>,
+    /// Which requests this process has let into the log, and which it has turned away.
+    admissions: TicketTable,
 }
 
 impl Voter {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tideline_model::{CollectionId, Error, ErrorCode, Version};
+use tideline_runtime::DiskFault;
 use tideline_state::Command;
 use tokio::time::sleep;
 
@@ -49,4 +50,51 @@ async fn before_version_4_a_refusal_that_a_copy_may_overturn_is_an_unknown_outco
     for delay in DELAYS {
         assert_eq!(drop_under_a_hold(Version::V3, delay).await, (ErrorCode::OutcomeUnknown, false));
     }
+}
+
+/// Has the lone voter, node 1, turn node 2's command away for lack of disk, and delivers a copy of it once there is
+/// room again. Returns the refusal, and whether the copy has changed the collections.
+async fn repeat_after_a_full_disk(version: Version, drops: bool, restarts: bool) -> (ErrorCode, bool) {
+    let mut cluster = Cluster::ready(1, 2, 0).await;
+    cluster.raise_version(version).await;
+    let collection = CollectionId(cluster.create(2, "old").await.unwrap().0);
+    cluster.disks[&1].set_fault(DiskFault::Full);
+    cluster.create(1, "old").await.unwrap_err();
+
+    cluster.record_calls();
+    let refusal = match drops {
+        true => cluster.log(2).commit(Command::DropCollection(collection)).await.unwrap_err(),
+        false => cluster.create(2, "new").await.unwrap_err(),
+    };
+    cluster.disks[&1].set_fault(DiskFault::None);
+    if restarts {
+        cluster.crash(1);
+        cluster.start(1);
+    }
+    sleep(Duration::from_secs(5)).await;
+    cluster.wait_ready().await;
+    cluster.repeat_calls_by(2);
+    sleep(Duration::from_secs(5)).await;
+    let collections = cluster.log(2).read_index().await.unwrap().collections().count();
+    cluster.create(2, "newer").await.expect("a new request");
+    (refusal.code, collections != 1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_before_the_log_is_final() {
+    assert_eq!(repeat_after_a_full_disk(Version::V4, false, false).await, (ErrorCode::DiskFull, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_that_is_turned_away_before_the_log_has_an_unknown_outcome() {
+    for version in [Version::V3, Version::V4] {
+        assert_eq!(repeat_after_a_full_disk(version, true, true).await, (ErrorCode::OutcomeUnknown, true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refused command took effect")]
+async fn a_refusal_before_the_log_outlasts_a_restart_of_the_leader() {
+    let (refusal, has_changed) = repeat_after_a_full_disk(Version::V4, false, true).await;
+    assert!(refusal == ErrorCode::OutcomeUnknown || !has_changed, "the refused command took effect");
 }
