@@ -11,7 +11,8 @@ never leaves two, which could not recover from a lost disk unforced. From versio
 as there are three nodes, and hands its vote on when it is drained. `drain` and `remove` wait for the vote. A removal is refused
 unless a majority of the remaining voters are up.
 
-**Tests.** `consensus/tests/cluster/votes.rs`, `only_a_removal_leaves_fewer_than_three_voters`, and
+**Tests.** `consensus/tests/cluster/votes.rs`, `test_a_drain_ends_only_when_the_vote_has_moved`,
+`only_a_removal_leaves_fewer_than_three_voters`, and
 `a_removal_ends_only_when_the_vote_has_gone_and_spares_the_last_voter`.
 
 **Cost.** A cluster that is shrunk to two nodes has two voters, and needs both. One that grows to three now commits on two disks.

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import tideline
-from support import SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
+from support import SCHEMA, TIMEOUT_S, Cluster, Proxy, corpus, eventually, requests_that_must_not_fail
 
 
 def load(cluster, name="cases", **settings):
@@ -52,6 +52,25 @@ def test_a_machine_that_is_gone_for_good(tmp_path):
         assert all(len(shard["replicas"]) == 3 for shard in status["shards"])
         assert cases.ranking().count == 101
         assert cluster.client().rerun(answer.receipt).hits == answer.hits
+
+
+def test_a_drain_ends_only_when_the_vote_has_moved(tmp_path):
+    withheld = 3
+
+    def hold_back_the_news(path, _, answer):
+        nonlocal withheld
+        if path == "/v1/cluster" and withheld and not answer["nodes"][2]["voter"]:
+            answer["nodes"][2]["voter"], answer["nodes"][3]["voter"] = True, False
+            withheld -= 1
+        return answer
+
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster, Proxy(cluster, hold_back_the_news) as proxy:
+        cluster.run("cluster", "drain", "n3", "--url", proxy.url)
+        assert withheld == 0
+        # No node could take one of the three votes that are left, so this drain doesn't wait.
+        cluster.run("cluster", "drain", "n2")
+        status = json.loads(cluster.run("status", "--json"))
+        assert [node["name"] for node in status["nodes"] if node["voter"]] == ["n1", "n2", "n4"]
 
 
 def test_a_lost_disk(own_cluster):
@@ -120,6 +139,44 @@ def test_a_follower_that_runs_through_a_forced_recovery_ends_itself(tmp_path):
         for client in map(cluster.client, cluster.urls):
             assert [hit.id for hit in client.collection("cases").ranking()][100:] == ["another"]
             assert client.rerun(kept.receipt).hits == kept.hits
+
+
+def test_a_shard_that_moved_in_the_lost_stretch_comes_back_from_where_it_is_kept(tmp_path):
+    def files(index, pattern):
+        return list(Path(cluster.nodes[index]["data"]).glob(pattern))
+
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        cluster.run("cluster", "drain", "n4")
+        cases, _ = load(cluster, shards=4, replicas=1)
+        # A purge has every shard saved at once, so that no part is left from which it could be rebuilt.
+        cluster.run("purge", "cases", *(f"D{number:05}" for number in range(20)), "--yes")
+        eventually("the parts to go", lambda: not any(files(index, "parts/*") for index in range(3)))
+        answer = cases.search(text="price")
+        survivor, other, source = sorted(range(3), key=lambda index: len(files(index, "shards/*")))
+        cluster.stop(survivor)
+        cluster.run("cluster", "drain", "n4", "--cancel")
+        eventually("the move", lambda: len(files(source, "shards/*")) == 1)
+        for index in (3, other, source):
+            cluster.stop(index)
+        for index in (other, source):
+            shutil.rmtree(files(index, "log")[0])
+        for index in range(3):
+            cluster.start(index)
+        eventually("the wait", lambda: "2 of them with an empty or damaged log" in cluster.run("status"))
+        for url in cluster.urls[:3]:
+            cluster.spawn("cluster", "force-recovery", "--accept-data-loss", "--url", url).communicate()
+        eventually("the loss", lambda: "lost: " in cluster.run("status"))
+        cluster.start(3)
+        [mark] = eventually("the mark", lambda: files(3, "shards/*/unexplained"))
+
+        cluster.stop(source)
+        own = Path(cluster.nodes[source]["data"], "shards", mark.parent.name)
+        shutil.rmtree(own, ignore_errors=True)
+        shutil.copytree(mark.parent, own)
+        cluster.start(source)
+        cluster.wait_until_ready()
+        assert cluster.client().rerun(answer.receipt).hits == answer.hits
+        assert cases.ranking().count == 80
 
 
 def test_every_copy_of_a_write_is_lost(own_cluster):
