@@ -14,3 +14,7 @@ found, but the others ignore the new cluster and stop it within seconds of reach
 `a_seed_and_a_new_node_are_told_of_the_nodes_that_are_no_seeds`.
 
 **Cost.** A new cluster of two is founded only when both nodes run.
+
+**Still open.** A cluster that an earlier program grew has no `peers.toml`. Its replaced seed has exactly the files of a first start, so it
+founds and is ready until it is reached (`a_replaced_lone_seed_that_knows_no_peers_serves_nothing_before_it_meets_them`, expected to
+fail). On real processes it then aborted with "this cluster state has forked from the log". The runbook's upgrade now has the file written by hand.

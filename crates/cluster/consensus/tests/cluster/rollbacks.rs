@@ -309,6 +309,18 @@ async fn a_replaced_lone_seed_founds_no_second_cluster() {
     }
 }
 
+/// A cluster that an earlier program grew from one node has no `peers.toml`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it serves an empty cluster")]
+async fn a_replaced_lone_seed_that_knows_no_peers_serves_nothing_before_it_meets_them() {
+    let mut cluster = named(1, 2, 0).await;
+    cluster.cut_off(&[1]);
+    cluster.put_back(1, Image::default());
+    cluster.start(1);
+    sleep(MARKING).await;
+    assert!(cluster.log(1).read_index().await.is_err(), "it serves an empty cluster");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lone_seed_waits_for_its_peers_before_it_founds() {
     let mut cluster = Cluster::new(1, 0);
