@@ -65,7 +65,8 @@ pub(super) async fn read_log_for_search(app: &App, request: &mut Request) -> Res
         match LOOKS.try_acquire() {
             Ok(_place) if seen.take_whole(&mut rest).await => {
                 sleep_until(began + seen.timeout().unwrap_or(Options::default().timeout)).await;
-                too_late()
+                // It is not `incomplete`, since that says that the search was let in, and so is in the audit log.
+                Error::new(ErrorCode::NoQuorum, "this node can't check the API key by the search's deadline")
             }
             _ => until_unready(app).await,
         }

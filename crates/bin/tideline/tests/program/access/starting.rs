@@ -80,9 +80,11 @@ async fn a_deadline_covers_the_wait_for_the_log() {
         ("POST /v1/rerun", json!({"receipt": receipt, "timeout_ms": 50})),
     ];
     for (request, body) in &requests {
-        for key in [&key, &secure.root] {
+        // A search whose key the node doesn't know yet has not been let in, and has no line in the audit log.
+        for (key, code) in [(&key, "no_quorum"), (&secure.root, "incomplete")] {
             let raw = secure.send_to(2, key, request, body).await;
-            assert_eq!(raw.body["error"]["code"], "incomplete", "{request} {body}");
+            assert_eq!(raw.body["error"]["code"], code, "{request} {body}");
+            assert!(raw.body.to_string().contains("deadline"), "{}", raw.body);
         }
     }
 
