@@ -110,26 +110,21 @@ fn only_parts_that_may_hold_what_was_purged_call_for_another_sweep() {
 }
 
 #[test]
-fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_it_predates_a_purge() {
+fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_its_shard_has_had_a_purge() {
     let settings = Settings::small();
     let overdue_at = Instant::now();
-    let expiring = |began: u64, free_bytes, now| {
+    let expiring = |cluster_state, began: u64, free_bytes, now| {
         let expires = Snapshot(began + settings.part_lifetime);
         let parts = [Uncommitted { shard: SHARD, expires, bytes: 100, overdue_at }];
-        worth_expiring(
-            &parts,
-            &cluster_state_after_purge(),
-            settings.reserve_bytes + free_bytes,
-            now,
-            &settings,
-        )
-        .is_some()
+        worth_expiring(&parts, cluster_state, settings.reserve_bytes + free_bytes, now, &settings).is_some()
     };
-    assert!(!expiring(19, 0, overdue_at - Duration::from_millis(1)));
-    assert!(!expiring(20, 400, overdue_at));
-    assert!(expiring(20, 400, overdue_at + settings.abandoned_part_grace));
-    assert!(expiring(20, 399, overdue_at));
-    assert!(expiring(19, 400, overdue_at));
+    let (plain, purged) = (cluster_state(), cluster_state_after_purge());
+    assert!(!expiring(&purged, 19, 0, overdue_at - Duration::from_millis(1)));
+    assert!(!expiring(&plain, 10, 400, overdue_at));
+    assert!(expiring(&plain, 10, 400, overdue_at + settings.abandoned_part_grace));
+    assert!(expiring(&plain, 10, 399, overdue_at));
+    assert!(expiring(&purged, 19, 400, overdue_at));
+    assert!(expiring(&purged, 20, 400, overdue_at), "it may be an old write that was sent again");
 }
 
 #[test]
@@ -140,7 +135,7 @@ fn overdue_parts_have_no_grace_if_they_are_so_many_that_memory_is_short() {
     let expires = Snapshot(20 + settings.part_lifetime);
     let expiring = |count| {
         let parts = vec![Uncommitted { shard: SHARD, expires, bytes: 100, overdue_at: now }; count];
-        worth_expiring(&parts, &cluster_state_after_purge(), u64::MAX, now, &settings).is_some()
+        worth_expiring(&parts, &cluster_state(), u64::MAX, now, &settings).is_some()
     };
     assert_eq!([1000, 100_000].map(expiring), [false, true]);
 }
