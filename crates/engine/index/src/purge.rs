@@ -52,7 +52,7 @@ pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snaps
 }
 
 /// The id and the number of each purge that is numbered above `after`. For the newest snapshot,
-/// this reads no rows at all.
+/// this reads no rows at all. Purges that found nothing to erase may be left out.
 pub(crate) fn purges_after(
     segments: &[Arc<Segment>],
     after: Snapshot,

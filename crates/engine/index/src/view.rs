@@ -353,7 +353,8 @@ impl View {
         Ok(presence)
     }
 
-    /// The ids that writes after `after` have purged, even beyond the view's snapshot.
+    /// The ids that writes after `after` have purged, even beyond the view's snapshot. Purges that found
+    /// nothing to erase may be left out.
     pub fn purged_after(&self, after: Snapshot) -> impl Iterator<Item = DocId> {
         purge::purges_after(&self.0.segments, after).map(|(id, _)| id.into())
     }

@@ -1,15 +1,16 @@
-//! Leaves the ids of idle deletes in their file.
+//! Leaves the ids of idle deletes in their file. Here a purge counts as a delete too.
 //!
-//! A delete is *idle* if its id had no document. No snapshot shows any trace of it, and only history and the
-//! hash chain need it. But nothing limits how many there are, so a segment that has many takes them out of
-//! its rows. They get the ordinals after the last row, and their ids are read from the map when needed.
+//! A plain delete is *idle* if its id had no document, and a purge if nothing was written under its id, or
+//! nothing since the last purge. No snapshot shows any trace of it, and only history and the hash chain need
+//! it. But nothing limits how many there are, so a segment that has many takes them out of its rows. They get
+//! the ordinals after the last row, and their ids are read from the map when needed.
 
 use std::sync::Arc;
 
 use tideline_model::{Change, Digest, DocId, Error, Result, Snapshot};
 
 use super::file::Section;
-use super::{Rows, Segment};
+use super::{Rows, Segment, Tombstone};
 use crate::Settings;
 use crate::folder::{Folder, SEGMENT, verify};
 
@@ -25,6 +26,25 @@ pub(crate) struct IdleDelete {
     start: u32,
     id_bytes: u32,
     checksum: u32,
+    is_purge: bool,
+}
+
+/// The earlier changes that decide whether a delete of one kind is idle.
+#[derive(Default)]
+struct Precedents(Vec<(Snapshot, bool)>);
+
+impl Precedents {
+    /// Each change comes as its number, and whether it leaves something to remove.
+    fn fill(&mut self, changes: impl Iterator<Item = (Snapshot, bool)>) {
+        self.0.clear();
+        self.0.extend(changes);
+        self.0.sort_unstable();
+    }
+
+    fn leave_nothing_for(&self, number: Snapshot) -> bool {
+        let earlier = &self.0[..self.0.partition_point(|change| change.0 < number)];
+        earlier.last().is_none_or(|&(_, leaves_something)| !leaves_something)
+    }
 }
 
 impl Segment {
@@ -38,7 +58,7 @@ impl Segment {
     }
 
     /// Takes the idle deletes out of a segment that has just been opened. `others` must hold every version
-    /// that one of its deletes may have ended, and may overlap with it.
+    /// and patch that one of its deletes may have removed, and may overlap with it.
     pub fn without_idle_deletes(self, others: &[Arc<Segment>], settings: &Settings) -> Self {
         if !self.has_many_deletes(settings) {
             return self;
@@ -51,20 +71,22 @@ impl Segment {
     fn find_idle_deletes(&self, others: &[Arc<Segment>]) -> Vec<u32> {
         let rows = &self.rows;
         let mut idle = Vec::new();
-        let mut changes = Vec::new();
+        let [mut of_deletes, mut of_purges] = <[Precedents; 2]>::default();
         for alike in rows.by_id.chunk_by(|&a, &b| rows.id(a) == rows.id(b)) {
             let mut deletes = alike.iter().copied().filter(|&ordinal| rows.is_delete(ordinal)).peekable();
             let Some(&first) = deletes.peek() else { continue };
-            changes.clear();
-            for segment in others.iter().map(Arc::as_ref).chain([self]) {
-                let rows = &segment.rows;
-                let ending = segment.versions_of(self.rows.id(first)).filter(|&it| rows.supersedes(it));
-                changes.extend(ending.map(|ordinal| (rows.number(ordinal), rows.is_version(ordinal))));
-            }
-            changes.sort_unstable();
+            let segments = others.iter().map(Arc::as_ref).chain([self]);
+            let changes = Vec::from_iter(segments.flat_map(|segment| {
+                segment.versions_of(rows.id(first)).map(|ordinal| (&segment.rows, ordinal))
+            }));
+            let ending = changes.iter().filter(|&&(rows, it)| rows.supersedes(it));
+            of_deletes.fill(ending.map(|&(rows, it)| (rows.number(it), rows.is_version(it))));
+            // A plain delete leaves the content that came before it.
+            let lasting = changes.iter().filter(|&&(rows, it)| rows.is_purge(it) || !rows.is_delete(it));
+            of_purges.fill(lasting.map(|&(rows, it)| (rows.number(it), !rows.is_purge(it))));
             idle.extend(deletes.filter(|&ordinal| {
-                let earlier = &changes[..changes.partition_point(|change| change.0 < rows.number(ordinal))];
-                earlier.last().is_none_or(|&(_, is_version)| !is_version)
+                let precedents = if rows.is_purge(ordinal) { &of_purges } else { &of_deletes };
+                precedents.leave_nothing_for(rows.number(ordinal))
             }));
         }
         idle.sort_unstable();
@@ -81,6 +103,7 @@ impl Segment {
                 start: (ids_start + self.rows.id_start(ordinal)) as u32,
                 id_bytes: id.len() as u32,
                 checksum: crc32fast::hash(id.as_bytes()),
+                is_purge: self.rows.is_purge(ordinal),
             }
         };
         let idle: Box<[IdleDelete]> = ordinals.iter().map(describe).collect();
@@ -128,24 +151,29 @@ impl Segment {
     }
 
     pub(super) fn idle_delete(&self, ordinal: u32) -> Result<Change> {
-        let IdleDelete { start, id_bytes, checksum, .. } =
+        let IdleDelete { start, id_bytes, checksum, is_purge, .. } =
             self.idle[(ordinal - self.rows.changes()) as usize];
         let section = self.file.as_ref().expect("only a file has idle deletes").unchecked(Section::Rows);
         let copy = section[start as usize..][..id_bytes as usize].to_vec();
         verify(&copy, checksum).map_err(|error| self.with_location(error))?;
         let id =
             String::from_utf8(copy).map_err(|_| self.with_location(Error::corrupt("an id is damaged")))?;
-        Ok(Change::Delete(DocId::from(id)))
+        let id = DocId::from(id);
+        Ok(if is_purge { Change::Purge(id) } else { Change::Delete(id) })
     }
 }
 
 impl Rows {
-    /// Whether the change is a plain delete.
+    /// Whether the change is a plain delete or a purge.
     fn is_delete(&self, ordinal: u32) -> bool {
-        !self.has_content(ordinal) && !self.tombstones.contains_key(&ordinal)
+        !self.has_content(ordinal) && self.tombstones.get(&ordinal).is_none_or(|it| *it == Tombstone::Purge)
     }
 
-    /// The ordinals of the plain deletes, in ascending order.
+    fn is_purge(&self, ordinal: u32) -> bool {
+        self.tombstones.get(&ordinal) == Some(&Tombstone::Purge)
+    }
+
+    /// The ordinals of the plain deletes and the purges, in ascending order.
     pub fn deletes(&self) -> impl Iterator<Item = u32> {
         (self.documents()..self.patch_ordinals().start).filter(|&ordinal| self.is_delete(ordinal))
     }

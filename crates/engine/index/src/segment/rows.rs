@@ -292,7 +292,7 @@ impl Rows {
         ordinal.checked_sub(1).map_or(0, |before| self.id_ends[before as usize])
     }
 
-    /// The rows without some plain deletes, whose ordinals must ascend. The range of numbers and the hash
+    /// The rows without some deletes or purges, whose ordinals must ascend. The range of numbers and the hash
     /// chains still cover those.
     pub fn without_deletes(self, ordinals: &[u32]) -> Self {
         let moved = |old: u32| ordinals.binary_search(&old).err().map(|before| old - before as u32);
