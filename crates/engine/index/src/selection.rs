@@ -60,6 +60,9 @@ impl SegmentView {
         if within.bounds().is_empty() {
             return Ok(Condition::Among(DocSet::default()));
         }
+        if let Some(attribute) = attribute_of(filter) {
+            self.fold_patches(attribute, pace).await?;
+        }
         // A filter can have thousands of clauses, and each may read every row, so each one counts
         // as effort.
         pace.spend(CLAUSE_EFFORT + within.bounds().len() / 2).await;
@@ -158,6 +161,20 @@ fn join<'f>(
     held.add(set.own_bytes())?;
     others.push(Condition::Among(set));
     Ok(operator(others))
+}
+
+/// The attribute whose column the clause itself reads.
+fn attribute_of(filter: &Filter) -> Option<&str> {
+    match filter {
+        Filter::In { attribute, .. }
+        | Filter::Range { attribute, .. }
+        | Filter::Between { attribute, .. }
+        | Filter::Like { attribute, .. }
+        | Filter::LikeAsWritten { attribute, .. }
+        | Filter::Exists(attribute) => Some(attribute),
+        Filter::Related(related) => Some(&related.by),
+        Filter::And(_) | Filter::Or(_) | Filter::Not(_) | Filter::Match(_) => None,
+    }
 }
 
 /// A rough rank of how expensive a filter is. The parts of an `and` run in this order, so the text

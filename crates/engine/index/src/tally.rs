@@ -34,6 +34,11 @@ impl View {
     /// Returns one tally for each of the query's columns. `held` grows by the memory of the tallies.
     pub async fn tally(&self, query: &TallyQuery, held: &mut Held, pace: &mut Pacer) -> Result<Vec<Tally>> {
         let counted = self.counted(query.filter.as_ref(), &query.matching, pace).await?;
+        for column in &query.columns {
+            if let TallySource::Attribute(name) = &column.source {
+                fold_patches(&counted, name, pace).await?;
+            }
+        }
         let mut tallies = Vec::new();
         for column in &query.columns {
             tallies.push(match &column.source {
@@ -54,6 +59,7 @@ impl View {
         let mut share = 0u64;
         for related in filter.all_related() {
             let counted = self.counted(Some(&related.to), &Matching::default(), pace).await?;
+            fold_patches(&counted, &related.by, pace).await?;
             for layer in layers(&counted, &related.by)? {
                 pace.spend(layer.effort()).await;
                 for entry in layer.counts_from(0) {
@@ -92,6 +98,13 @@ impl SegmentView {
             (one, other) => one.or(other).unwrap_or(within),
         })
     }
+}
+
+async fn fold_patches(counted: &[(&SegmentView, DocSet)], attribute: &str, pace: &mut Pacer) -> Result<()> {
+    for (segment, _) in counted {
+        segment.fold_patches(attribute, pace).await?;
+    }
+    Ok(())
 }
 
 fn layers<'a>(counted: &[(&'a SegmentView, DocSet)], attribute: &str) -> Result<Vec<Layer<'a>>> {

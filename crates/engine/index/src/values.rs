@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use tideline_model::Result;
-use tideline_postings::DocSet;
+use tideline_postings::{DocSet, Pacer};
 
 use crate::SegmentView;
 use crate::segment::Column;
@@ -37,6 +37,18 @@ impl Deref for LayerColumn<'_> {
 }
 
 impl SegmentView {
+    /// Whether so many patches have changed the attribute that it should get [`Self::fold_patches`] before
+    /// it is read.
+    pub fn must_fold(&self, attribute: &str) -> bool {
+        self.segment.must_fold(attribute, self.snapshot, self.max_unfolded_patches)
+    }
+
+    /// Works those patches into a column, in steps. Reading the attribute would do the same, but couldn't
+    /// pause or stop.
+    pub async fn fold_patches(&self, attribute: &str, pace: &mut Pacer) -> Result<()> {
+        self.segment.fold_in_steps(attribute, self.snapshot, self.max_unfolded_patches, pace).await
+    }
+
     /// Divides `within` into disjoint layers, each with the column to read for it. A document that
     /// is in no layer has no value.
     pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer<'_>>> {

@@ -5,6 +5,7 @@
 
 use std::alloc::System;
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use tideline_index::{Settings, ShardStore, memory_to_prepare, prepare};
 use tideline_model::{
     Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Snapshot, Value, Write,
 };
-use tideline_runtime::{MemoryDisk, process_cpu_time};
+use tideline_runtime::{Disk, MemoryDisk, process_cpu_time};
 
 #[global_allocator]
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -188,9 +189,7 @@ fn patches_that_later_ones_have_replaced_take_no_memory() {
     assert!(often < 2 * once, "saved patches stay in memory");
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "purges of absent ids stay in memory")]
 fn purges_that_remove_nothing_leave_their_ids_on_the_disk() {
     let _turn = TURN.lock();
     let disk = MemoryDisk::default();
@@ -200,9 +199,52 @@ fn purges_that_remove_nothing_leave_their_ids_on_the_disk() {
     assert!(open(&disk).heap_bytes() < 1000 * 100, "purges of absent ids stay in memory");
 }
 
-/// A known issue: see the README.
+/// Most purges here are idle. The others end a version, follow a plain delete, or follow a purge and a new upsert.
 #[test]
-#[should_panic(expected = "the whole column was built")]
+fn purges_that_erase_something_still_do_among_many_that_do_not() {
+    let _turn = TURN.lock();
+    let purges = |ids: Range<usize>| Vec::from_iter(ids.map(|id| Change::Purge(id.to_string().into())));
+    let secret = |id| upsert(id, [("note".to_owned(), Value::Keyword("secret".into()))]);
+    let writes = [
+        Vec::from_iter((0..3).map(secret)),
+        [vec![Change::Delete("1".into())], purges(2..1000)].concat(),
+        [patches(1, Operation::Set(Value::Keyword("secret".into()))), vec![secret(2), secret(3)]].concat(),
+        purges(0..1000),
+        purges(0..1000),
+    ];
+    // Each bit says whether the shard is saved and opened again after that write.
+    for saves in 16..32 {
+        let disk = MemoryDisk::default();
+        let mut shard = open(&disk);
+        let mut chain = Digest::default();
+        for (place, changes) in writes.iter().enumerate() {
+            apply(&shard, changes);
+            chain = chain.then(shard.applied(), Write { changes: changes.clone() }.digest());
+            if saves >> place & 1 == 1 {
+                shard.checkpoint().unwrap();
+                while shard.merge_once().unwrap() {}
+                shard = open(&disk);
+            }
+        }
+        let is_refused = |at, id: &str| shard.view(Snapshot(at)).document(&id.into()).is_err();
+        assert!(
+            [(1, "0"), (1, "1"), (1, "2"), (3, "2"), (3, "3")].iter().all(|&(at, id)| is_refused(at, id))
+        );
+        while shard.erased_through() < shard.durable() {
+            shard.erase_once().unwrap();
+        }
+        for (path, _) in disk.files() {
+            let content = disk.read(&path).unwrap().unwrap();
+            assert!(!content.windows(6).any(|it| it == b"secret"), "{path} after {saves:b}");
+        }
+        let view = open(&disk).view(shard.applied());
+        let history = view.history(Snapshot(0), usize::MAX).unwrap().writes;
+        assert_eq!(history.iter().fold(Digest::default(), |all, it| all.then(it.0, it.1.digest())), chain);
+        assert_eq!((view.digest(), view.unexplained_erasures().count()), (chain, 0));
+    }
+}
+
+#[test]
 fn a_cancelled_search_stops_building_a_patched_column() {
     let _turn = TURN.lock();
     let shard = open(&MemoryDisk::default());
@@ -216,4 +258,5 @@ fn a_cancelled_search_stops_building_a_patched_column() {
         _ = segment.passing(Some(&Filter::Exists("tags".into())), &|| has_begun.replace(true));
     }
     assert!(region.change().bytes_allocated < 1 << 20, "the whole column was built");
+    assert_eq!(["0", "999", "1000"].map(|tag| tagged(&shard, tag)), [1000, 1000, 0]);
 }

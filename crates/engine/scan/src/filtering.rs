@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_index::Selection;
-use tideline_model::{Ranking, Result, Room, ShardQuery};
+use tideline_model::{Filter, Ranking, Result, Room, ShardQuery, Sort};
 use tideline_postings::{DocSet, Matcher, Pacer, Steps};
 
 use crate::settings::Settings;
-use crate::shards::Shards;
+use crate::shards::{Segments, Shards};
 
 /// A step takes about 0.2 ms.
 pub const STEPS_PER_TURN: usize = 6;
@@ -86,7 +86,7 @@ impl Filtering {
     /// The first turn must end before another begins.
     pub fn take_turn(&self) -> Result<Progress> {
         let segments = self.shared.shards.segments()?;
-        if self.shared.query.filter.is_none() || segments.is_empty() {
+        if !self.shared.has_work(segments) {
             let all =
                 segments.iter().map(|it| Passing { documents: it.visible().clone(), unconfirmed: None });
             return Ok(Progress::Done(all.collect()));
@@ -108,10 +108,14 @@ impl Shared {
     async fn work(self: Arc<Self>) -> Result<Option<Vec<Passing>>> {
         let segments = self.shards.segments()?;
         let pace = &mut Pacer::within(&self.room);
-        let filter = self.query.filter.as_ref().expect("without a filter there are no workers");
+        let everything = Filter::And(Vec::new());
+        let filter = self.query.filter.as_ref().unwrap_or(&everything);
         while let Some(task) = self.begin_task(segments.len()) {
             let mut state = match task {
                 Task::Segment(segment) => {
+                    if let Some(attribute) = self.sorted_attribute() {
+                        segments[segment].fold_patches(attribute, pace).await?;
+                    }
                     let selection = segments[segment].select(filter, pace).await?;
                     let mut state = self.state.lock();
                     self.add_selection(&mut state, segment, selection);
@@ -136,6 +140,24 @@ impl Shared {
             }
         }
         Ok(None)
+    }
+
+    /// A sort can't pause, so the patches of its attribute are folded here, even if there is no filter. Once
+    /// that has begun, the workers must be run to their end.
+    fn has_work(&self, segments: &Segments) -> bool {
+        let must_fold = |name| {
+            self.state.lock().next_segment > 0 || segments.iter().any(|segment| segment.must_fold(name))
+        };
+        !segments.is_empty()
+            && (self.query.filter.is_some() || self.sorted_attribute().is_some_and(must_fold))
+    }
+
+    fn sorted_attribute(&self) -> Option<&str> {
+        if let Ranking::Sorted(Sort::By { attribute, .. }) = &self.query.ranking {
+            Some(attribute)
+        } else {
+            None
+        }
     }
 
     fn begin_task(&self, segments: usize) -> Option<Task> {

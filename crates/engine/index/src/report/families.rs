@@ -39,6 +39,7 @@ impl Families {
         let mut numbers = vec![NO_FAMILY; documents.bounds().len()];
         let mut is_in_partition = vec![partition.is_first(); numbers.len()];
         let mut members_groups = Vec::new();
+        view.fold_patches(attribute, pace).await?;
         for layer in view.layers(attribute, documents)? {
             for place in layer.column.held(layer.column.places(), &layer.documents) {
                 let key = layer

@@ -38,6 +38,7 @@ impl Groups {
         let mut values = vec![None];
         let mut numbers = BTreeMap::new();
         let mut pairs = Vec::new();
+        view.fold_patches(&split.by, pace).await?;
         for layer in view.layers(&split.by, documents)? {
             for place in layer.column.held(layer.column.places(), &layer.documents) {
                 let value = layer

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tideline_corpus::{Adversary, SeededRng};
 use tideline_model::{
-    Advisor, AttributeKind, Change, Document, ErrorCode, Filter, Match, RankKey, Ranking, Schema, Score,
-    Search, Snapshot, TextQuery, Value, Write,
+    Advisor, AttributeKind, Change, Document, Edit, ErrorCode, Filter, Match, Operation, Patch, RankKey,
+    Ranking, Schema, Score, Search, Snapshot, Sort, SortKey, TextQuery, Value, Write,
 };
 use tideline_scan::{Engine, Settings};
 
@@ -83,6 +83,36 @@ impl Advisor for CancelsAfter {
     fn is_cancelled(&self) -> bool {
         self.0.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_err()
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sort_by_a_patched_attribute_can_be_cancelled_while_its_column_is_built() {
+    const PATCHED: u32 = 30_000;
+    let schema =
+        Schema { attributes: [("rank".to_owned(), AttributeKind::Integer)].into(), ..Schema::default() };
+    let mut twin = Twin::new(&schema);
+    let ids = || (0..PATCHED).map(|number| number.to_string().into());
+    twin.write(&Write {
+        changes: ids().map(|id| Change::Upsert(Document { id, ..Document::default() })).collect(),
+    });
+    twin.shard.checkpoint().unwrap();
+    let edit = Arc::new(Edit::new([("rank".to_owned(), Operation::Set(Value::Integer(1)))].into()));
+    twin.write(&Write {
+        changes: ids().skip(1).map(|id| Change::Patch(Patch::new(id, edit.clone()))).collect(),
+    });
+    let sort = Sort::By { attribute: "rank".into(), descending: true };
+    let first = sort.rank_key(SortKey { value: Some(&Value::Integer(1).key()), id: "1" });
+    let search = Search::top(1, Ranking::Sorted(sort));
+    let case = twin.case(&search, Snapshot(2)).unwrap();
+    let engine = Engine::with_settings(Settings { slice_rows: 1 << 14, ..Settings::small() });
+    let run = |turns| {
+        engine.search(case.view.clone(), case.query.clone(), Arc::new(CancelsAfter(AtomicU32::new(turns))))
+    };
+    let must_fold = || case.view.segments().unwrap().iter().any(|segment| segment.must_fold("rank"));
+    assert_eq!(run(2).await.map(drop).map_err(|error| error.code), Err(ErrorCode::Incomplete));
+    assert!(must_fold(), "the whole column was built");
+    assert_eq!(run(u32::MAX).await.unwrap().hits, [first]);
+    assert!(!must_fold());
 }
 
 /// The shard is so small that only the expression can be why it takes many turns.

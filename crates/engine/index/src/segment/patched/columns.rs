@@ -17,6 +17,11 @@ use super::decisions::Decisions;
 use super::log::Log;
 use crate::segment::{Column, Segment};
 
+/// The effort of one step of a fold, in the units of [`Pacer::spend`](tideline_postings::Pacer::spend).
+pub(super) const STEP_EFFORT: usize = 200_000;
+const DOCUMENT_EFFORT: usize = 100;
+const VALUE_EFFORT: usize = 20;
+
 /// An attribute's values after some prefix of its patch log.
 #[derive(Clone)]
 pub(crate) struct PatchedColumns {
@@ -37,6 +42,21 @@ pub(super) struct Cache {
     /// searches of the present need.
     old_fold: Option<(usize, Arc<Column>)>,
     last_asked: Option<(usize, PatchedColumns)>,
+    /// The fold that is being built in steps.
+    draft: Option<Draft>,
+}
+
+/// The [`PatchedColumns`] after `seen` operations, while their overlay is being worked out.
+struct Draft {
+    seen: usize,
+    fold: Option<Arc<Column>>,
+    overlaid: DocSet,
+    /// The members of `overlaid` whose operations have yet to be replayed.
+    left: std::vec::IntoIter<u32>,
+    decisions: Decisions,
+    /// The documents whose lists were only amended. They keep their upserted keywords, except
+    /// where a decision says otherwise.
+    amended: Vec<u32>,
 }
 
 /// What the patched column of one attribute is built from.
@@ -50,22 +70,68 @@ impl Cache {
     /// The attribute's values after `seen` operations. It starts from the nearest fold, and makes a
     /// new one if that is more than `max_unfolded` operations away.
     pub fn columns(&mut self, source: &Source, seen: usize, max_unfolded: usize) -> Result<PatchedColumns> {
-        let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten();
-        let folds = folds.map(|(length, fold)| (*length, Some(fold.clone()))).chain([(0, None)]);
-        let (length, fold) =
-            folds.min_by_key(|(length, _)| length.abs_diff(seen)).expect("one is always there");
-        let must_fold = length.abs_diff(seen) > max_unfolded;
+        let must_fold = self.is_far(seen, max_unfolded);
         if let Some((_, columns)) = self.last_asked.as_ref().filter(|last| last.0 == seen && !must_fold) {
             return Ok(columns.clone());
         }
+        let mut draft = self.begin(source, seen);
+        draft.advance(source, usize::MAX)?;
+        Ok(self.finish(source, draft, must_fold))
+    }
+
+    /// Does one step towards a fold that is at most `max_unfolded` operations from `seen`, and returns
+    /// whether there now is one. All callers work on the same draft, so a fold is built only once, and
+    /// any of them may stop. A draft that was begun for another prefix is finished first.
+    pub fn approach(&mut self, source: &Source, seen: usize, max_unfolded: usize) -> Result<bool> {
+        if !self.is_far(seen, max_unfolded) {
+            return Ok(true);
+        }
+        let mut draft = self.draft.take().unwrap_or_else(|| self.begin(source, seen));
+        draft.advance(source, STEP_EFFORT)?;
+        if draft.left.len() > 0 {
+            self.draft = Some(draft);
+            return Ok(false);
+        }
+        self.finish(source, draft, true);
+        Ok(!self.is_far(seen, max_unfolded))
+    }
+
+    /// Whether every fold is more than `max_unfolded` operations from `seen`.
+    pub fn is_far(&self, seen: usize, max_unfolded: usize) -> bool {
+        self.nearest_fold(seen).0.abs_diff(seen) > max_unfolded
+    }
+
+    fn nearest_fold(&self, seen: usize) -> (usize, Option<&Arc<Column>>) {
+        let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten();
+        let folds = folds.map(|(length, fold)| (*length, Some(fold))).chain([(0, None)]);
+        folds.min_by_key(|(length, _)| length.abs_diff(seen)).expect("one is always there")
+    }
+
+    fn begin(&self, source: &Source, seen: usize) -> Draft {
+        let (length, fold) = self.nearest_fold(seen);
         let overlaid = source.log.lock().changed_between(length, seen);
-        let mut columns =
-            PatchedColumns { fold, overlay: Arc::new(source.column_of(&overlaid, seen)?), overlaid };
+        let left = Vec::from_iter(overlaid.iter()).into_iter();
+        Draft {
+            seen,
+            fold: fold.cloned(),
+            overlaid,
+            left,
+            decisions: Decisions::default(),
+            amended: Vec::new(),
+        }
+    }
+
+    fn finish(&mut self, source: &Source, draft: Draft, must_fold: bool) -> PatchedColumns {
+        let Draft { seen, fold, overlaid, decisions, amended, .. } = draft;
+        let upserted = source.upserted().filter(|_| !amended.is_empty());
+        let overlay = Arc::new(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended));
+        drop(decisions);
+        let mut columns = PatchedColumns { fold, overlaid, overlay };
         if must_fold {
             columns = self.fold(source, seen, &columns);
         }
         self.last_asked = Some((seen, columns.clone()));
-        Ok(columns)
+        columns
     }
 
     /// The size of the keys in the columns that are kept. The log counts their holders.
@@ -86,31 +152,34 @@ impl Cache {
     }
 }
 
-impl Source<'_> {
-    fn upserted(&self) -> Option<&Column> {
-        self.segment.rows.columns.get(self.name)
-    }
-
-    /// A column with the values that `documents` have after the first `seen` operations.
-    fn column_of(&self, documents: &DocSet, seen: usize) -> Result<Column> {
-        let mut decisions = Decisions::default();
-        // The documents whose lists were only amended. They keep their upserted keywords, except
-        // where a decision says otherwise.
-        let mut amended = Vec::new();
-        for ordinal in documents.iter() {
-            let operations = self.log.lock().operations_on(ordinal, seen);
+impl Draft {
+    /// Replays the operations of more documents, until that has taken `most_effort` or none is left.
+    fn advance(&mut self, source: &Source, most_effort: usize) -> Result<()> {
+        let mut effort = 0;
+        while effort < most_effort
+            && let Some(ordinal) = self.left.next()
+        {
+            let operations = source.log.lock().operations_on(ordinal, self.seen);
             let mut stored = None;
             if operations.first().is_none_or(|first| !first.is_absolute()) {
-                amended.push(ordinal);
-                if self.may_fill_up(ordinal, &operations) {
-                    stored = self.segment.document(ordinal)?.attributes.remove(self.name);
+                self.amended.push(ordinal);
+                if source.may_fill_up(ordinal, &operations) {
+                    stored = source.segment.document(ordinal)?.attributes.remove(source.name);
+                    effort += source.segment.rows.records.bytes(ordinal);
                 }
             }
             let list = if let Some(Value::Keywords(list)) = &stored { &list[..] } else { &[] };
-            decisions.replay(ordinal, list, &operations);
+            self.decisions.replay(ordinal, list, &operations);
+            let named: usize = operations.iter().map(|operation| 1 + operation.values()).sum();
+            effort += DOCUMENT_EFFORT + VALUE_EFFORT * (named + list.len());
         }
-        let upserted = self.upserted().filter(|_| !amended.is_empty());
-        Ok(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended))
+        Ok(())
+    }
+}
+
+impl Source<'_> {
+    fn upserted(&self) -> Option<&Column> {
+        self.segment.rows.columns.get(self.name)
     }
 
     /// Whether amending this document's list could reach the limit on its length. Only then do the

@@ -27,7 +27,7 @@ pub(super) struct Decisions {
     holders: Vec<Vec<(u32, u32)>>,
     /// The operations that have been read, by their addresses. The log keeps them all alive, so no
     /// address is used twice.
-    steps: HashMap<*const Operation, Step>,
+    steps: HashMap<usize, Step>,
     /// The numbers of the keys that the steps name.
     named: Vec<usize>,
 }
@@ -70,7 +70,7 @@ impl Decisions {
     }
 
     fn step(&mut self, operation: &Arc<Operation>) -> Step {
-        if let Some(step) = self.steps.get(&Arc::as_ptr(operation)) {
+        if let Some(step) = self.steps.get(&Arc::as_ptr(operation).addr()) {
             return step.clone();
         }
         let keys = |words: &[String]| words.iter().map(|word| Value::key_of_keyword(word)).collect();
@@ -80,7 +80,7 @@ impl Decisions {
             Operation::Amend { remove, add } => (keys(remove), keys(add)),
         };
         let step = Step { remove: self.name(remove), add: self.name(add) };
-        self.steps.insert(Arc::as_ptr(operation), step.clone());
+        self.steps.insert(Arc::as_ptr(operation).addr(), step.clone());
         step
     }
 

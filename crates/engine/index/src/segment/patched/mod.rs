@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tideline_model::{Edit, Operation, Result, Snapshot, Value};
-use tideline_postings::{DROPPED, DocSet};
+use tideline_postings::{DROPPED, DocSet, Pacer, run_steps};
 
 use columns::Cache;
 pub(crate) use columns::PatchedColumns;
@@ -38,8 +38,8 @@ pub(crate) struct PatchLog(Mutex<BTreeMap<String, Arc<Attribute>>>);
 struct Attribute {
     /// This lock is held only briefly, because applying a write has to wait for it.
     log: Mutex<Log>,
-    /// This lock is held while columns are built, so that other searches wait for the result
-    /// instead of building the same.
+    /// This lock is held for each step of building columns, so that searches share the work instead
+    /// of building the same.
     cache: Mutex<Cache>,
     /// A copy of [`Cache::key_bytes`], which can be read without waiting for that lock.
     key_bytes: AtomicUsize,
@@ -116,6 +116,13 @@ impl PatchLog {
         }
     }
 
+    /// The attribute and how many of its operations the snapshot sees, unless that is none.
+    fn seen_at(&self, name: &str, snapshot: Snapshot) -> Option<(Arc<Attribute>, usize)> {
+        let attribute = self.0.lock().get(name).cloned()?;
+        let seen = attribute.log.lock().seen_at(snapshot);
+        (seen > 0).then_some((attribute, seen))
+    }
+
     fn attributes(&self) -> Vec<(String, Arc<Attribute>)> {
         self.0.lock().iter().map(|(name, attribute)| (name.clone(), attribute.clone())).collect()
     }
@@ -131,16 +138,40 @@ impl Segment {
         snapshot: Snapshot,
         max_unfolded: usize,
     ) -> Result<Option<PatchedColumns>> {
-        let Some(attribute) = self.patch_log.0.lock().get(name).cloned() else { return Ok(None) };
-        let seen = attribute.log.lock().seen_at(snapshot);
-        if seen == 0 {
-            return Ok(None);
-        }
+        let Some((attribute, seen)) = self.patch_log.seen_at(name, snapshot) else { return Ok(None) };
         let source = columns::Source { segment: self, name, log: &attribute.log };
         let mut cache = attribute.cache.lock();
         let columns = cache.columns(&source, seen, max_unfolded)?;
         attribute.key_bytes.store(cache.key_bytes(), Relaxed);
         Ok(Some(columns))
+    }
+
+    /// Whether [`Self::patched_columns`] would have to make a fold.
+    pub fn must_fold(&self, name: &str, snapshot: Snapshot, max_unfolded: usize) -> bool {
+        let seen = self.patch_log.seen_at(name, snapshot);
+        seen.is_some_and(|(attribute, seen)| attribute.cache.lock().is_far(seen, max_unfolded))
+    }
+
+    /// Makes that fold in steps, between which the work can pause or stop.
+    pub async fn fold_in_steps(
+        &self,
+        name: &str,
+        snapshot: Snapshot,
+        max_unfolded: usize,
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        let Some((attribute, seen)) = self.patch_log.seen_at(name, snapshot) else { return Ok(()) };
+        let step = || {
+            let source = columns::Source { segment: self, name, log: &attribute.log };
+            let mut cache = attribute.cache.lock();
+            let is_done = cache.approach(&source, seen, max_unfolded);
+            attribute.key_bytes.store(cache.key_bytes(), Relaxed);
+            is_done
+        };
+        while !step()? {
+            pace.spend(columns::STEP_EFFORT).await;
+        }
+        Ok(())
     }
 
     /// Folds all patches up to `snapshot` into complete columns now, so that no search has to wait
@@ -149,7 +180,9 @@ impl Segment {
         if self.removals.is_history() {
             return Ok(());
         }
-        let names = self.patch_log.attributes().into_iter().map(|(name, _)| name);
-        names.into_iter().try_for_each(|name| self.patched_columns(&name, snapshot, 0).map(drop))
+        for (name, _) in self.patch_log.attributes() {
+            run_steps(self.fold_in_steps(&name, snapshot, 0, &mut Pacer::default()), &|| false)?;
+        }
+        Ok(())
     }
 }
