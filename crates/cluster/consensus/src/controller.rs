@@ -57,7 +57,7 @@ impl Controller<'_> {
         let is_needed = tick.is_some() || !moves.is_empty() || cluster_state.cluster_id().is_none();
         for command in opening.filter(|_| is_needed).into_iter().chain(tick).chain(moves) {
             tracing::info!(?command, "upkeep");
-            if let Err(error) = self.raft.client_write(Proposal(Arc::new(command))).await {
+            if let Err(error) = self.raft.client_write(Proposal::Decoded(Arc::new(command))).await {
                 self.report(error);
             }
         }

@@ -18,13 +18,18 @@ use crate::recovery::Tip;
 use crate::store::Store;
 use crate::store::raft_snapshot::{self, Contents};
 use crate::tail::{AppliedCommand, LogTail};
-use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
+use crate::types::{LogId, Membership, RaftSnapshot, SnapshotMeta, Types};
 
 /// A day's idempotency keys make a Raft snapshot large. So the next snapshot is put off until it writes no
 /// more than this many bytes for each entry that it replaces.
 const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
 /// Large entries must not wait that long. A snapshot may also write this many bytes for each of theirs.
 const SNAPSHOT_BYTES_PER_BYTE: usize = 4;
+
+/// A start applies the whole log in one call. The commands beyond this share of the memory limit are not kept
+/// for the tail, which has no room for them anyway. A node that lacks them fetches the cluster state instead.
+const LIMIT_PER_PUBLISHED_BYTE: u64 = 16;
+const LEAST_PUBLISHED_BYTES: u64 = 1 << 20;
 
 /// A running instance of openraft over this state machine.
 pub type Raft = openraft::Raft<Types, StateMachine>;
@@ -97,8 +102,10 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         let State { meta, contents: Contents { cluster_state, keys } } = &mut self.state;
-        let after = cluster_state.position();
+        let mut after = cluster_state.position();
         let mut effective = Vec::new();
+        let mut effective_bytes = 0;
+        let most_bytes = LEAST_PUBLISHED_BYTES.max(self.env.memory.limit_bytes() / LIMIT_PER_PUBLISHED_BYTE);
         let mut replies = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
             let at = cluster_state.position_of(entry.log_id.index);
@@ -109,9 +116,14 @@ impl RaftStateMachine<Types> for StateMachine {
                 EntryPayload::Membership(nodes) => {
                     meta.last_membership = Membership::new(meta.last_log_id, nodes)
                 }
-                EntryPayload::Normal(Proposal(command)) => {
+                EntryPayload::Normal(proposal) => {
+                    let command = proposal.command();
                     outcome = Some(keys.apply(cluster_state, at, &command));
+                    effective_bytes += command.rough_bytes() as u64;
                     effective.extend((cluster_state.position() == at).then_some((at, command)));
+                    if effective_bytes > most_bytes {
+                        (after, effective, effective_bytes) = (cluster_state.position(), Vec::new(), 0);
+                    }
                 }
             }
             replies.extend(responder.map(|responder| (responder, outcome)));

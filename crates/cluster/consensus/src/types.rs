@@ -12,6 +12,7 @@ use tideline_model::NodeId;
 use tideline_state::{Command, Outcome};
 
 use crate::recovery::Tip;
+use crate::store::MappedCommand;
 
 /// Election timeouts are drawn from a seeded generator, so that a simulation can be replayed.
 pub type Runtime = DeterministicRng<TokioRuntime>;
@@ -30,13 +31,45 @@ pub type RaftSnapshot = alias::SnapshotOf<Types, bytes::Bytes>;
 /// Stands in for the leader in the log's first entry, and for the candidate in a fence. Real nodes are numbered from 1.
 pub const NOBODY: NodeId = NodeId(0);
 
-/// A command as the payload of a Raft entry.
+/// A command as the payload of a Raft entry. Both variants are stored and sent as just the command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal(pub Arc<Command>);
+#[serde(from = "Arc<Command>", into = "Arc<Command>")]
+pub enum Proposal {
+    Decoded(Arc<Command>),
+    Mapped(Arc<MappedCommand>),
+}
+
+impl Proposal {
+    pub fn command(&self) -> Arc<Command> {
+        match self {
+            Self::Decoded(command) => command.clone(),
+            Self::Mapped(mapped) => mapped.decode(),
+        }
+    }
+
+    pub fn rough_bytes(&self) -> usize {
+        match self {
+            Self::Decoded(command) => command.rough_bytes(),
+            Self::Mapped(mapped) => mapped.rough_bytes,
+        }
+    }
+}
+
+impl From<Arc<Command>> for Proposal {
+    fn from(command: Arc<Command>) -> Self {
+        Self::Decoded(command)
+    }
+}
+
+impl From<Proposal> for Arc<Command> {
+    fn from(proposal: Proposal) -> Self {
+        proposal.command()
+    }
+}
 
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}", self.0)
+        write!(f, "{:?}", self.command())
     }
 }
 

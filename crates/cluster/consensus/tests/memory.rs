@@ -7,10 +7,11 @@ use std::time::Duration;
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 use tideline_consensus::{Config, Log, Settings};
 use tideline_model::{CollectionId, Digest, ErrorCode, NodeId, ShardId, Snapshot};
-use tideline_runtime::{Env, MemoryDisk};
+use tideline_runtime::{Disk, Env, MemoryDisk, RealDisk};
 use tideline_state::{CollectionSpec, Command, Commit, IdBits, IdempotencyHash, NodeSpec, PartCopies};
 use tideline_transport::LocalHub;
 use tokio::sync::Mutex;
+use tokio::task::yield_now;
 use tokio::time::sleep;
 
 const ME: NodeId = NodeId(1);
@@ -101,9 +102,9 @@ async fn a_voter_that_its_keys_have_filled_takes_no_more_and_forgets_none() {
     commit(101, 10_000).await.unwrap().unwrap();
 }
 
-/// A known issue: see the README. The first voter has no limit, as earlier programs had none for their log.
+/// The first voter has no limit, as earlier programs had none for their log. The second has a real disk, since
+/// a simulated one is itself on the heap.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the whole log was read at once")]
 async fn a_log_that_is_already_too_large_is_read_within_the_limit() {
     const LIMIT_BYTES: u64 = 4 << 20;
     let _turn = TURN.lock().await;
@@ -112,15 +113,28 @@ async fn a_log_that_is_already_too_large_is_read_within_the_limit() {
     for _ in 0..100 {
         log.commit(large_command()).await.unwrap().unwrap_err();
     }
-    let copy = disk.copy();
+    let spec = CollectionSpec { name: "last".into(), shards: Some(1), ..CollectionSpec::default() };
+    log.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await.unwrap().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let copy = RealDisk::open(folder.path().into()).unwrap();
+    for (path, _) in disk.files() {
+        copy.replace(&path, &disk.read(&path).unwrap().unwrap()).unwrap();
+    }
     let region = Region::new(HEAP);
     let env = Env::simulated(Arc::new(copy), 0);
-    start(&env, LIMIT_BYTES);
+    let log = start(&env, LIMIT_BYTES);
     let mut peak_bytes = 0;
-    for _ in 0..1000 {
-        sleep(Duration::from_millis(1)).await;
+    for round in 0..100_000 {
+        // Yielding also shows what tasks hand to each other while no time passes.
+        if round % 20 == 0 {
+            sleep(Duration::from_millis(1)).await
+        } else {
+            yield_now().await
+        }
         let heap = region.change();
         peak_bytes = peak_bytes.max(heap.bytes_allocated.saturating_sub(heap.bytes_deallocated));
     }
     assert!(peak_bytes < LIMIT_BYTES as usize, "the whole log was read at once");
+    assert!(log.is_ready() && log.cluster_state().collection("last").is_ok());
+    assert!(env.disk.length("log/journal").unwrap() < LIMIT_BYTES / 8);
 }

@@ -52,6 +52,30 @@ pub fn decode<T: Stored>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+/// Decodes a stored list one member at a time, so that they need not all be in memory. `take` gets each with
+/// the bytes from which [`crate::decode`] would read it again. Format 1 has no such bytes.
+pub fn decode_each<T: Stored>(
+    bytes: &[u8],
+    mut take: impl FnMut(T, Option<&[u8]>),
+) -> Result<(), DecodeError> {
+    let Some(tagged) = tagged_part(bytes)? else {
+        return decode::<Vec<T>>(bytes).map(|all| all.into_iter().for_each(|member| take(member, None)));
+    };
+    // These are the three ways in which MessagePack begins a list.
+    let (count, mut rest) = match *tagged {
+        [first @ 0x90..=0x9f, ref rest @ ..] => (u32::from(first - 0x90), rest),
+        [0xdc, a, b, ref rest @ ..] => (u32::from_be_bytes([0, 0, a, b]), rest),
+        [0xdd, a, b, c, d, ref rest @ ..] => (u32::from_be_bytes([a, b, c, d]), rest),
+        _ => return Err(DecodeError::new("expected a list")),
+    };
+    for _ in 0..count {
+        let (member, after) = crate::decode_first(rest)?;
+        take(member, Some(&rest[..rest.len() - after.len()]));
+        rest = after;
+    }
+    Ok(())
+}
+
 /// The small value that `bytes` begin with, and the rest of them.
 pub fn decode_first<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
     if let Some(tagged) = tagged_part(bytes)? {
@@ -108,6 +132,20 @@ mod tests {
             let grown = Grown { added: None, salt, name: Some("a".into()) };
             assert_eq!(decode(&in_format_1(salt)).as_ref(), Ok(&grown));
             assert_eq!(decode(&encode(&grown)), Ok(grown));
+        }
+    }
+
+    #[test]
+    fn a_list_of_any_length_is_read_one_member_at_a_time() {
+        for length in [0, 15, 16, 65_535, 65_536] {
+            let list = Vec::from_iter((0..length).map(|salt| Grown { added: None, salt, name: None }));
+            let mut read = Vec::new();
+            let take = |member: Grown, own: Option<&[u8]>| {
+                assert_eq!(crate::decode(own.unwrap()).as_ref(), Ok(&member));
+                read.push(member);
+            };
+            decode_each(&encode(&list), take).unwrap();
+            assert!(read == list);
         }
     }
 

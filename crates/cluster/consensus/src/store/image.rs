@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::{DecodeError, v1};
 
-use super::frame;
 use super::raft_snapshot::open_raft_snapshot;
+use super::{frame, mapped};
 use crate::recovery::Era;
 use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
 
@@ -27,6 +27,13 @@ pub enum JournalRecord {
     Truncate(u64),
     /// Drops the entries up to this one, because the Raft snapshot covers them.
     Purge(LogId),
+}
+
+impl JournalRecord {
+    /// About how much memory the record's command takes, if it has one.
+    pub fn rough_bytes(&self) -> usize {
+        if let Self::Entry(entry) = self { rough_bytes(entry) } else { 0 }
+    }
 }
 
 impl Stored for JournalRecord {
@@ -51,8 +58,21 @@ impl Image {
     ///
     /// It fails if an undamaged frame holds a record that this program doesn't know.
     pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> Result<(Self, bool), DecodeError> {
+        Self::load_from(journal, None, snapshot)
+    }
+
+    /// Like [`Self::load`], but the commands stay in the mapped `journal`.
+    pub fn load_mapped(journal: &Bytes, snapshot: Option<Bytes>) -> Result<(Self, bool), DecodeError> {
+        Self::load_from(journal, Some(journal), snapshot)
+    }
+
+    fn load_from(
+        journal: &[u8],
+        map: Option<&Bytes>,
+        snapshot: Option<Bytes>,
+    ) -> Result<(Self, bool), DecodeError> {
         let mut image = Image::default();
-        let mut is_intact = image.replay(journal)?;
+        let mut is_intact = image.replay(journal, map)?;
         if let Some(file) = snapshot {
             image.snapshot = open_raft_snapshot(file);
             is_intact &= image.snapshot.is_some();
@@ -71,10 +91,15 @@ impl Image {
 
     /// Applies the journal's records. Returns false if it ends in damage, and true if it ends cleanly or in a
     /// torn write.
-    fn replay(&mut self, mut journal: &[u8]) -> Result<bool, DecodeError> {
+    fn replay(&mut self, mut journal: &[u8], map: Option<&Bytes>) -> Result<bool, DecodeError> {
         let mut sequence = 0;
         while let Some((payload, rest)) = frame::open(sequence, journal) {
-            stored::decode::<Vec<JournalRecord>>(payload)?.into_iter().for_each(|record| self.apply(record));
+            stored::decode_each(payload, |mut record, encoded| {
+                if let Some((map, encoded)) = map.zip(encoded) {
+                    mapped::leave_in_file(&mut record, map.slice_ref(encoded));
+                }
+                self.apply(record);
+            })?;
             sequence += 1;
             journal = rest;
         }
@@ -98,15 +123,16 @@ impl Image {
         }
     }
 
-    /// The shortest list of records that rebuilds this image.
+    /// The shortest list of records that rebuilds this image. `Whole` comes last, so that a journal which has
+    /// lost any of the others doesn't count as whole.
     pub fn records(&self) -> Vec<JournalRecord> {
         let head = [
             self.vote.map(JournalRecord::Vote),
             Some(JournalRecord::Reserve(self.reserved)),
             self.purged.map(JournalRecord::Purge),
-            self.whole.then_some(JournalRecord::Whole),
         ];
-        head.into_iter().flatten().chain(self.entries.iter().cloned().map(JournalRecord::Entry)).collect()
+        let entries = self.entries.iter().cloned().map(JournalRecord::Entry);
+        head.into_iter().flatten().chain(entries).chain(self.whole.then_some(JournalRecord::Whole)).collect()
     }
 
     /// How many entries come before `index`.
@@ -161,5 +187,5 @@ impl Image {
 }
 
 fn rough_bytes(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.0.rough_bytes() } else { 0 }
+    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.rough_bytes() } else { 0 }
 }

@@ -1,6 +1,6 @@
 //! A voter's durable state: its vote, its log and its Raft snapshot.
 //!
-//! Everything is held in memory, and one task writes the changes to disk. There are two files, both made of
+//! Everything is held in memory, unless the journal is oversized (see `mapped`). One task writes the changes to disk. There are two files, both made of
 //! [`frame`]s. `log/snapshot` is the [`raft_snapshot`]. `log/journal` has one frame for each sync, which
 //! holds a stored list of [`JournalRecord`]s.
 //!
@@ -11,6 +11,7 @@ mod bootstrap;
 pub mod frame;
 mod held;
 mod image;
+mod mapped;
 pub mod marks;
 mod raft;
 pub mod raft_snapshot;
@@ -31,6 +32,7 @@ use tokio::time::{Instant, sleep};
 
 pub use bootstrap::BootstrapState;
 pub use image::{Image, JournalRecord};
+pub use mapped::MappedCommand;
 pub use raft_snapshot::open_raft_snapshot;
 
 use self::held::Held;
@@ -38,8 +40,13 @@ use crate::recovery::{Era, Tip};
 use crate::types::{Entry, RaftSnapshot};
 
 const JOURNAL: &str = "log/journal";
+const JOURNAL_DRAFT: &str = "log/journal.draft";
 const SNAPSHOT: &str = "log/snapshot";
 pub const DISK_RETRY: Duration = Duration::from_millis(500);
+/// About how much of the log one frame of a rewritten journal holds, so that it is never all encoded at once.
+const FRAME_BYTES: usize = 256 << 10;
+/// A journal is oversized if it takes more than the memory limit divided by this.
+const LIMIT_PER_JOURNAL_BYTE: u64 = 8;
 
 /// A handle to the store. Clones share it.
 #[derive(Clone)]
@@ -93,7 +100,8 @@ impl Store {
         let bootstrap = BootstrapState::open(env, bootstrap_disk.clone()).await?;
         let held = Arc::new(Mutex::new(Held::new(bootstrap_disk.clone())));
         let disk = env.disk.clone();
-        let image = env.blocking(move || load(&*disk)).await?;
+        let most_bytes = env.memory.limit_bytes() / LIMIT_PER_JOURNAL_BYTE;
+        let image = env.blocking(move || load(&*disk, most_bytes)).await?;
         let last_held = env.blocking(move || Held::read(&*bootstrap_disk)).await?;
         let forgotten = last_held.filter(|&tip| Some(tip) > image.last().map(Tip::from));
         let state = Mutex::new(State { image, forgotten, ..State::default() });
@@ -160,7 +168,8 @@ impl Store {
         let read = move || snapshot.map(|it| raft_snapshot::read_contents(&it.snapshot)).transpose();
         let compacted = self.0.env.blocking(read).await?.and_then(|it| it.cluster_state.cluster_id());
         let naming = Command::BeginReign(Reign(cluster.0));
-        let names = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if *it.0 == naming);
+        let names =
+            |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if *it.command() == naming);
         Ok(compacted == Some(cluster) || entries.iter().any(names))
     }
 
@@ -307,13 +316,25 @@ impl State {
 
 impl Journal {
     fn replace(disk: &dyn Disk, records: &[JournalRecord]) -> io::Result<Self> {
-        // Only the last frame of a file can be torn. The empty frame after the first ensures that damage to
-        // the first is never taken for a torn write.
-        let mut content = frame::seal(0, &encode(&records));
-        content.extend(frame::seal(1, &encode(&Vec::<JournalRecord>::new())));
-        disk.replace(JOURNAL, &content)?;
-        let bytes = content.len() as u64;
-        Ok(Self { file: disk.reopen(JOURNAL, bytes)?, frames: 2, bytes, spared_bytes: 0 })
+        let mut draft = disk.create(JOURNAL_DRAFT)?;
+        let (mut frames, mut bytes) = (0, 0);
+        let mut piece_bytes = 0;
+        let pieces = records.split_inclusive(|record| {
+            piece_bytes = if piece_bytes < FRAME_BYTES { piece_bytes } else { 0 } + record.rough_bytes();
+            piece_bytes >= FRAME_BYTES
+        });
+        // Only the last frame of a file can be torn. The empty frame at the end ensures that damage to the
+        // others is never taken for a torn write.
+        for records in pieces.chain([&[][..]]) {
+            let frame = frame::seal(frames, &encode(&records));
+            draft.append(&frame)?;
+            frames += 1;
+            bytes += frame.len() as u64;
+        }
+        draft.sync()?;
+        disk.rename(JOURNAL_DRAFT, JOURNAL)?;
+        disk.sync_folder("log")?;
+        Ok(Self { file: disk.reopen(JOURNAL, bytes)?, frames, bytes, spared_bytes: 0 })
     }
 
     fn append(mut self, records: &[JournalRecord]) -> io::Result<Self> {
@@ -327,10 +348,13 @@ impl Journal {
 }
 
 /// Reads both files. If they are damaged, it keeps copies of them, and replaces them with what could be read.
-fn load(disk: &dyn Disk) -> io::Result<Image> {
-    let journal = disk.read(JOURNAL)?;
+/// The commands of a journal of more than `most_bytes` stay in the file.
+fn load(disk: &dyn Disk, most_bytes: u64) -> io::Result<Image> {
     let snapshot = disk.read(SNAPSHOT)?;
-    let loaded = Image::load(journal.as_deref().unwrap_or_default(), snapshot);
+    let loaded = match mapped::map_if_larger(disk, JOURNAL, most_bytes)? {
+        Some(journal) => Image::load_mapped(&journal, snapshot),
+        None => Image::load(&disk.read(JOURNAL)?.unwrap_or_default(), snapshot),
+    };
     // An unknown record must not be treated as damage. Otherwise every voter that went back to this program
     // would cut its log off at that record.
     let (image, is_intact) =

@@ -11,7 +11,7 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use tokio::time::Instant;
 
 use super::{JournalRecord, Store};
-use crate::types::{Entry, LogId, NOBODY, Proposal, Types, Vote};
+use crate::types::{Entry, LogId, NOBODY, Types, Vote};
 
 /// About how many bytes of entries the leader sends in one call.
 const APPEND_BYTES: usize = 512 << 10;
@@ -35,8 +35,8 @@ impl RaftLogReader<Types> for Store {
         let mut bytes_before = 0;
         let fits = |entry: &Entry| {
             let has_room = bytes_before < APPEND_BYTES;
-            if let EntryPayload::Normal(Proposal(command)) = &entry.payload {
-                bytes_before += command.rough_bytes();
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                bytes_before += proposal.rough_bytes();
             }
             has_room
         };

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use openraft::storage::RaftLogStorage;
 use openraft::{BasicNode, EntryPayload, LogIdOptionExt, RaftLogReader};
-use tideline_model::NodeId;
+use tideline_model::{Digest, NodeId, ShardId};
 use tideline_runtime::{DiskFault, MemoryDisk};
+use tideline_state::{Command, Commit, IdBits, PartCopies};
 
 use super::*;
-use crate::types::{Entry, LogId, SnapshotMeta, Vote};
+use crate::types::{Entry, LogId, Proposal, SnapshotMeta, Vote};
 
 const ENTRIES: u64 = 100;
 
@@ -147,7 +148,7 @@ fn a_journal_of_a_later_version_is_refused_and_left_alone() {
     let disk = MemoryDisk::default();
     let unknown_record = frame::seal(0, &[1, 99]);
     disk.replace(JOURNAL, &unknown_record).unwrap();
-    assert!(load(&disk).is_err());
+    assert!(load(&disk, u64::MAX).is_err() && load(&disk, 0).is_err());
     assert_eq!(disk.read(JOURNAL).unwrap().unwrap(), unknown_record);
 }
 
@@ -168,6 +169,40 @@ async fn what_raft_saves_truncates_and_purges_survives_a_power_loss() {
     let entries = store.try_get_log_entries(..).await.unwrap();
     assert!(entries.iter().map(|entry| entry.log_id).eq((51..=60).map(log_id)));
     assert!(store.read(|image| image.whole));
+}
+
+#[test]
+fn a_journal_that_is_rewritten_in_pieces_is_whole_only_with_all_of_them() {
+    const COMMANDS: u64 = 20;
+    let command = |index: u64| {
+        let part = PartCopies {
+            shard: ShardId(0),
+            name: Digest::default(),
+            bytes: index,
+            changes: Digest::default(),
+            ids: IdBits::default(),
+            holders: Vec::new(),
+        };
+        Arc::new(Command::commit(Commit { parts: vec![part; 400], ..Commit::default() }))
+    };
+    let mut image = Image::default();
+    image.apply(JournalRecord::Whole);
+    for index in 0..COMMANDS {
+        let payload = EntryPayload::Normal(Proposal::Decoded(command(index)));
+        image.apply(JournalRecord::Entry(Entry { log_id: log_id(index), payload }));
+    }
+    let disk = MemoryDisk::default();
+    // The second round rewrites the journal from its own map.
+    for _ in 0..2 {
+        assert!(Journal::replace(&disk, &image.records()).unwrap().frames > 3);
+        image = load(&disk.after_power_loss(0), 0).unwrap();
+        let is_intact = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command() == command(entry.log_id.index));
+        assert!(image.whole && image.entries(..).into_iter().filter(is_intact).count() as u64 == COMMANDS);
+    }
+    let journal = disk.read(JOURNAL).unwrap().unwrap();
+    for cut in (0..journal.len()).step_by(10_000) {
+        assert!(matches!(verdict(&journal[..cut]), (false, _) | (true, COMMANDS)), "cut at {cut}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

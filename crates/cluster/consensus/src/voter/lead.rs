@@ -85,7 +85,7 @@ impl Voter {
         }
         let opening = self.opening(raft).map(Arc::new);
         let skipped = usize::from(opening.is_some());
-        let proposals = opening.into_iter().chain(commands).map(Proposal);
+        let proposals = opening.into_iter().chain(commands).map(Proposal::Decoded);
         let results = raft.client_write_many(proposals, WriteOption::default()).await;
         let results: Vec<_> = results.map_err(|_| LeaderError::Unsure)?.collect().await;
         let is_turned_away = |result: &_| matches!(result, Ok(Err(ClientWriteError::ForwardToLeader(_))));

@@ -1,0 +1,58 @@
+//! Leaves the commands of an oversized journal in its file.
+//!
+//! Earlier programs compacted the log only by its number of entries, so a start may find one that doesn't fit
+//! in memory. It is then mapped, and each command is decoded only when it is wanted, until the first snapshot
+//! replaces them all. That can't be left to the log's reader, since openraft reads all that it will apply at once.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use tideline_runtime::Disk;
+use tideline_state::Command;
+
+use super::JournalRecord;
+use crate::types::{Entry, Proposal};
+
+const READ_BYTES: usize = 256 << 10;
+
+/// A command that stays in the mapped journal.
+#[derive(Debug)]
+pub struct MappedCommand {
+    /// The [`JournalRecord`] of its entry.
+    record: Bytes,
+    checksum: u32,
+    /// About how much memory it takes once it is decoded.
+    pub rough_bytes: usize,
+}
+
+impl MappedCommand {
+    /// It panics if the file has been damaged since the start. The next start then finds the damage.
+    pub fn decode(&self) -> Arc<Command> {
+        let copy = self.record.to_vec();
+        assert!(crc32fast::hash(&copy) == self.checksum, "the log's journal was damaged while it was in use");
+        match tideline_codec::decode(&copy) {
+            Ok(JournalRecord::Entry(Entry { payload: EntryPayload::Normal(it), .. })) => it.command(),
+            _ => unreachable!("the same bytes have been decoded as a command before"),
+        }
+    }
+}
+
+/// Replaces the record's command, if it has one, by the `encoded` record in the map.
+pub(super) fn leave_in_file(record: &mut JournalRecord, encoded: Bytes) {
+    if let JournalRecord::Entry(Entry { payload: EntryPayload::Normal(proposal), .. }) = record {
+        let (checksum, rough_bytes) = (crc32fast::hash(&encoded), proposal.rough_bytes());
+        *proposal = Proposal::Mapped(Arc::new(MappedCommand { record: encoded, checksum, rough_bytes }));
+    }
+}
+
+/// Maps the file if it has more than `most_bytes`. All of it is read first, so that a bad sector gives an error
+/// and not a signal.
+pub(super) fn map_if_larger(disk: &dyn Disk, path: &str, most_bytes: u64) -> io::Result<Option<Bytes>> {
+    let Some(length) = disk.length(path).ok().filter(|&length| length > most_bytes) else { return Ok(None) };
+    for offset in (0..length).step_by(READ_BYTES) {
+        disk.read_at(path, offset, READ_BYTES)?;
+    }
+    disk.map(path).map(Some)
+}
