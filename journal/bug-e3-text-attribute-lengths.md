@@ -8,7 +8,7 @@
 From cluster version 4 on, files list only those too: such an index begins with `TLS2`. The memory that a write reserves now counts its attributes, and a merge
 joins columns key by key instead of listing every pair first.
 
-**Tests.** `text_attributes_take_no_room_for_documents_that_lack_them` and `the_attributes_of_documents_count_in_the_memory_to_index_them`.
+**Tests.** `text_attributes_take_no_room_for_documents_that_lack_them`, `files_have_sparse_lengths_only_once_every_node_can_read_them` and `the_attributes_of_documents_count_in_the_memory_to_index_them`.
 
 **Cost.** A new layout of postings. Before version 4 such a file still takes up to 1 KiB of disk for each document, which is not reserved. A `match` in a rare attribute finds a length by binary search.
 Writes with many attributes reserve more, and so are refused a little sooner.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_consensus::{Config, Log};
 use tideline_index::View;
-use tideline_model::{Change, Document, NodeId, Result, ShardId, Snapshot, Write};
+use tideline_model::{Change, Document, NodeId, Result, ShardId, Snapshot, VersionRange, Write};
 use tideline_replication::{ReplicaPhase, Replication, Settings};
 use tideline_runtime::{Env, MemoryDisk};
 use tideline_scheduler::Scheduler;
@@ -42,6 +42,8 @@ struct NetworkState {
     spoils_chunks: AtomicBool,
     /// How many calls each node has made to each service.
     calls: Mutex<BTreeMap<(u32, Service), u64>>,
+    /// For a sender and a receiver, how many more calls to `Service::Replication` arrive but lose their reply.
+    replies_to_lose: Mutex<BTreeMap<(u32, u32), u64>>,
 }
 
 struct TestNetwork {
@@ -90,6 +92,12 @@ impl Network for TestNetwork {
                 .fetch_add(if service == Service::Copy { reply.len() as u64 } else { 0 }, Relaxed);
             (!peer.is_dead.load(Relaxed)).then_some(reply.into())
         });
+        if service == Service::Replication
+            && let Some(left @ 1..) = self.network_state.replies_to_lose.lock().get_mut(&(self.me, to.0))
+        {
+            *left -= 1;
+            return Err(NoReply::Lost);
+        }
         timeout(limit, delivery).await.ok().and_then(|reply| reply.unwrap()).ok_or(NoReply::Lost)
     }
 
@@ -99,6 +107,7 @@ impl Network for TestNetwork {
 pub struct Cluster {
     network_state: Arc<NetworkState>,
     settings: Settings,
+    versions: VersionRange,
     starts: AtomicU64,
     /// For the nodes that start from now on.
     pub memory_limit_bytes: u64,
@@ -115,9 +124,14 @@ impl Cluster {
     }
 
     pub async fn with(settings: Settings, replicas: u32) -> Self {
+        Self::of_versions(VersionRange::SUPPORTED, settings, replicas).await
+    }
+
+    pub async fn of_versions(versions: VersionRange, settings: Settings, replicas: u32) -> Self {
         let cluster = Self {
             network_state: Arc::default(),
             settings,
+            versions,
             starts: 0.into(),
             memory_limit_bytes: u64::MAX,
             scheduler: None,
@@ -142,7 +156,11 @@ impl Cluster {
             network_state: self.network_state.clone(),
             is_dead: is_dead.clone(),
         });
-        let settings = tideline_consensus::Settings { concurrent_moves: 0, ..Default::default() };
+        let settings = tideline_consensus::Settings {
+            concurrent_moves: 0,
+            versions: self.versions,
+            ..Default::default()
+        };
         let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
         let seeds = [(NodeId(VOTER), String::new())].into();
         let bootstrap_disk = Arc::new(MemoryDisk::default());
@@ -192,6 +210,10 @@ impl Cluster {
 
     pub fn copied_bytes(&self) -> u64 {
         self.network_state.copied_bytes.load(Relaxed)
+    }
+
+    pub fn lose_replies(&self, from: u32, to: u32, count: u64) {
+        self.network_state.replies_to_lose.lock().insert((from, to), count);
     }
 
     pub fn calls(&self, from: u32, service: Service) -> u64 {

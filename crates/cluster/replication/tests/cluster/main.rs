@@ -7,5 +7,6 @@ mod groups;
 mod harness;
 mod memory;
 mod rejoining;
+mod storing;
 mod unexplained;
 mod writing;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{
-    AttributeKind, Change, Document, Edit, ErrorCode, Operation, Patch, Schema, Snapshot, Value, Write,
+    AttributeKind, Change, Digest, Document, Edit, ErrorCode, Operation, Patch, Schema, Snapshot, Value,
+    Write,
 };
-use tideline_replication::Settings;
-use tideline_state::{CollectionSpec, Command};
+use tideline_replication::{IdempotencyKey, Settings};
+use tideline_state::{CollectionSpec, Command, Origin};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, until};
@@ -90,24 +91,68 @@ async fn repeats_of_a_small_write_fill_only_the_cache_of_prepared_parts() {
     assert!(used_bytes(&cluster) < LIMIT_BYTES / 4, "{} bytes are in use", used_bytes(&cluster));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_patch_is_refused_if_its_copies_for_the_shards_do_not_fit() {
-    let cluster = cluster().await;
+fn wide_collection() -> CollectionSpec {
     let schema = Schema { attributes: [("note".into(), AttributeKind::Keyword)].into(), ..Schema::default() };
-    let spec = CollectionSpec { name: "wide".into(), shards: Some(40), schema, ..CollectionSpec::default() };
-    cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
+    CollectionSpec { name: "wide".into(), shards: Some(40), schema, ..CollectionSpec::default() }
+}
+
+/// Patches of `count` documents, which share one long edit.
+fn long_patches(count: u32) -> Write {
     let set = Operation::Set(Value::Keyword("x".repeat(256 << 10)));
     let edit = Arc::new(Edit::new([("note".to_owned(), set)].into()));
     let patch = |id: u32| Change::Patch(Patch::new(id.to_string().into(), edit.clone()));
-    let coordinator = cluster.node(SPARE);
-    coordinator.env.memory.set_limit(LIMIT_BYTES);
-    let write = |count| Write { changes: (0..count).map(patch).collect() };
-    let refusal = coordinator.replication.write("wide", write(400), None).await.unwrap_err();
-    assert_eq!(refusal.code, ErrorCode::MemoryFull);
-    coordinator.replication.write("wide", write(2), None).await.unwrap();
+    Write { changes: (0..count).map(patch).collect() }
 }
 
-/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+async fn a_patch_is_refused_if_its_copies_for_the_shards_do_not_fit() {
+    let cluster = cluster().await;
+    cluster.commit(Command::CreateCollection { spec: wide_collection(), seen: Snapshot(0) }).await;
+    let coordinator = cluster.node(SPARE);
+    coordinator.env.memory.set_limit(LIMIT_BYTES);
+    let refusal = coordinator.replication.write("wide", long_patches(400), None).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::MemoryFull);
+    coordinator.replication.write("wide", long_patches(2), None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_that_no_longer_fits_gets_its_first_answer_if_it_is_sent_again() {
+    let cluster = cluster().await;
+    cluster.commit(Command::CreateCollection { spec: wide_collection(), seen: Snapshot(0) }).await;
+    let coordinator = cluster.node(SPARE);
+    let send = |name| {
+        let key = IdempotencyKey::for_request(name, Digest::default());
+        coordinator.replication.write_if("wide", long_patches(8), Some(key), None)
+    };
+    let first = send("first").await.unwrap();
+    coordinator.env.memory.set_limit(LIMIT_BYTES);
+    assert_eq!(send("first").await, Ok(first));
+    assert_eq!(send("second").await.unwrap_err().code, ErrorCode::MemoryFull);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
+    let cluster = cluster().await;
+    let (number, write) = (Snapshot(2), long_patches(8));
+    let chain = Digest::default().then(number, write.digest());
+    let (signers, holds, lost) = Default::default();
+    let origin =
+        Origin { created: Snapshot(1), last_write: number, through: number, chain, signers, holds, lost };
+    let spec = wide_collection();
+    cluster.commit(Command::BeginRestore { spec, seen: Snapshot(0), origin, sealed_by: None }).await;
+    let coordinator = cluster.node(SPARE);
+    for (limit_bytes, outcome) in
+        [(LIMIT_BYTES, Err(ErrorCode::MemoryFull)), (u64::MAX, Ok(())), (LIMIT_BYTES, Ok(()))]
+    {
+        coordinator.env.memory.set_limit(limit_bytes);
+        let restored = coordinator.replication.restore("wide", vec![(number, write.clone())], chain).await;
+        assert_eq!(restored.map_err(|error| error.code), outcome);
+    }
+    assert_eq!(cluster.collection("wide").chain, chain);
+}
+
+/// A known issue: see the README. The node must also serve all that it had, as in
+/// `past_its_memory_a_node_refuses_only_new_documents`, so leaving a shard closed is no cure.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the node has loaded more than its limit")]
 async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
@@ -119,6 +164,7 @@ async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
     cluster.memory_limit_bytes = used_bytes(&cluster) / 2;
     cluster.start(1, cluster.kill(1));
     sleep(Duration::from_secs(20)).await;
+    cluster.check().await;
     let loaded_bytes = cluster.node(1).env.memory.used_bytes();
     assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
 }

@@ -1,0 +1,76 @@
+//! What replicas put on their disks, and when.
+
+use std::time::Duration;
+
+use tideline_model::{
+    AttributeKind, Change, Document, ErrorCode, Schema, Snapshot, Value, Version, VersionRange, Write,
+};
+use tideline_replication::Settings;
+use tideline_runtime::Disk;
+use tideline_state::{Backlog, CollectionSpec, Command};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, sample, until};
+
+fn segment_files(cluster: &Cluster, node: u32) -> Vec<String> {
+    let paths = cluster.node(node).disk.files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.ends_with(".segment")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_broken_connection_gets_no_write_refused() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(3);
+    cluster.lose_replies(SPARE, 2, 1);
+    cluster.write(1).await;
+    cluster.check().await;
+    cluster.lose_replies(SPARE, 2, u64::MAX);
+    assert_eq!(cluster.try_write(sample(1), None).await.unwrap_err().code, ErrorCode::ShardUnavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_have_sparse_lengths_only_once_every_node_can_read_them() {
+    for newest in [Version::V3, Version::V4] {
+        let versions = VersionRange { newest, ..VersionRange::SUPPORTED };
+        let settings = Settings { index: Default::default(), ..Settings::small() };
+        let cluster = Cluster::of_versions(versions, settings, 3).await;
+        let is_at_4 = || cluster.node(1).log.cluster_state().version() == Version::V4;
+        until("the version has risen if it can", || is_at_4() == (newest == Version::V4)).await;
+        let schema =
+            Schema { attributes: [("note".into(), AttributeKind::Text)].into(), ..Schema::default() };
+        let spec =
+            CollectionSpec { name: "rare".into(), shards: Some(1), schema, ..CollectionSpec::default() };
+        cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
+        let upsert = |id: u32| {
+            let attributes =
+                (id == 0).then(|| ("note".to_owned(), Value::Text("x".into()))).into_iter().collect();
+            Change::Upsert(Document { id: id.to_string().into(), attributes, ..Document::default() })
+        };
+        let write = Write { changes: (0..100).map(upsert).collect() };
+        cluster.node(SPARE).replication.write("rare", write, None).await.unwrap();
+        until("the write is saved", || !segment_files(&cluster, 1).is_empty()).await;
+        let file = cluster.node(1).disk.read(&segment_files(&cluster, 1)[0]).unwrap().unwrap();
+        assert_eq!(file.windows(4).any(|bytes| bytes == b"TLS2"), newest == Version::V4);
+    }
+}
+
+/// The writes take a little more memory than the usual size of a checkpoint, which is too little for one to be due.
+#[tokio::test(start_paused = true)]
+async fn a_replay_saves_sooner_if_memory_is_short() {
+    let checkpoint_after = Backlog { writes: 1000, bytes: 128 << 10 };
+    let checkpoint_age = Duration::from_secs(3600);
+    let settings =
+        Settings { checkpoint_after, checkpoint_age, index: Default::default(), ..Settings::small() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    for _ in 0..20 {
+        let changes = (0..250).map(|id| Change::Delete(id.to_string().into())).collect();
+        cluster.try_write(Write { changes }, None).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    for (limit_bytes, saves) in [(u64::MAX, false), (1, true)] {
+        cluster.memory_limit_bytes = limit_bytes;
+        cluster.start(1, cluster.kill(1));
+        cluster.check().await;
+        assert_eq!(!segment_files(&cluster, 1).is_empty(), saves);
+    }
+}
