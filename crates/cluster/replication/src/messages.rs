@@ -54,7 +54,7 @@ pub(crate) enum WantedIds {
 }
 
 /// All the parts of one write that belong on one node.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Store {
     pub schema: Arc<Schema>,
     /// The node must keep the parts until a commit with this expiry would be refused.

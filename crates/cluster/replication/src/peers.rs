@@ -11,15 +11,13 @@ use tideline_model::NodeId;
 use tideline_runtime::BULK_BYTES;
 use tideline_scheduler::charged;
 use tideline_transport::{Service, decode, encode};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use crate::messages::{Request, Supply};
 use crate::{ReplicaStatus, Replication};
 
 /// How long a peer is given before the next one is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
-/// A call to store parts that fails before its timeout is made once more, after this long.
-const STORE_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// Messages beyond this size are encoded and decoded off the async threads.
 const LARGE_BYTES: u64 = 1 << 20;
 
@@ -68,27 +66,12 @@ impl Replication {
     {
         let service = request.service();
         let limit = self.settings.timeout_for(bytes);
-        let is_store = matches!(request, Request::Store(_));
         let request = self.transcode(bytes, move || encode(&request)).await;
-        let call = |limit| {
-            let request = request.clone();
-            async move {
-                match service {
-                    Service::Replication if all_bytes < BULK_BYTES => {
-                        self.log.router().call(to, service, request, limit).await
-                    }
-                    _ => self.network.call(to, service, request, limit).await.ok(),
-                }
+        let reply = match service {
+            Service::Replication if all_bytes < BULK_BYTES => {
+                self.log.router().call(to, service, request, limit).await?
             }
-        };
-        let began = Instant::now();
-        let reply = match call(limit).await {
-            // The connection may have broken. Other requests can go to another peer, but a write may need this one.
-            None if is_store && began.elapsed() + STORE_AGAIN_AFTER < limit => {
-                sleep(STORE_AGAIN_AFTER).await;
-                call(limit.saturating_sub(began.elapsed())).await?
-            }
-            reply => reply?,
+            _ => self.network.call(to, service, request, limit).await.ok()?,
         };
         self.transcode(reply.len() as u64, move || decode(&reply)).await
     }

@@ -15,6 +15,7 @@ use tideline_state::{
     ClusterState, Command, Commit, IdempotencyHash, Incarnation, Outcome, PartCopies, Refusal,
 };
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::Replication;
 use crate::group::{Group, StoreCall, reply_to_each};
@@ -28,6 +29,8 @@ const MAX_ROUNDS: usize = 4;
 /// How often a write's preconditions are checked at most. They have to be checked again if another write came
 /// in between.
 const MAX_CHECKS: u64 = 16;
+/// A call to store parts that fails early is made once more, after this long.
+const STORE_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// Checks a write's preconditions against a cluster state that is no older than the request. If they must
 /// still hold at the commit, it returns what it looked at. It is repeated in any case if one of the write's
@@ -289,7 +292,7 @@ impl Replication {
     /// Makes one call to each node, for all the writes together. Each call has a task of its own, so that
     /// slower replicas still get their parts after the commit.
     pub(crate) fn send_stores(self: &Arc<Self>, calls: impl IntoIterator<Item = StoreCall>) {
-        let mut by_node = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
+        let mut by_node = BTreeMap::<NodeId, (Vec<Store>, Vec<_>)>::new();
         let mut all_bytes = 0;
         for StoreCall { node, store, reply } in calls {
             all_bytes += store.bytes();
@@ -298,7 +301,16 @@ impl Replication {
         for (node, (stores, replies)) in by_node {
             let this = self.clone();
             tokio::spawn(async move {
-                let stored = this.store_on(node, stores, all_bytes).await;
+                let began = Instant::now();
+                let mut stored = this.store_on(node, stores.clone(), all_bytes).await;
+                // An early failure may be only a broken connection, and a write may still need this node.
+                let has_no_reply = stored.as_ref().is_err_and(|it| it.code == ErrorCode::ShardUnavailable);
+                if has_no_reply && began.elapsed() < this.settings.call_timeout / 2 {
+                    tokio::time::sleep(STORE_AGAIN_AFTER).await;
+                    if replies.iter().any(|reply: &oneshot::Sender<_>| !reply.is_closed()) {
+                        stored = this.store_on(node, stores, all_bytes).await;
+                    }
+                }
                 reply_to_each(replies, stored);
             });
         }
