@@ -8,6 +8,6 @@ none of them was in the answer. An answer of more than that was served if severa
 **The fix.** If a node refuses, the coordinator asks for the listing in smaller pages, each of them proven. It applies
 the limit to the values of the answer. A rerun is exempt, so that older receipts still work.
 
-**The test.** `whether_a_sort_is_too_large_depends_on_its_answer_alone`.
+**The test.** `whether_a_sort_is_too_large_depends_on_its_answer_alone`, which also reruns a sort that is too large.
 
 **The cost.** A sort that is too large is scanned several times before it is refused.

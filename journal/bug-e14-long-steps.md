@@ -7,11 +7,19 @@ answer.
 for its values.
 
 **The fix.** Every test and lookup counts its effort by its size. A long value is matched by `wildcards::fits`, which
-reads it once and can pause after any character. The `Pacer` moved to `model` for that. A round of one node is still not
-hedged: with no thread stuck, the scheduler gives every search its turn.
+reads it once and can pause after any character. The `Pacer` moved to `model` for that.
 
 **The test.** `the_test_of_one_long_word_or_keyword_takes_many_steps`, `a_pattern_on_one_long_value_takes_many_steps`
 and `a_long_list_of_distinct_values_or_ids_takes_many_steps`. `a_test_in_steps_agrees_with_one_at_once` shows that no
 answer changes.
 
 **The cost.** Wildcards and `like` pause more often. That has not been timed.
+
+**A round of one node** had no median, so it was never hedged. After a third of its time, and at least a second, it now
+sends backup requests (`a_node_that_was_asked_alone_and_is_stuck_is_overtaken_by_another_replica`). Work that really
+takes so long is then done twice, as far as the retry budget allows.
+
+**Access filters.** Their `like` ran in one piece for statistics and for the checks of a write, and on an async thread
+for a single document. All of them now run in steps
+(`the_like_of_an_access_filter_stops_at_the_deadline_on_the_shards`,
+`the_like_of_an_access_filter_gives_way_to_other_tasks_while_it_tests_a_write`).

@@ -27,4 +27,10 @@ the limit, they stop at 60%. A link also kept buffers as large as its largest fr
 
 **Still open.** Such a frame takes about twice its size before it can be refused. With twelve searches whose values take
 41 MB each, nodes of 512 MiB reached between 415 and 589 for a moment. A cure needs the transport to ask for room at a
-frame's first piece, and to tell the sender of a refusal. It depends on timing, and no test shows it yet.
+frame's first piece, and to tell the sender of a refusal. Eighteen facets of one keyword of 23 MB reached 569 in the
+same way. Dropping such a frame unread would not help: it has taken its memory by then, and would be sent again.
+`a_frame_that_a_node_has_no_room_for_is_refused_before_it_arrives` is expected to fail.
+
+**A long `after`.** A sort value of 47 MB in `after` took a node of 512 MiB to 677, since it is spelled in hex and copied
+for each round. Those copies are now reserved (`the_copies_of_a_long_sort_value_in_after_are_reserved`).
+`the_window_of_a_fusion_is_reserved` covers fusion.

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
-use tideline_model::{Error, ErrorCode, Held, Result};
+use tideline_model::{Error, ErrorCode, Held, Result, Value};
 use tideline_runtime::Memory;
 
 /// What a string that is split into words takes for each of its bytes.
@@ -18,13 +18,23 @@ const VALUE_BYTES: usize = 96;
 /// An object is a node of a map in the request, and a clause in each copy of the filter.
 const OBJECT_BYTES: usize = 1024;
 
+#[derive(Default)]
+struct Weight {
+    /// The memory for what is parsed.
+    parsed: usize,
+    /// What the search then reserves at least, to send its values to the shards. A search for which that could
+    /// never be found must not be told to try again.
+    sent: usize,
+}
+
 /// Reserves the memory for all that is made of a body, or fails before any of it is taken.
 pub fn reserve_for_parsing(json: &[u8], memory: &Memory) -> Result<Held> {
-    let bytes = json.len() + weigh(json, Place::Outside);
-    if bytes as u64 > memory.most_for_searches() {
+    let Weight { parsed, sent } = weigh(json, Place::Outside);
+    let bytes = json.len() + parsed;
+    if (bytes + sent) as u64 > memory.most_for_searches() {
         let message = format!(
             "body: it would take about {} MiB of memory, which is more than this node has for searches",
-            bytes >> 20
+            (bytes + sent) >> 20
         );
         return Err(Error::new(ErrorCode::TooLarge, message));
     }
@@ -32,10 +42,10 @@ pub fn reserve_for_parsing(json: &[u8], memory: &Memory) -> Result<Held> {
 }
 
 /// Malformed JSON is weighed as far as it can be read, which is as far as it will be parsed.
-fn weigh(json: &[u8], place: Place) -> usize {
-    let mut bytes = 0;
-    _ = Scales { bytes: &mut bytes, place }.deserialize(&mut serde_json::Deserializer::from_slice(json));
-    bytes
+fn weigh(json: &[u8], place: Place) -> Weight {
+    let mut weight = Weight::default();
+    _ = Scales { weight: &mut weight, place }.deserialize(&mut serde_json::Deserializer::from_slice(json));
+    weight
 }
 
 /// Where a value stands in a body, which decides what is made of its strings.
@@ -52,13 +62,16 @@ enum Place {
 }
 
 struct Scales<'a> {
-    bytes: &'a mut usize,
+    weight: &'a mut Weight,
     place: Place,
 }
 
 impl Scales<'_> {
     fn add<E>(self, bytes: usize) -> Result<(), E> {
-        *self.bytes += VALUE_BYTES + bytes;
+        self.weight.parsed += VALUE_BYTES + bytes;
+        if self.place == Place::InClause {
+            self.weight.sent += size_of::<Value>();
+        }
         Ok(())
     }
 }
@@ -102,20 +115,24 @@ impl<'de> Visitor<'de> for Scales<'_> {
         let bytes = match self.place {
             Place::Outside | Place::InRequest => TEXT_FACTOR * text.len(),
             Place::InClause => STRING_COPIES * text.len(),
-            Place::Request => 2 * text.len() + weigh(text.as_bytes(), Place::InRequest),
+            Place::Request => {
+                let Weight { parsed, sent } = weigh(text.as_bytes(), Place::InRequest);
+                self.weight.sent += sent;
+                2 * text.len() + parsed
+            }
         };
         self.add(bytes)
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<(), A::Error> {
-        while list.next_element_seed(Scales { bytes: self.bytes, place: self.place })?.is_some() {}
+        while list.next_element_seed(Scales { weight: self.weight, place: self.place })?.is_some() {}
         self.add(0)
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
-        *self.bytes += OBJECT_BYTES;
+        self.weight.parsed += OBJECT_BYTES;
         while let Some(key) = map.next_key::<String>()? {
-            *self.bytes += VALUE_BYTES + STRING_COPIES * key.len();
+            self.weight.parsed += VALUE_BYTES + STRING_COPIES * key.len();
             let place = match key.as_str() {
                 _ if self.place == Place::InClause => Place::InClause,
                 "in" | "eq" | "range" | "like" | "after" => Place::InClause,
@@ -123,7 +140,7 @@ impl<'de> Visitor<'de> for Scales<'_> {
                 "request" => Place::Request,
                 _ => Place::Outside,
             };
-            map.next_value_seed(Scales { bytes: self.bytes, place })?;
+            map.next_value_seed(Scales { weight: self.weight, place })?;
         }
         Ok(())
     }
@@ -156,6 +173,14 @@ mod tests {
             assert_eq!(refusal(&search, 0).await, Some(ErrorCode::TooLarge));
             let rerun = json!({"receipt": {"request": search.to_string()}});
             assert_eq!(refusal(&rerun, 0).await, Some(ErrorCode::TooLarge));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_search_that_could_be_parsed_but_never_sent_to_its_shards_is_too_large() {
+        let search = json!({"filter": {"in": {"n": vec![0; 500_000]}}});
+        for body in [json!({"receipt": {"request": search.to_string()}}), search] {
+            assert_eq!(refusal(&body, 0).await, Some(ErrorCode::TooLarge));
         }
     }
 

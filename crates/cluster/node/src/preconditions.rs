@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_model::{
-    Change, DocId, Error, ErrorCode, Patch, Presence, Result, Snapshot, ValidatedAccessFilter, Version, Write,
+    Change, DocId, Error, ErrorCode, Pacer, Patch, Presence, Result, Snapshot, ValidatedAccessFilter,
+    Version, Write,
 };
 use tideline_replication::Checked;
 use tideline_state::ClusterState;
@@ -49,7 +50,7 @@ struct PassedCheck {
 impl<'a> Preconditions<'a> {
     /// Fails at once if the new version of a document is outside the access filter. `required` must hold
     /// either the ids of all the write's patches, or none.
-    pub fn new(
+    pub async fn new(
         node: &'a Node,
         collection: &'a str,
         write: &Write,
@@ -69,9 +70,10 @@ impl<'a> Preconditions<'a> {
         };
         let Some(access_filter) = &this.access_filter else { return Ok(this) };
         let tested = access_filter.attributes();
+        let pace = &mut pacer(node);
         for change in &write.changes {
             match change {
-                Change::Upsert(new) if !access_filter.allows(new) => {
+                Change::Upsert(new) if !access_filter.allows(new, pace).await? => {
                     return Err(outside("the new version of", &new.id));
                 }
                 Change::Patch(patch) if names_any(patch, &tested) => {
@@ -207,15 +209,20 @@ impl<'a> Preconditions<'a> {
             return Ok(());
         }
         let ids: Vec<DocId> = self.moving.keys().cloned().collect();
+        let pace = &mut pacer(self.node);
         for mut document in self.node.searcher.attributes(self.collection, &ids).await?.1 {
             tokio::task::coop::consume_budget().await;
             self.moving[&document.id].edit.apply(&mut document.attributes);
-            if !access_filter.allows(&document) {
+            if !access_filter.allows(&document, pace).await? {
                 return Err(outside("the patched version of", &document.id));
             }
         }
         Ok(())
     }
+}
+
+fn pacer(node: &Node) -> Pacer {
+    Pacer::within(&node.env.memory.room_for_searches())
 }
 
 fn names_any(patch: &Patch, attributes: &BTreeSet<String>) -> bool {

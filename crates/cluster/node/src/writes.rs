@@ -213,7 +213,7 @@ impl Node {
             }
             None => None,
         };
-        let preconditions = Preconditions::new(self, collection, &write, required, access_filter)?;
+        let preconditions = Preconditions::new(self, collection, &write, required, access_filter).await?;
         let preconditions = preconditions.unless_purged(&write, chosen_after);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         self.replication.write_if(collection, write, key, Some(&check)).await

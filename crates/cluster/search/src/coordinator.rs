@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use tideline_model::{
     AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, Held, NodeId, Query, RankKey, Ranking,
     Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery,
+    Value,
 };
 use tideline_protocol::{
     Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
@@ -25,6 +26,9 @@ const STATISTICS_TRIES: u32 = 4;
 
 /// Fusing up to this many hits takes a fraction of a millisecond, so it needs no turn of the scheduler.
 const QUICK_FUSION_HITS: usize = 2048;
+
+/// The sort value of `after` is held in hex: in the query, in the query of a page, and in its task.
+const AFTER_COPIES: usize = 6;
 
 pub(crate) struct Coordinator<'a> {
     pub searcher: &'a Searcher,
@@ -129,6 +133,8 @@ impl<'a> Coordinator<'a> {
         match &search.query {
             Query::Rrf(rrf) => self.fused(rrf, search).await,
             Query::Ranked(ranking) => {
+                let _after =
+                    self.room.hold(AFTER_COPIES * search.after_sort.as_ref().map_or(0, Value::bytes))?;
                 let query = shard_query(ranking.clone(), search.k, search);
                 let after = search.after.as_ref().map(|after| match search.query.sort() {
                     Some(sort) => sort.rank_key_of_hit(search.after_sort.as_ref(), &after.id),

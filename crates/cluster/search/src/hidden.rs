@@ -85,5 +85,6 @@ impl Coordinator<'_> {
 
 /// Does a shard's part of the check.
 pub(crate) async fn hides_any_of(env: &Env, view: View, earlier: Snapshot, filter: Filter) -> Result<bool> {
-    in_turns(env, async move { view.hides_any_of(earlier, &filter, &mut Pacer::default()).await }).await
+    let mut pace = Pacer::within(&env.memory.room_for_searches());
+    in_turns(env, async move { view.hides_any_of(earlier, &filter, &mut pace).await }).await
 }

@@ -31,6 +31,8 @@ use crate::trace::Trace;
 const INBOX_EVENTS: usize = 65_536;
 const EVENTS_A_STEP: usize = 256;
 const CHECK_LIMIT: Duration = Duration::from_secs(2);
+/// A node that was asked alone gets at least this long before a second replica is asked too.
+const LEAST_WAIT_FOR_LONE_NODE: Duration = Duration::from_secs(1);
 /// A reply is held this many times: as it came, and decoded. The first is soon dropped, which leaves
 /// room for what is made of the second.
 const REPLY_COPIES: usize = 2;
@@ -90,6 +92,7 @@ struct Running<'a, R: Round> {
     last_spent: Spent,
     /// `None` if this round sends no backup requests, or has already decided about them.
     backups: Option<Backups>,
+    has_backed_up_lone_node: bool,
     /// The memory of the requests that it has sent, each of which has a copy of the task.
     held: Held,
     /// Set once memory was lacking, which ends the round.
@@ -202,6 +205,7 @@ impl Rounds {
             began: Instant::now(),
             last_spent: Spent::default(),
             backups: Backups::for_round(strategy, trace.tolerates_slow_nodes),
+            has_backed_up_lone_node: false,
             held: room.held(),
             shortage: None,
         };
@@ -353,6 +357,21 @@ impl<R: Round> Running<'_, R> {
             self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive });
         }
         budget.spend(self.round.dispatch().failovers() - before);
+        // The wait for a stuck node looks like an overload, so only the budget limits this.
+        if budget.allows_a_hedge() && !self.has_backed_up_lone_node && self.is_lone_node_late() {
+            self.has_backed_up_lone_node = true;
+            budget.spend(self.round.dispatch().awaited().len() as u32);
+            self.round.dispatch().send_backups();
+        }
+    }
+
+    /// Whether a node that was asked alone has used a third of the time that there was. It may be stuck or the
+    /// work may be long, so it is not given up.
+    fn is_lone_node_late(&self) -> bool {
+        let waited = self.began.elapsed();
+        self.stragglers.awaits_lone_node()
+            && waited >= LEAST_WAIT_FOR_LONE_NODE
+            && self.context.time_left().is_some_and(|left| left <= 2 * waited)
     }
 
     fn flush(&mut self) {

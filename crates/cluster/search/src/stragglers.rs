@@ -72,6 +72,11 @@ impl<'a> Stragglers<'a> {
         self.first > 1 && self.median.is_none()
     }
 
+    /// Whether the round asked only one node, and that has yet to answer. No median says how long it should take.
+    pub fn awaits_lone_node(&self) -> bool {
+        self.first == 1 && self.ended == 0
+    }
+
     /// Whether only the last few nodes have yet to answer: at most one in `one_in`.
     pub fn awaits_few(&self, one_in: usize) -> bool {
         (1..=self.first / one_in).contains(&(self.first - self.ended))

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_index::View;
 use tideline_model::{
-    Error, ErrorCode, Filter, Held, RankKey, Result, Room, ShardQuery, ShardTerms, Statistics, TallyQuery,
-    TextQuery,
+    Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardQuery, ShardTerms, Statistics,
+    TallyQuery, TextQuery, run_steps,
 };
 use tideline_protocol::{
     AttemptId, Frame, NodeRequest, NodeScan, Order, Reply, RunningTask, ScoringBasis, ShardRequest, TICK,
@@ -35,6 +35,7 @@ use crate::accounting::{context_for, spent_by};
 use crate::relay::Origin;
 use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
+use crate::turns::in_turns;
 use crate::{Settings, fetch, hidden, past, report, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
@@ -178,13 +179,15 @@ impl Worker {
         view: &View,
         text: &TextQuery,
         filter: &Filter,
+        mut pace: Pacer,
     ) -> Result<(Statistics, Vec<bool>)> {
         let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
         let view = view.clone();
         let text = text.clone();
         let filter = filter.clone();
-        let count = move || Ok((view.statistics(&text)?, view.terms_within(&text, &filter)?));
-        if is_quick { charged(count) } else { self.env.compute(0, count).await }
+        let count =
+            async move { Ok((view.statistics(&text)?, view.terms_within(&text, &filter, &mut pace).await?)) };
+        if is_quick { charged(|| run_steps(count, &|| false)) } else { in_turns(&self.env, count).await }
     }
 }
 
@@ -300,18 +303,24 @@ impl LeafTask {
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
             Task::StatisticsWithin(text, filter) => {
-                encode(&worker.statistics_within(&view, text, filter).await?)
+                encode(&worker.statistics_within(&view, text, filter, Pacer::within(&self.room)).await?)
             }
             Task::Lifetimes => {
                 let ids = part.ids.clone();
                 let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
                 encode(&worker.env.compute(0, lifetimes).await)
             }
-            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
-            Task::Presence(filter) => {
+            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids)),
+            Task::Presence(None) => {
+                let ids = part.ids.clone();
+                encode(&worker.env.compute(0, move || view.presence(&ids)).await)
+            }
+            Task::Presence(Some(filter)) => {
                 let ids = part.ids.clone();
                 let filter = filter.clone();
-                encode(&worker.env.compute(0, move || view.presence(&ids, filter.as_ref())).await?)
+                let mut pace = Pacer::within(&self.room);
+                let look_up = async move { view.presence_within(&ids, &filter, &mut pace).await };
+                encode(&in_turns(&worker.env, look_up).await?)
             }
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await),
             Task::HidesAnyOf(earlier, filter) => {

@@ -8,8 +8,12 @@ use std::ops::RangeBounds;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Document, Error, ErrorCode, Filter, Like, Report, Result, Schema, Scope, Search, Subject, Value,
+    Digest, Document, Error, ErrorCode, Filter, Like, Pacer, Report, Result, Schema, Scope, Search, Subject,
+    Value,
 };
+
+/// The least effort of testing a document against one clause, in the units of [`Pacer::spend`].
+const CLAUSE_EFFORT: usize = 100;
 
 /// Each role may do everything that the ones before it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -210,34 +214,62 @@ impl ValidatedAccessFilter<'_> {
     }
 
     /// Whether the key may see or write this document. The document need not have been validated
-    /// yet.
-    pub fn allows(&self, document: &Document) -> bool {
-        self.passes(&self.filter, document)
+    /// yet. Its values may be long, so the test can pause.
+    pub async fn allows(&self, document: &Document, pace: &mut Pacer) -> Result<bool> {
+        self.passes(&self.filter, document, pace).await
     }
 
-    fn passes(&self, filter: &Filter, document: &Document) -> bool {
+    async fn passes(&self, filter: &Filter, document: &Document, pace: &mut Pacer) -> Result<bool> {
+        let bytes = |attribute| document.attributes.get(attribute).map_or(0, Value::bytes);
         let any = |attribute: &str, fits: &dyn Fn(&Value) -> bool| {
-            self.value(attribute, document).is_some_and(|value| value.members().iter().any(fits))
+            self.members(attribute, document).iter().any(fits)
         };
-        let any_fits = |attribute: &str, like: Like| {
-            any(attribute, &|value| matches!(value, Value::Keyword(word) if like.fits(word)))
-        };
-        match filter {
-            Filter::In { attribute, values } => any(attribute, &|value| values.contains(value)),
+        let (passes, effort) = match filter {
+            Filter::In { attribute, values } => {
+                (any(attribute, &|value| values.contains(value)), bytes(attribute) + values.len())
+            }
             Filter::Range { attribute, min, max } => {
-                any(attribute, &|value| (Value::Integer(*min)..=Value::Integer(*max)).contains(value))
+                let range = Value::Integer(*min)..=Value::Integer(*max);
+                (any(attribute, &|value| range.contains(value)), bytes(attribute))
             }
             Filter::Between { attribute, lower, upper } => {
-                any(attribute, &|value| (lower.as_ref(), upper.as_ref()).contains(value))
+                (any(attribute, &|value| (lower.as_ref(), upper.as_ref()).contains(value)), bytes(attribute))
             }
-            Filter::Exists(attribute) => any(attribute, &|_| true),
-            Filter::Like { attribute, pattern } => any_fits(attribute, Like::new(pattern)),
-            Filter::LikeAsWritten { attribute, pattern } => any_fits(attribute, Like::as_written(pattern)),
-            Filter::And(parts) => parts.iter().all(|part| self.passes(part, document)),
-            Filter::Or(parts) => parts.iter().any(|part| self.passes(part, document)),
-            Filter::Not(part) => !self.passes(part, document),
+            Filter::Exists(attribute) => (any(attribute, &|_| true), bytes(attribute)),
+            Filter::Like { attribute, pattern } => (
+                any_fits(self.members(attribute, document), Like::new(pattern), pace).await?,
+                bytes(attribute),
+            ),
+            Filter::LikeAsWritten { attribute, pattern } => (
+                any_fits(self.members(attribute, document), Like::as_written(pattern), pace).await?,
+                bytes(attribute),
+            ),
+            Filter::And(parts) => (!self.any_part_is(false, parts, document, pace).await?, 0),
+            Filter::Or(parts) => (self.any_part_is(true, parts, document, pace).await?, 0),
+            Filter::Not(part) => (!Box::pin(self.passes(part, document, pace)).await?, 0),
             Filter::Match(_) | Filter::Related(_) => unreachable!("an access filter tests attributes only"),
+        };
+        pace.spend(CLAUSE_EFFORT + effort).await;
+        Ok(passes)
+    }
+
+    async fn any_part_is(
+        &self,
+        wanted: bool,
+        parts: &[Filter],
+        document: &Document,
+        pace: &mut Pacer,
+    ) -> Result<bool> {
+        for part in parts {
+            if Box::pin(self.passes(part, document, pace)).await? == wanted {
+                return Ok(true);
+            }
         }
+        Ok(false)
+    }
+
+    fn members(&self, attribute: &str, document: &Document) -> Vec<Value> {
+        self.value(attribute, document).map(|value| value.members()).unwrap_or_default()
     }
 
     /// The attribute's value with its type. A value that doesn't fit the schema counts as missing,
@@ -248,6 +280,17 @@ impl ValidatedAccessFilter<'_> {
         }
         self.schema.validate_value(attribute, document.attributes.get(attribute)?.clone()).ok()?
     }
+}
+
+async fn any_fits(values: Vec<Value>, like: Like, pace: &mut Pacer) -> Result<bool> {
+    for value in values {
+        if let Value::Keyword(word) = value
+            && like.fits_in_steps(&word, pace).await?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 #[cfg(test)]

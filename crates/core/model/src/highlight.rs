@@ -66,6 +66,7 @@ pub async fn highlights_in_steps(text: &str, search: &Search, pace: &mut Pacer) 
 
 /// Some texts can't be cut anywhere, so even the tokens of a piece must be reserved.
 fn tokens_of(text: &str, piece: Range<usize>, held: &mut Held) -> Result<Vec<Token>> {
+    held.add(analyzer::memory_for_marks(&text[piece.clone()]))?;
     let mut tokens = Ok(Vec::new());
     analyzer::for_each_token(&text[piece.clone()], |token, bytes| {
         let Ok(found) = &mut tokens else { return };

@@ -1,8 +1,8 @@
 //! The patterns of the `like` filter, which match a whole keyword and ignore case.
 
-use crate::Pacer;
-use crate::analyzer::{fold_case, folded_characters};
+use crate::analyzer::{fold_case, folded_characters, memory_for_marks};
 use crate::wildcards::{self, MAX_EFFORT_AT_ONCE};
+use crate::{Pacer, Result};
 
 /// The effort of folding one byte that is not ASCII, in the units of [`Pacer::spend`].
 const FOLDING_EFFORT: usize = 50;
@@ -48,16 +48,17 @@ impl Like {
         LOOKALIKES.into_iter().fold(pattern.to_owned(), plain)
     }
 
-    /// Like [`Self::fits`], but it counts its effort, and can pause within a long keyword.
+    /// Like [`Self::fits`], but it counts its effort and memory, and can pause within a long keyword.
     #[inline]
-    pub async fn fits_in_steps(&self, keyword: &str, pace: &mut Pacer) -> bool {
+    pub async fn fits_in_steps(&self, keyword: &str, pace: &mut Pacer) -> Result<bool> {
         let folding = if keyword.is_ascii() { 0 } else { FOLDING_EFFORT * keyword.len() };
         let effort = wildcards::most_effort(self.folded.len(), keyword.len()) + folding;
         pace.spend(effort).await;
         if effort < MAX_EFFORT_AT_ONCE {
-            return self.fits(keyword);
+            return Ok(self.fits(keyword));
         }
-        wildcards::fits(&self.folded, folded_characters(keyword), stands_for, pace).await
+        let _marks = pace.room.hold(memory_for_marks(keyword))?;
+        Ok(wildcards::fits(&self.folded, folded_characters(keyword), stands_for, pace).await)
     }
 
     /// Whether the whole keyword matches. Each stretch between two `*` is matched at its first

@@ -33,9 +33,14 @@ impl Pacer {
         if must_pause {
             self.effort = 0;
         }
-        std::future::poll_fn(
-            move |_| if std::mem::take(&mut must_pause) { Poll::Pending } else { Poll::Ready(()) },
-        )
+        std::future::poll_fn(move |context| {
+            if !std::mem::take(&mut must_pause) {
+                return Poll::Ready(());
+            }
+            // An async task that awaits the work itself gives way to other tasks here, and then goes on.
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
     }
 }
 

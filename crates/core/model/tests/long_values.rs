@@ -34,7 +34,8 @@ fn the_test_of_one_long_word_or_keyword_takes_many_steps() {
     let wildcard = async move {
         Pattern::Wildcard(pattern()).token_test().matches_in_steps(&word(), &mut Pacer::default()).await
     };
-    let like = async move { Like::new(&pattern()).fits_in_steps(&word(), &mut Pacer::default()).await };
+    let like =
+        async move { Like::new(&pattern()).fits_in_steps(&word(), &mut Pacer::default()).await.unwrap() };
     let marked = async move {
         let filter = Some(Filter::Match(Match::parse(&pattern()).unwrap()));
         let search = Search { filter, ..Search::top(1, Ranking::Listing) };
@@ -80,7 +81,7 @@ proptest! {
             false => (format!("{pattern}#*x"), format!("{value}#{padding}")),
         };
         let (like, pace) = (Like::new(&pattern), &mut Pacer::default());
-        prop_assert_eq!(at_once(like.fits_in_steps(&value, pace)), like.fits(&value));
+        prop_assert_eq!(run_steps(like.fits_in_steps(&value, pace), &|| false), Ok(like.fits(&value)));
         let wildcard = Pattern::Wildcard(pattern);
         prop_assert_eq!(at_once(wildcard.token_test().matches_in_steps(&value, pace)), wildcard.matches(&value));
     }

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tideline_model::{Change, Document, Schema};
+use tideline_model::analyzer::memory_for_marks;
+use tideline_model::{Change, Document, Schema, Value};
 
 use crate::segment::Segment;
 use crate::segment::patched::logged_bytes;
@@ -50,7 +51,7 @@ pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
         COPIES_OF_CONTENT * it.total_bytes() + BYTES_PER_ATTRIBUTE * it.attributes.len() + code_bytes(it)
     };
     let change_bytes = |change: &Change| match change {
-        Change::Upsert(document) => document_bytes(document),
+        Change::Upsert(document) => document_bytes(document) + memory_for_its_marks(document),
         _ => COPIES_OF_AN_ID * change.id().as_str().len(),
     };
     let content_bytes =
@@ -58,6 +59,11 @@ pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
     let operations = changes.iter().filter_map(Change::patch).flat_map(|patch| patch.edit.operations());
     let patched_bytes: usize = operations.map(|(_, operation)| logged_bytes(operation)).sum();
     (content_bytes + patched_bytes + BYTES_PER_CHANGE * changes.len()) as u64
+}
+
+fn memory_for_its_marks(document: &Document) -> usize {
+    let in_value = |value: &Value| if let Value::Text(text) = value { memory_for_marks(text) } else { 0 };
+    document.attributes.values().map(in_value).fold(memory_for_marks(&document.text), usize::max)
 }
 
 /// The size of the patches' edits. One that consecutive patches share counts once.

@@ -178,7 +178,7 @@ async fn fitting<'a, T>(
     let mut held = pace.room.held();
     let mut fitting = Vec::new();
     for (item, keyword) in items {
-        if like.fits_in_steps(keyword, pace).await {
+        if like.fits_in_steps(keyword, pace).await? {
             held.add(PLACE_BYTES)?;
             fitting.push(item);
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, Digest, DocId, Document, Filter, HistoryPage, Presence, Result, Schema, Scope, Snapshot,
+    Change, Digest, DocId, Document, Filter, HistoryPage, Pacer, Presence, Result, Schema, Scope, Snapshot,
     Statistics, TextQuery, Write,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists};
@@ -259,13 +259,18 @@ impl View {
     }
 
     /// For each of the query's terms, whether a document that passes `filter` holds it.
-    pub fn terms_within(&self, query: &TextQuery, filter: &Filter) -> Result<Vec<bool>> {
+    pub async fn terms_within(
+        &self,
+        query: &TextQuery,
+        filter: &Filter,
+        pace: &mut Pacer,
+    ) -> Result<Vec<bool>> {
         let mut held = vec![false; query.terms.len()];
         for segment in self.segments()? {
             if !held.contains(&false) {
                 break;
             }
-            let passing = segment.passing(Some(filter), &|| false)?;
+            let passing = segment.passing_in_steps(Some(filter), pace).await?;
             if passing.is_empty() {
                 continue;
             }
@@ -330,20 +335,26 @@ impl View {
         }
     }
 
+    /// For each id, whether it has a document.
+    pub fn presence(&self, ids: &[DocId]) -> Vec<Presence> {
+        ids.iter().map(|id| if self.has(id) { Presence::Passes } else { Presence::Absent }).collect()
+    }
+
     /// For each id, whether it has a document, and if so whether that passes `filter`. This reads
     /// no text or vector.
-    pub fn presence(&self, ids: &[DocId], filter: Option<&Filter>) -> Result<Vec<Presence>> {
-        let Some(filter) = filter else {
-            let presence = |id| if self.has(id) { Presence::Passes } else { Presence::Absent };
-            return Ok(ids.iter().map(presence).collect());
-        };
+    pub async fn presence_within(
+        &self,
+        ids: &[DocId],
+        filter: &Filter,
+        pace: &mut Pacer,
+    ) -> Result<Vec<Presence>> {
         let mut presence = vec![Presence::Absent; ids.len()];
         for view in self.segments()? {
             let locate =
                 |id: &DocId| view.segment.versions_of(id.as_str()).find(|&it| view.visible.set.contains(it));
             let ordinals: Vec<Option<u32>> = ids.iter().map(locate).collect();
             let here: DocSet = ordinals.iter().flatten().copied().collect();
-            let passing = view.narrowed_to(here).passing(Some(filter), &|| false)?;
+            let passing = view.narrowed_to(here).passing_in_steps(Some(filter), pace).await?;
             for (presence, ordinal) in presence.iter_mut().zip(ordinals) {
                 if let Some(ordinal) = ordinal {
                     *presence = if passing.contains(ordinal) { Presence::Passes } else { Presence::Fails };

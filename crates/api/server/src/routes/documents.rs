@@ -8,7 +8,9 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
-use tideline_model::{DocId, Error, ErrorCode, Ranking, Result, Schema, Scope, Search, Snapshot, Value};
+use tideline_model::{
+    DocId, Error, ErrorCode, Pacer, Ranking, Result, Schema, Scope, Search, Snapshot, Value,
+};
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
 use tideline_scheduler::{Phase, inherit, timed};
@@ -176,8 +178,13 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
     let schema = app.node.log.cluster_state().collection(name)?.schema.clone();
     let access_filter = caller.grant().access_filter_in(&schema)?;
     let access_filter = access_filter.map(|access_filter| access_filter.validate(&schema)).transpose()?;
-    let document =
-        document.filter(|document| access_filter.is_none_or(|access_filter| access_filter.allows(document)));
+    let pace = &mut Pacer::within(&app.node.env.memory.room_for_searches());
+    let document = match (document, access_filter) {
+        (Some(document), Some(access_filter)) => {
+            access_filter.allows(&document, pace).await?.then_some(document)
+        }
+        (document, _) => document,
+    };
     if let (None, Some(asked), true) = (&document, asked, grant.is_confined()) {
         check_unpurged(app, name, &schema, grant.scopes.as_ref(), asked).await?;
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_model::{Error, ErrorCode, NodeId, ShardId};
+use tideline_model::{Error, ErrorCode, NodeId, Ranking, Search, ShardId};
 use tideline_protocol::{Frame, Order, Reply, ShardRequest};
 use tideline_state::ShardRef;
 use tideline_transport::Handler;
@@ -183,4 +183,24 @@ async fn batches_that_are_lost_late_or_repeated_change_no_answer() {
     });
     let profiles = cluster.check_many(40).await;
     assert!(batches.load(Relaxed) > 100 && profiles.iter().any(|profile| profile.failovers > 0));
+}
+
+/// The node that is asked first answers every probe, but never ends its work.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_asked_alone_and_is_stuck_is_overtaken_by_another_replica() {
+    let mut cluster = Cluster::with_shards(1, 3, 1, 3).await;
+    for search in [cluster.vector_search(), Search::top(10, Ranking::Listing)] {
+        let mut stuck = None;
+        cluster.tamper(move |mut packet| {
+            if let Frame::Reply(_, reply) = &mut packet.frame
+                && *stuck.get_or_insert(packet.from) == packet.from
+            {
+                *reply = Reply::Running([ShardId(0)].into());
+            }
+            packet.pass()
+        });
+        let began = Instant::now();
+        cluster.check(0, &search).await;
+        assert!(began.elapsed() > Duration::from_secs(5), "long work is not done twice for nothing");
+    }
 }

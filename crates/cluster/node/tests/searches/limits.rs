@@ -2,11 +2,13 @@
 //! collections of their real size.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tideline_model::{
-    AttributeKind, Change, Digest, DocId, Document, Edit, ErrorCode, Facet, Filter, Operation, PatchByFilter,
-    Ranking, Result, Schema, Search, ShardId, Snapshot, Sort, Value, Write,
+    AttributeKind, Change, Digest, DocId, Document, Edit, ErrorCode, Facet, Filter, NodeId, Operation,
+    PatchByFilter, Query, RankKey, Ranking, Result, Rrf, Schema, Search, ShardId, Snapshot, Sort, TextQuery,
+    Value, Write,
 };
 use tideline_node::{Node, WriteTarget};
 use tideline_protocol::{Frame, Order, Task};
@@ -17,11 +19,11 @@ use tokio::sync::Notify;
 
 use crate::cluster::Cluster;
 
-const MAIL: &str = "mail";
+pub const MAIL: &str = "mail";
 const MIB: usize = 1 << 20;
 
 /// A cluster with an empty collection. It has one replica, which is the cheapest.
-async fn cluster_with_mail() -> (Cluster, Arc<Node>) {
+pub async fn cluster_with_mail() -> (Cluster, Arc<Node>) {
     let cluster = Cluster::start(1, 3).await;
     let node = cluster.nodes[0].clone();
     let kinds = [("note".to_owned(), AttributeKind::Keyword), ("tags".to_owned(), AttributeKind::Keywords)];
@@ -176,7 +178,7 @@ async fn the_values_of_a_facet_may_take_exactly_the_most_bytes() {
 }
 
 /// Leaves the node only half of the 32 MiB that searches always have.
-fn fill(node: &Node) -> impl Sized + use<> {
+pub fn fill(node: &Node) -> impl Sized + use<> {
     node.env.memory.set_limit(256 << 20);
     (node.env.memory.charge(256 << 20), node.env.memory.room_for_searches().hold(16 * MIB).unwrap())
 }
@@ -223,6 +225,73 @@ async fn the_hits_that_a_coordinator_receives_are_reserved() {
     assert_eq!(search(10_000).await.unwrap().hits.len(), 10_000);
 }
 
+/// The coordinator holds no shard here either.
+#[tokio::test(start_paused = true)]
+async fn the_window_of_a_fusion_is_reserved() {
+    let cluster = Cluster::of(4, 1, 3).await;
+    let schema = Schema { dimensions: Some(1), ..Schema::default() };
+    let spec = CollectionSpec { name: MAIL.into(), schema, shards: Some(1), replicas: Some(1) };
+    cluster.nodes[0].create_collection(spec).await.unwrap();
+    let document =
+        |number| Document { text: "a".into(), vector: Some(vec![1.0]), ..empty(&format!("{number:0200}")) };
+    add(&cluster.nodes[0], (0..20_000).map(document)).await;
+    let holder = cluster.nodes[0].collection(MAIL).await.unwrap().shards[0].replicas[0].node;
+    let node = &cluster.nodes[holder.0 as usize % 4];
+    let _full = fill(node);
+    let search = async |window| {
+        let query = Query::Rrf(Rrf { text: TextQuery::new("a"), vector: vec![1.0], window, constant: 60 });
+        node.searcher
+            .search(MAIL, Search { query, ..Search::top(1, Ranking::Listing) }, Options::default())
+            .await
+    };
+    assert_eq!(search(20_000).await.unwrap_err().code, ErrorCode::Overloaded);
+    assert_eq!(search(5_000).await.unwrap().hits.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_copies_of_a_long_sort_value_in_after_are_reserved() {
+    let (cluster, node) = cluster_with_mail().await;
+    add(&node, [with_note("a", 16)]).await;
+    let search = async |bytes| {
+        let after = Some(RankKey { score: Default::default(), id: "a".into() });
+        let search = Search { after, after_sort: Some(Value::Keyword("A".repeat(bytes))), ..by_note(1) };
+        node.searcher
+            .search(MAIL, search, Options::default())
+            .await
+            .map(|it| it.hits.len())
+            .map_err(|it| it.code)
+    };
+    let _full = fill(&cluster.nodes[0]);
+    assert_eq!(search(MIB / 2).await, Ok(1));
+    assert_eq!(search(3 * MIB / 2).await, Err(ErrorCode::Overloaded));
+}
+
+/// The values of the `related` take 24 MiB, and the second node has room for 16.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a node took a frame that it had no room for")]
+async fn a_frame_that_a_node_has_no_room_for_is_refused_before_it_arrives() {
+    let (cluster, node) = cluster_with_mail().await;
+    let ids = (0..).map(|number| number.to_string());
+    let elsewhere = ids.filter(|id| DocId::from(id.as_str()).shard(3) == ShardId(0));
+    add(&node, elsewhere.take(96).map(|id| with_note(&id, MIB / 4))).await;
+    let holder = node.collection(MAIL).await.unwrap().shards[0].replicas[0].node;
+    let (coordinator, full) = (&cluster.nodes[holder.0 as usize - 1], NodeId(holder.0 % 3 + 1));
+    let _full = fill(&cluster.nodes[full.0 as usize - 1]);
+    let largest = Arc::new(AtomicUsize::new(0));
+    let seen = largest.clone();
+    cluster.tamper(move |packet| {
+        let is_for_full = packet.to == full;
+        let frames = packet.pass();
+        seen.fetch_max(if is_for_full { frames[0].1.len() } else { 0 }, Relaxed);
+        frames
+    });
+    let filter = Some(Filter::related("note", Filter::Exists("note".into())));
+    let search = Search { filter, ..Search::top(1, Ranking::Listing) };
+    let refusal = coordinator.searcher.search(MAIL, search, Options::default()).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Overloaded);
+    assert!(largest.load(Relaxed) <= 16 * MIB, "a node took a frame that it had no room for");
+}
+
 fn by_note(k: u32) -> Search {
     Search::top(k, Ranking::Sorted(Sort::By { attribute: "note".into(), descending: false }))
 }
@@ -235,12 +304,20 @@ async fn whether_a_sort_is_too_large_depends_on_its_answer_alone() {
         let all = (100..).map(move |number| format!("{first}{number}"));
         all.filter(move |id| DocId::from(id.as_str()).shard(3) == ShardId(shard))
     };
-    add(&node, ids('a', 0).take(200).map(|id| with_note(&id, 16))).await;
+    add(&node, ids('a', 0).take(20).map(|id| with_note(&id, 16))).await;
     for id in ids('b', 1).take(17) {
         add(&node, [with_note(&id, 8 * MIB)]).await;
     }
     let search = async |k| node.searcher.search(MAIL, by_note(k), Options::default()).await;
-    let hits = search(200).await.unwrap().hits;
-    assert!(hits.iter().map(|hit| hit.key.id.to_string()).eq(ids('a', 0).take(200)));
-    assert_eq!(search(217).await.unwrap_err().code, ErrorCode::TooLarge);
+    let hits = search(20).await.unwrap().hits;
+    assert!(hits.iter().map(|hit| hit.key.id.to_string()).eq(ids('a', 0).take(20)));
+    assert_eq!(search(37).await.unwrap_err().code, ErrorCode::TooLarge);
+
+    // An earlier program may have served it, so its receipt must rerun.
+    let rerun = Options { is_rerun: true, ..Options::default() };
+    let answer = node.searcher.search(MAIL, Search { count: true, ..by_note(37) }, rerun).await.unwrap();
+    let mut last = Vec::from_iter(ids('b', 1).take(17));
+    last.sort();
+    assert!(answer.hits.iter().map(|hit| hit.key.id.to_string()).eq(ids('a', 0).take(20).chain(last)));
+    assert_eq!(answer.count, Some(37));
 }

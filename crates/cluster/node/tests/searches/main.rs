@@ -6,6 +6,7 @@ mod cluster;
 mod draining;
 mod failover;
 mod limits;
+mod long_values;
 mod overload;
 mod patches;
 mod relays;

@@ -108,7 +108,7 @@ pub enum Task {
 }
 
 impl Task {
-    /// About how much memory the values in its filters take.
+    /// About how much memory the values in its filters and its `after` take.
     pub fn value_bytes(&self) -> usize {
         let filters = match self {
             Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => {
@@ -122,7 +122,13 @@ impl Task {
                 [None, None]
             }
         };
-        filters.into_iter().flatten().map(Filter::value_bytes).sum()
+        let after = match self {
+            Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => query.after.as_ref(),
+            _ => None,
+        };
+        // Unlike a list of values, it is not shared with the scan's copy of the query.
+        let after_bytes = after.map_or(0, |after| 2 * after.id.as_str().len());
+        after_bytes + filters.into_iter().flatten().map(Filter::value_bytes).sum::<usize>()
     }
 }
 

@@ -12,6 +12,11 @@ use std::ops::Range;
 use itertools::Either;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
+/// A run of combining marks counts once it fills a piece of this size.
+const MARKS_PIECE_BYTES: usize = 1024;
+/// What normalization takes for each byte of such a run. The worst that has been measured is 26.
+const MARKS_FACTOR: usize = 28;
+
 /// Calls `visit` with each token and the range of bytes in `text` that it came from.
 ///
 /// The ranges ascend. A range is repeated only when one character gives several tokens, as `½`
@@ -66,6 +71,15 @@ pub(crate) fn folded_characters(text: &str) -> impl Iterator<Item = char> {
         true => Either::Left(text.chars().map(|c| c.to_ascii_lowercase())),
         false => Either::Right(unicode::fold(text)),
     }
+}
+
+/// The memory that it takes to fold or analyze the long runs of combining marks in `text`. Normalization
+/// sorts each run, so it holds all of it, several times over. No real text has such a run.
+pub fn memory_for_marks(text: &str) -> usize {
+    let boundary = |piece: usize| text.floor_char_boundary(piece * MARKS_PIECE_BYTES);
+    let pieces = (0..text.len() / MARKS_PIECE_BYTES).map(|piece| &text[boundary(piece)..boundary(piece + 1)]);
+    let is_run = |piece: &&str| piece.chars().all(|c| !c.is_ascii() && unicode::continues_marks(c));
+    MARKS_FACTOR * MARKS_PIECE_BYTES * pieces.filter(is_run).count()
 }
 
 /// The first offset from `least` on at which `text` can be cut without changing its tokens.

@@ -160,6 +160,12 @@ pub fn ends_any_token(c: char) -> bool {
     matches!(class, Class::Separator | Class::Alone) && !is_attached && !ends_syllable
 }
 
+/// Whether `c` prolongs a run of combining marks, or is dropped from one.
+pub fn continues_marks(c: char) -> bool {
+    let CharacterInfo { class, is_attached, .. } = CharacterInfo::of(c);
+    is_attached || class == Class::Invisible
+}
+
 fn continues_cluster(cluster: &str, c: char) -> bool {
     let CharacterInfo { is_attached, ends_syllable, .. } = CharacterInfo::of(c);
     is_attached || ends_syllable && cluster.starts_with(|base: char| base.script() == Script::Hangul)
