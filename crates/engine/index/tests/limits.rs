@@ -140,6 +140,17 @@ fn the_attributes_of_documents_count_in_the_memory_to_index_them() {
     assert!(memory_to_prepare(&Schema::default(), &changes) > 50_000 * 64);
 }
 
+/// A node takes about ten times the size of such a text to index it.
+#[test]
+#[should_panic(expected = "its tokens are not counted")]
+fn the_tokens_of_a_huge_text_count_in_the_memory_to_index_it() {
+    let _turn = TURN.lock();
+    let text = "a ".repeat(2 << 20);
+    let least_bytes = 8 * text.len() as u64;
+    let changes = [Change::Upsert(Document { id: "a".into(), text, ..Document::default() })];
+    assert!(memory_to_prepare(&Schema::default(), &changes) > least_bytes, "its tokens are not counted");
+}
+
 #[test]
 fn deletes_that_remove_nothing_leave_their_ids_on_the_disk() {
     let _turn = TURN.lock();
