@@ -9,7 +9,7 @@ use tideline_signature::PublicKey;
 
 use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
-use crate::reigns::Reigns;
+use crate::moment::Reigns;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything

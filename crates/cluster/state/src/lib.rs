@@ -20,6 +20,7 @@ mod commit;
 mod credentials;
 mod idempotency;
 mod lineage;
+mod moment;
 mod node;
 mod placement;
 mod rebalance;
@@ -37,10 +38,10 @@ pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, T
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies};
 pub use credentials::{ApiKey, SignerRecord};
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
+pub use moment::{ClusterId, Moment, Reign};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
 pub use rebalance::{Health, SAFE_VOTERS, plan_moves, plan_voters};
-pub use reigns::{ClusterId, Moment, Reign};
 
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};
 pub use tickets::TicketTable;

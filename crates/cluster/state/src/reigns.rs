@@ -6,36 +6,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tideline_model::Snapshot;
 
 use crate::ClusterState;
+use crate::moment::{ClusterId, Moment, Reign, Reigns};
 
 /// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
 const REIGNS_KEPT: usize = 1024;
-
-/// Names the commands that one leader has appended in one term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Reign(pub u64);
-
-/// Names a cluster, by its first reign.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ClusterId(pub u64);
-
-/// A position in one particular history.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Moment {
-    pub position: Snapshot,
-    /// It is `None` before the first reign, which comes with version 4.
-    pub reign: Option<Reign>,
-}
-
-/// The latest reigns, each with the position at which it began.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Reigns {
-    cluster: ClusterId,
-    latest: VecDeque<(Snapshot, Reign)>,
-}
 
 impl ClusterState {
     /// It is `None` until the cluster has reached version 4.

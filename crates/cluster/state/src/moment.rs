@@ -1,0 +1,29 @@
+//! The names of a cluster, of a reign and of a moment in its history. `reigns.rs` has their rules.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::Snapshot;
+
+/// Names the commands that one leader has appended in one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Reign(pub u64);
+
+/// Names a cluster, by its first reign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+/// A position in one particular history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    pub position: Snapshot,
+    /// It is `None` before the first reign, which comes with version 4.
+    pub reign: Option<Reign>,
+}
+
+/// The latest reigns, each with the position at which it began.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Reigns {
+    pub cluster: ClusterId,
+    pub latest: VecDeque<(Snapshot, Reign)>,
+}
