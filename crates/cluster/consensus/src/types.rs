@@ -12,7 +12,6 @@ use tideline_model::NodeId;
 use tideline_state::{Command, Outcome};
 
 use crate::recovery::Tip;
-use crate::store::MappedCommand;
 
 /// Election timeouts are drawn from a seeded generator, so that a simulation can be replayed.
 pub type Runtime = DeterministicRng<TokioRuntime>;
@@ -36,7 +35,15 @@ pub const NOBODY: NodeId = NodeId(0);
 #[serde(from = "Arc<Command>", into = "Arc<Command>")]
 pub enum Proposal {
     Decoded(Arc<Command>),
-    Mapped(Arc<MappedCommand>),
+    Mapped(Arc<dyn MappedCommand>),
+}
+
+/// A command that stays in a file until it is wanted.
+pub trait MappedCommand: fmt::Debug + Send + Sync {
+    fn decode(&self) -> Arc<Command>;
+
+    /// About how much memory it takes once it is decoded.
+    fn rough_bytes(&self) -> usize;
 }
 
 impl Proposal {
@@ -50,7 +57,7 @@ impl Proposal {
     pub fn rough_bytes(&self) -> usize {
         match self {
             Self::Decoded(command) => command.rough_bytes(),
-            Self::Mapped(mapped) => mapped.rough_bytes,
+            Self::Mapped(mapped) => mapped.rough_bytes(),
         }
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::{DecodeError, v1};
 
+use super::frame;
 use super::raft_snapshot::open_raft_snapshot;
-use super::{frame, mapped};
 use crate::recovery::Era;
 use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
 
@@ -58,21 +58,17 @@ impl Image {
     ///
     /// It fails if an undamaged frame holds a record that this program doesn't know.
     pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> Result<(Self, bool), DecodeError> {
-        Self::load_from(journal, None, snapshot)
+        Self::load_with(journal, snapshot, |_, _| ())
     }
 
-    /// Like [`Self::load`], but the commands stay in the mapped `journal`.
-    pub fn load_mapped(journal: &Bytes, snapshot: Option<Bytes>) -> Result<(Self, bool), DecodeError> {
-        Self::load_from(journal, Some(journal), snapshot)
-    }
-
-    fn load_from(
+    /// Like [`Self::load`], but `adjust` may change each record, and gets the bytes that it was read from.
+    pub fn load_with(
         journal: &[u8],
-        map: Option<&Bytes>,
         snapshot: Option<Bytes>,
+        adjust: impl Fn(&mut JournalRecord, &[u8]),
     ) -> Result<(Self, bool), DecodeError> {
         let mut image = Image::default();
-        let mut is_intact = image.replay(journal, map)?;
+        let mut is_intact = image.replay(journal, adjust)?;
         if let Some(file) = snapshot {
             image.snapshot = open_raft_snapshot(file);
             is_intact &= image.snapshot.is_some();
@@ -91,13 +87,15 @@ impl Image {
 
     /// Applies the journal's records. Returns false if it ends in damage, and true if it ends cleanly or in a
     /// torn write.
-    fn replay(&mut self, mut journal: &[u8], map: Option<&Bytes>) -> Result<bool, DecodeError> {
+    fn replay(
+        &mut self,
+        mut journal: &[u8],
+        adjust: impl Fn(&mut JournalRecord, &[u8]),
+    ) -> Result<bool, DecodeError> {
         let mut sequence = 0;
         while let Some((payload, rest)) = frame::open(sequence, journal) {
             stored::decode_each(payload, |mut record, encoded| {
-                if let Some((map, encoded)) = map.zip(encoded) {
-                    mapped::leave_in_file(&mut record, map.slice_ref(encoded));
-                }
+                encoded.inspect(|encoded| adjust(&mut record, encoded));
                 self.apply(record);
             })?;
             sequence += 1;

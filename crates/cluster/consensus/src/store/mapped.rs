@@ -9,27 +9,27 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use openraft::EntryPayload;
+use tideline_codec::DecodeError;
 use tideline_runtime::Disk;
 use tideline_state::Command;
 
-use super::JournalRecord;
-use crate::types::{Entry, Proposal};
+use super::{Image, JournalRecord};
+use crate::types::{Entry, MappedCommand, Proposal};
 
 const READ_BYTES: usize = 256 << 10;
 
 /// A command that stays in the mapped journal.
 #[derive(Debug)]
-pub struct MappedCommand {
+struct InJournal {
     /// The [`JournalRecord`] of its entry.
     record: Bytes,
     checksum: u32,
-    /// About how much memory it takes once it is decoded.
-    pub rough_bytes: usize,
+    rough_bytes: usize,
 }
 
-impl MappedCommand {
+impl MappedCommand for InJournal {
     /// It panics if the file has been damaged since the start. The next start then finds the damage.
-    pub fn decode(&self) -> Arc<Command> {
+    fn decode(&self) -> Arc<Command> {
         let copy = self.record.to_vec();
         assert!(crc32fast::hash(&copy) == self.checksum, "the log's journal was damaged while it was in use");
         match tideline_codec::decode(&copy) {
@@ -37,13 +37,22 @@ impl MappedCommand {
             _ => unreachable!("the same bytes have been decoded as a command before"),
         }
     }
+
+    fn rough_bytes(&self) -> usize {
+        self.rough_bytes
+    }
+}
+
+/// Like [`Image::load`], but the commands stay in the mapped `journal`.
+pub(super) fn load(journal: &Bytes, snapshot: Option<Bytes>) -> Result<(Image, bool), DecodeError> {
+    Image::load_with(journal, snapshot, |record, encoded| leave_in_file(record, journal.slice_ref(encoded)))
 }
 
 /// Replaces the record's command, if it has one, by the `encoded` record in the map.
-pub(super) fn leave_in_file(record: &mut JournalRecord, encoded: Bytes) {
+fn leave_in_file(record: &mut JournalRecord, encoded: Bytes) {
     if let JournalRecord::Entry(Entry { payload: EntryPayload::Normal(proposal), .. }) = record {
         let (checksum, rough_bytes) = (crc32fast::hash(&encoded), proposal.rough_bytes());
-        *proposal = Proposal::Mapped(Arc::new(MappedCommand { record: encoded, checksum, rough_bytes }));
+        *proposal = Proposal::Mapped(Arc::new(InJournal { record: encoded, checksum, rough_bytes }));
     }
 }
 

@@ -32,7 +32,6 @@ use tokio::time::{Instant, sleep};
 
 pub use bootstrap::BootstrapState;
 pub use image::{Image, JournalRecord};
-pub use mapped::MappedCommand;
 pub use raft_snapshot::open_raft_snapshot;
 
 use self::held::Held;
@@ -352,7 +351,7 @@ impl Journal {
 fn load(disk: &dyn Disk, most_bytes: u64) -> io::Result<Image> {
     let snapshot = disk.read(SNAPSHOT)?;
     let loaded = match mapped::map_if_larger(disk, JOURNAL, most_bytes)? {
-        Some(journal) => Image::load_mapped(&journal, snapshot),
+        Some(journal) => mapped::load(&journal, snapshot),
         None => Image::load(&disk.read(JOURNAL)?.unwrap_or_default(), snapshot),
     };
     // An unknown record must not be treated as damage. Otherwise every voter that went back to this program
