@@ -7,7 +7,11 @@ reserve, so it waited until the disk grew or a collection was dropped. No node s
 **Fix.** A replica refuses documents and patches that would take the room for a copy of their collection's largest file
 on the node. Deletes and purges go on.
 
-**Test.** `writes_leave_the_room_that_an_erasure_needs`.
+A first version always kept half the reserve more, so a disk of 150 MB took no write at all. That margin, and the erasure's own,
+are now no larger than the files.
+
+**Tests.** `writes_leave_the_room_that_an_erasure_needs`,
+`a_disk_with_little_more_than_the_reserve_takes_and_erases_a_small_collection`.
 
 **Cost.** A disk takes up to about 2 GiB less, and each write measures its free space once more.
 

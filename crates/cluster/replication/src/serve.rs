@@ -113,8 +113,10 @@ impl Replication {
             largest_bytes = index.largest_file_bytes().max(largest_bytes);
             unsaved_bytes += index.unsaved_bytes();
         }
-        // An erasure leaves the reserve and a quarter free. The rest is for deletes, purges and the log.
-        let bytes = self.settings.reserve_bytes * 3 / 2 + largest_bytes + unsaved_bytes + bytes;
+        // An erasure leaves up to a quarter of the reserve more free. As much again is for deletes, purges and the log.
+        let (reserve_bytes, file_bytes) =
+            (self.settings.reserve_bytes, largest_bytes + unsaved_bytes + bytes);
+        let bytes = reserve_bytes + 2 * file_bytes.min(reserve_bytes / 4) + file_bytes;
         let disk = self.env.disk.clone();
         self.env.blocking(move || require_free_space(&*disk, bytes)).await
     }

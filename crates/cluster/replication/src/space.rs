@@ -17,6 +17,7 @@ pub(crate) struct SpaceReservations {
     /// The space that jobs leave free: the disk's reserve and a quarter more, so that small writes go on
     /// beside a job that only just fits.
     margin_bytes: u64,
+    reserve_bytes: u64,
     reserved: ByteAccount,
 }
 
@@ -26,6 +27,7 @@ impl SpaceReservations {
             disk: env.disk.clone(),
             memory: env.memory.clone(),
             margin_bytes: reserve_bytes + reserve_bytes / 4,
+            reserve_bytes,
             reserved: ByteAccount::default(),
         }
     }
@@ -34,6 +36,13 @@ impl SpaceReservations {
     pub fn reserve(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
         let memory = self.memory.reserve(needs.memory_bytes, Purpose::Maintenance)?;
         Ok([self.reserve_disk(needs.disk_bytes)?, memory])
+    }
+
+    /// Like [`Self::reserve`], but the margin beyond the reserve is no larger than the job. Otherwise a disk with
+    /// little more than the reserve could take a small collection, and never erase anything from it.
+    pub fn reserve_to_erase(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
+        let margin_bytes = self.margin_bytes.min(self.reserve_bytes + needs.disk_bytes);
+        Self { margin_bytes, ..self.clone() }.reserve(needs)
     }
 
     /// Reserves disk space, or fails with `disk_full`.

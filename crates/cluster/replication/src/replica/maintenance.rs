@@ -148,7 +148,7 @@ impl Replication {
     /// it succeeds.
     async fn erase(&self, replica: &Replica, index: Arc<Index>) {
         let space = self.space.clone();
-        let erase = move || index.erase_once_within(|needs| space.reserve(needs));
+        let erase = move || index.erase_once_within(|needs| space.reserve_to_erase(needs));
         match self.run_limited(&self.work_limits.merges, 0, erase).await {
             Ok(()) => self.progressed.notify_one(),
             Err(error) => self.recover_from(replica, "erase", error).await,

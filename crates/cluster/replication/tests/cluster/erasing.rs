@@ -53,6 +53,18 @@ async fn writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_
     purge_after_filling_the_disks("other").await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_disk_with_little_more_than_the_reserve_takes_and_erases_a_small_collection() {
+    let mut cluster = Cluster::with(Settings { reserve_bytes: 10_000_000, ..Settings::small() }, 3).await;
+    for disk in [1, 2, 3].map(|node| cluster.node(node).disk.clone()) {
+        disk.set_capacity(Some(disk.used_bytes() + 11_000_000));
+    }
+    cluster.try_write(upsert(0), None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    cluster.try_write(purge(0), None).await.unwrap();
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
 async fn purge_after_filling_the_disks(filled: &str) {
     let index = tideline_index::Settings::default();
     let mut cluster = Cluster::with(Settings { index, reserve_bytes: 100_000, ..Settings::small() }, 3).await;
