@@ -289,3 +289,22 @@ def test_nothing_is_answered_or_changed_without_its_lines(tmp_path):
         assert [line["stage"] for line in node.lines("write")] == ["begun", "ended"]
         assert node.ask(node.root, "DELETE /v1/keys/ada", x_request_id="repair")[0] == 200
         assert len(node.lines("repair")) == 2
+
+
+@needs_mounts
+def test_a_revoked_key_is_told_so_although_the_audit_log_is_full(tmp_path):
+    (tmp_path / "elsewhere").mkdir()
+    flags = ["--audit", tmp_path / "disk/data/audit"]
+    with (
+        Node(tmp_path, *flags, disk_mib=8, data=tmp_path / "elsewhere") as node,
+        socket.create_connection(("127.0.0.1", node.port), TIMEOUT_S) as searcher,
+    ):
+        head = f"POST {CASES}/search HTTP/1.1\r\nhost: 127.0.0.1\r\nauthorization: Bearer {node.key}\r\n"
+        searcher.sendall(f"{head}content-length: 2\r\nexpect: 100-continue\r\n\r\n".encode())
+        # The node asks for the body only once it has let the key in.
+        assert searcher.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        node.fill_disk(leaving=0)
+        node.fill_audit_log(node.key)
+        assert node.ask(node.root, "DELETE /v1/keys/ada")[0] == 200
+        searcher.sendall(b"{}")
+        assert searcher.recv(12) == b"HTTP/1.1 401"

@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use axum::RequestExt;
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
-use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tideline_api::USER_HEADER;
@@ -194,6 +194,10 @@ impl AuthenticatedRequest<'_> {
         else {
             return response;
         };
+        // The key has turned out to be revoked, so its holder is a stranger, who needs no line.
+        if response.status() == StatusCode::UNAUTHORIZED {
+            return response;
+        }
         // Room was kept for the line of a change, so the disk itself has failed.
         if may_have_changed {
             error.code = ErrorCode::OutcomeUnknown;
