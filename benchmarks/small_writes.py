@@ -34,7 +34,9 @@ class Connections:
 
     async def call(self, method, path, body=b""):
         reader, writer = self.free.pop() if self.free else await asyncio.open_connection(*self.address)
-        writer.write(f"{method} {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+        writer.write(
+            f"{method} {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+        )
         head = (await reader.readuntil(b"\r\n\r\n")).lower()
         reply = await reader.readexactly(int(head.split(b"content-length:")[1].split()[0]))
         self.free.append((reader, writer))

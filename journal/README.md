@@ -232,8 +232,13 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
 - [E: patches stay on the heap, and a restart ignores a lowered limit](bug-e-rows-stay-in-memory.md)
+- [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
 - [E: whether a sort was `too_large` depended on the layout](bug-e-sort-too-large.md)
 - [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
+- [E: one broken connection gets a write refused](bug-e-store-after-a-broken-connection.md)
+- [E: a huge text of very short words takes more memory than is reserved](bug-e-tokens-of-a-huge-text.md)
+- [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
+- [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)

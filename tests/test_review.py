@@ -218,7 +218,7 @@ def test_an_export_stops_at_a_document_that_was_marked_and_then_deleted(cluster,
     coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
     coded.write(delete=["c"])
     coded.write(delete=["e"])
-    assert "c has come under privileged=true" in cluster.refuse(
+    assert "c has come under --withhold privileged=true" in cluster.refuse(
         "export", coded.name, *flags, "-o", "late.jsonl"
     )
     assert not Path("late.jsonl").exists()

@@ -65,9 +65,12 @@ def nodes(tmp_path):
             text = re.sub(
                 r"peer_listen = .*", f'peer_listen = "127.0.0.1:{ports[2 + number]}"', config.read_text()
             )
-            for advertised, its_proxy in zip((7701, 7711), listeners, strict=True):
-                text = text.replace(f':{advertised}"', f':{its_proxy.getsockname()[1]}"')
             config.write_text(text)
+            for file in config.parent.glob("*.toml"):
+                for advertised, its_proxy in zip((7701, 7711), listeners, strict=True):
+                    file.write_text(
+                        file.read_text().replace(f':{advertised}"', f':{its_proxy.getsockname()[1]}"')
+                    )
             in_background(proxy, listener, ports[2 + number], is_slow)
             flags = ["--config", config, "--threads", "2", "--listen", f"127.0.0.1:{ports[number]}"]
             node = cleanup.enter_context(
