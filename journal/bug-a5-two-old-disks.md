@@ -17,6 +17,9 @@ remains](../docs/explanation/safety/voters.md#what-is-not-promised) needs the ma
 two `a_follower_that_…` in `rollbacks.rs`, four scopes of the model, and the scenario `lost-disks`. The model now needs a
 learner to show why an era is reserved, since a second recovery beside a doubtful voter hears from everyone.
 
+**Still open.** `voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away` is expected to fail. Those voters see
+exactly what they would after a power cut that one other node didn't survive, from which they must recover by themselves.
+
 **Cost.** Five voters with one dead need force if two restart together, as after a power cut. A start without a running
-majority waits up to a second for nodes that are silent. Each sync of the log has one more small write, and each term that
+majority waits up to a second for nodes that are silent. Each sync of the log has one more small write and sync, and each term that
 commits anything one more entry.

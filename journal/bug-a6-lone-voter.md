@@ -6,15 +6,19 @@ cluster, and the others joined it and deleted their replicas.
 **Cause.** A replaced lone seed looked like a first start, and the others took any log for theirs.
 
 **Fix.** `peers.toml` names the other nodes, and a lone seed founds only once they have all said that they know of no
-cluster. It is a file of its own because the earlier program refuses unknown keys in `node.toml`. Without it the seed does
-found, but the others ignore the new cluster and stop it within seconds of reaching it. An old disk is noticed by
+cluster. It is a file of its own because the earlier program refuses unknown keys in `node.toml`. Without it, as in every
+cluster of that program, the seed listens for two seconds, and waits if a node takes it for a voter. That also saves a seed that goes back
+whole to before the cluster grew, which used to serve its old state and then abort. If no node calls, the seed does
+found, but the others ignore the new cluster and stop it within seconds of reaching it, even after it has restarted. An old disk is noticed by
 `marks/held`. No command yet gets the documents out of the replicas when no log is left.
 
 **Tests.** `a_replaced_lone_seed_founds_no_second_cluster`, `a_lone_seed_waits_for_its_peers_before_it_founds`,
-`a_seed_and_a_new_node_are_told_of_the_nodes_that_are_no_seeds`.
+`a_seed_and_a_new_node_are_told_of_the_nodes_that_are_no_seeds`, `a_seed_that_has_forgotten_that_its_cluster_grew_rejoins_it`,
+`a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_one_calls`, `a_second_cluster_is_stopped_even_if_its_lone_seed_has_restarted`.
 
-**Cost.** A new cluster of two is founded only when both nodes run.
+**Cost.** A new cluster of two is founded only when both nodes run. The only node of a cluster starts two seconds later.
 
-**Still open.** A cluster that an earlier program grew has no `peers.toml`. Its replaced seed has exactly the files of a first start, so it
-founds and is ready until it is reached (`a_replaced_lone_seed_that_knows_no_peers_serves_nothing_before_it_meets_them`, expected to
-fail). On real processes it then aborted with "this cluster state has forked from the log". The runbook's upgrade now has the file written by hand.
+**Still open.** A replaced seed that has no `peers.toml` and that no node reaches has the same files and hears the same silence as at its first
+start, so it founds and is ready until it is reached. Only a founding by hand could tell the two apart. These are expected to fail:
+`a_replaced_lone_seed_that_knows_no_peers_serves_nothing_before_it_meets_them`, `a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_all_are_away`.
+The runbook's upgrade has the file written by hand.

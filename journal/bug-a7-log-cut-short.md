@@ -6,10 +6,11 @@ hold.
 **Cause.** A short or zeroed tail looks the same whether it was one unsynced frame or many synced ones.
 
 **Fix.** The file `held` says where the log ended after its last sync. A lone voter whose log ends earlier answers
-`corrupt_data`, changes nothing, and goes on only if it is forced. `held` is not synced, so after a power loss it may be
-half a minute behind. `seen` then bounds the gap to the last second.
+`corrupt_data`, changes nothing, and goes on only if it is forced. At first `held` was not synced, so a power loss
+could hide the loss of the last second. Now it is.
 
-**Tests.** `a_lone_voter_whose_log_has_lost_its_end_says_so_until_it_is_forced`.
+**Tests.** `a_lone_voter_whose_log_has_lost_its_end_says_so_until_it_is_forced`,
+`a_power_loss_does_not_hide_that_a_log_has_lost_its_last_commit`.
 
-**Cost.** One more small write for each sync of the log. A copy of a running node's folder may need force, if `held` was
+**Cost.** One more small write and sync after each sync of the log. A copy of a running node's folder may need force, if `held` was
 copied after the journal.

@@ -184,6 +184,7 @@ impl Log {
     /// Answers a call to `Service::Log`.
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
         let request = decode(&request)?;
+        self.voter.get().inspect(|voter| voter.note_caller(from, &request));
         let reply = async {
             match request {
                 LogRequest::Follow(follow) => {
@@ -305,13 +306,16 @@ impl Log {
             }
             sleep(store::DISK_RETRY).await;
         };
-        if let Some(reason) = self.context.tail.witness.misplaced.get() {
-            return tracing::error!("waiting for {reason}");
+        if !voter.is_misplaced() {
+            let tasks = [
+                tokio::spawn(follow::keep_following(self.context.clone())),
+                tokio::spawn(voter.clone().keep_introducing()),
+                tokio::spawn(voter.clone().keep_marking()),
+                tokio::spawn(voter.clone().keep_objecting()),
+            ];
+            self.voter.get_or_init(|| voter).clone().run().await;
+            tasks.iter().for_each(|task| task.abort());
         }
-        tokio::spawn(follow::keep_following(self.context.clone()));
-        tokio::spawn(voter.clone().keep_introducing());
-        tokio::spawn(voter.clone().keep_marking());
-        tokio::spawn(voter.clone().keep_objecting());
-        self.voter.get_or_init(|| voter).clone().run().await
+        tracing::error!("waiting for {}", self.context.impasse().unwrap_or_default());
     }
 }

@@ -7,6 +7,7 @@
 //! over mutual TLS, and [`LocalNetwork`] inside one process. The simulation puts a network of its own in
 //! their place, which loses, delays and repeats messages.
 
+mod clock;
 mod handshake;
 mod inbound;
 mod links;

@@ -84,10 +84,17 @@ impl TlsNetwork {
         Some(client)
     }
 
-    fn connect(&self, to: NodeId, address: &str) -> Result<PeerClient<Channel>, tonic::transport::Error> {
+    fn connect(
+        &self,
+        to: NodeId,
+        address: &str,
+    ) -> Result<PeerClient<Channel>, Box<dyn Error + Send + Sync>> {
         let _runtime = self.runtime.enter();
         let channel = Endpoint::from_shared(format!("https://{address}"))?
-            .tls_config(self.credentials.as_client_of(to).timeout(CONNECT_TIMEOUT))?
+            .tls_config_with_verifier(
+                self.credentials.as_client_of(to).timeout(CONNECT_TIMEOUT),
+                self.credentials.verifier()?,
+            )?
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_AFTER)
             .keep_alive_timeout(PING_TIMEOUT)

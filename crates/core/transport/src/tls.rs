@@ -14,13 +14,17 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{NamedGroup, RootCertStore, ServerConfig};
-use rustls_pki_types::pem::PemObject;
+use rustls_pki_types::pem::{self, PemObject};
 use rustls_pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tideline_model::NodeId;
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+use tonic::transport::{ClientTlsConfig, Identity};
+
+use crate::clock::{Clock, Verifier};
 
 /// The certificate authority of one cluster, in PEM. Only whoever adds nodes needs its key.
 #[derive(Clone)]
@@ -81,15 +85,12 @@ impl Authority {
 
 impl Credentials {
     pub(crate) fn as_server(&self) -> Result<ServerConfig, Box<dyn Error + Send + Sync>> {
-        let certificates =
-            |pem: &str| CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>();
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(certificates(&self.authority)?);
         let provider = Arc::new(cryptography());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(self.roots()?, provider.clone()).build()?;
         // The parser's error is dropped, because it may quote a line of the private key.
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).map_err(|_| "no private key in PEM")?;
-        let mut config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_details(provider, Arc::new(Clock))
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier)
             .with_single_cert(certificates(&self.certificate)?, key)?;
@@ -98,8 +99,19 @@ impl Credentials {
     }
 
     pub(crate) fn as_client_of(&self, node: NodeId) -> ClientTlsConfig {
-        let authority = Certificate::from_pem(&self.authority);
-        ClientTlsConfig::new().identity(self.identity()).ca_certificate(authority).domain_name(name_of(node))
+        ClientTlsConfig::new().identity(self.identity()).domain_name(name_of(node))
+    }
+
+    /// Checks the certificates of the nodes that this one calls.
+    pub(crate) fn verifier(&self) -> Result<Arc<dyn ServerCertVerifier>, Box<dyn Error + Send + Sync>> {
+        let ordinary = WebPkiServerVerifier::builder_with_provider(self.roots()?, cryptography().into());
+        Ok(Arc::new(Verifier(ordinary.build()?)))
+    }
+
+    fn roots(&self) -> Result<Arc<RootCertStore>, pem::Error> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(certificates(&self.authority)?);
+        Ok(roots.into())
     }
 
     fn identity(&self) -> Identity {
@@ -115,6 +127,10 @@ pub fn cryptography() -> CryptoProvider {
     // P-384 has to be removed altogether, because a server would choose it wherever it stood in the list.
     provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     provider
+}
+
+fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
+    CertificateDer::pem_slice_iter(pem.as_bytes()).collect()
 }
 
 fn new_key() -> Result<KeyPair, rcgen::Error> {
@@ -169,6 +185,23 @@ mod tests {
         let leaf = webpki::EndEntityCert::try_from(&leaf).unwrap();
         let usage = webpki::KeyUsage::server_auth();
         leaf.verify_for_usage(algorithms, &anchors, &[], time, usage, None, None).unwrap();
+    }
+
+    #[test]
+    fn a_certificate_that_begins_in_1975_is_accepted_in_1970_but_only_for_its_node_and_authority() {
+        let [own, other] = [(); 2].map(|()| Authority::generate().unwrap());
+        let issuer =
+            Issuer::from_ca_cert_pem(&own.certificate, KeyPair::from_pem(&own.key).unwrap()).unwrap();
+        let params = CertificateParams::new([name_of(NodeId(1))]).unwrap();
+        assert_eq!(params.not_before, date_time_ymd(1975, 1, 1));
+        let leaf = params.signed_by(&new_key().unwrap(), &issuer).unwrap();
+        let time = rustls_pki_types::UnixTime::since_unix_epoch(std::time::Duration::ZERO);
+        let accepts = |authority: &Authority, node| {
+            let verifier = authority.issue(NodeId(9)).unwrap().verifier().unwrap();
+            let name = name_of(NodeId(node)).try_into().unwrap();
+            verifier.verify_server_cert(leaf.der(), &[], &name, &[], time).is_ok()
+        };
+        assert_eq!([accepts(&own, 1), accepts(&own, 2), accepts(&other, 1)], [true, false, false]);
     }
 
     #[test]

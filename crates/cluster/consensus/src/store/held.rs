@@ -4,8 +4,8 @@
 //! that sync. So a log that ends earlier has lost entries, which neither an old disk nor a journal that was
 //! cut short could tell by itself.
 //!
-//! The frames are not synced, which would double the cost of a commit. A power loss may thus leave the file
-//! behind the journal, but never ahead of it.
+//! Each frame is synced, since a power loss is just when a disk is likely to lose the end of the journal. The
+//! two syncs can't overlap: a file that got ahead of the journal would report a loss where there was none.
 
 use std::io;
 use std::sync::Arc;
@@ -48,6 +48,7 @@ impl Held {
             Some(open) if open.2 == tip => open,
             Some((mut file, frames, _)) if frames < MAX_FRAMES => {
                 file.append(&frame::seal(frames, &encode(&tip)))?;
+                file.sync()?;
                 (file, frames + 1, tip)
             }
             _ => {

@@ -173,17 +173,20 @@ impl Store {
     }
 
     /// Empties the log, and keeps copies of its files as `log/*.abandoned`. Raft must not be running.
+    ///
+    /// The store goes on counting as an old one, and not as lost. Otherwise two voters that set their logs aside
+    /// would stop the recovery of the third, which has everything.
     pub async fn abandon(&self) {
         let _guard = self.0.saving_snapshot.lock().await;
         self.persist(|disk| copy_aside(disk, "abandoned")).await;
         {
             let mut state = self.0.state.lock();
-            let Image { vote, reserved, .. } = state.image;
+            let Image { vote, reserved, whole, .. } = state.image;
             state.image = Image::default();
-            (state.image.vote, state.image.reserved) = (vote, reserved);
+            (state.image.vote, state.image.reserved, state.image.whole) = (vote, reserved, whole);
             state.is_replaced = true;
         }
-        // The journal goes first, for the same reason as after damage.
+        // The journal goes first, since one that outlived its snapshot would look damaged.
         self.flush().await;
         self.persist(|disk| disk.remove(SNAPSHOT).and_then(|()| disk.sync_folder("log"))).await;
     }

@@ -16,7 +16,7 @@ use super::Voter;
 use crate::context::Context;
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::LogRequest;
-use crate::recovery::Tip;
+use crate::recovery::{Tip, VoterReport};
 use crate::store::marks::{self, IDENTITY, Identity, MARK, Mark, Objection};
 use crate::types::members;
 
@@ -27,6 +27,7 @@ const FIRST_MARK_INTERVAL: Duration = Duration::from_millis(20);
 const OBJECTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How many nodes a mark names besides the voters. A recovery asks each of them what it has seen.
 const MARKED_BYSTANDERS: usize = 16;
+const CURE: &str = "Stop the node, and put its own folder or an empty one in that place";
 
 impl Voter {
     /// Reads the node's mark and the identity of its data folder, and gives them to the witness.
@@ -49,6 +50,7 @@ impl Voter {
         let mut mark = mark.unwrap_or_default();
         self.state.lock().is_unnamed = is_unnamed;
         mark.identity.cluster = marked.or(data.cluster);
+        self.state.lock().is_unchecked = mark.identity.cluster.is_none() && tip > Some(Tip::FIRST);
         self.context.learn_members(&self.store.read(|image| image.membership()));
         self.context.learn_members(&mark.membership);
         for (&node, address) in mark.addresses.iter().filter(|(node, _)| !config.seeds.contains_key(node)) {
@@ -59,14 +61,38 @@ impl Voter {
         Ok(())
     }
 
+    /// Does for a node without a name what [`Self::read_marks`] does for one whose mark has it. `named` are the
+    /// reports of the other nodes of `cluster`.
+    pub(super) async fn check_log_against(&self, cluster: ClusterId, named: &[VoterReport]) {
+        // Only a node that has seen the named cluster commit is sure to have got as far as the name.
+        let has_seen_name = named.iter().any(|report| report.witnessed.is_some_and(|tip| tip.term > 0));
+        if !has_seen_name || !self.state.lock().is_unchecked {
+            return;
+        }
+        let is_unnamed = !self.store.is_of(cluster).await.unwrap_or(false);
+        let furthest = named.iter().filter_map(|report| report.tip.max(report.witnessed)).max();
+        if is_unnamed && self.store.read(|image| image.last()).map(Tip::from) >= furthest {
+            let reason = format!(
+                "its own disk: the log is of another cluster than the other nodes. {CURE}, and the same for its marks"
+            );
+            _ = self.context.tail.witness.misplaced.set(reason);
+        }
+        let mut state = self.state.lock();
+        (state.is_unnamed, state.is_unchecked) = (is_unnamed, false);
+    }
+
+    pub fn is_misplaced(&self) -> bool {
+        self.context.tail.witness.misplaced.get().is_some()
+    }
+
     /// Writes the mark whenever it has changed, but at most once in each interval.
     pub async fn keep_marking(self: Arc<Self>) {
         let witness = &self.context.tail.witness;
         let mut objections = witness.objection.subscribe();
         let mut announcements = self.context.liveness.announcement.subscribe();
-        let mut saved: Option<Mark> = None;
+        let mut saved: Option<(Mark, Identity)> = None;
         loop {
-            let mark = self.mark();
+            let mark = self.mark().map(|mark| (mark, self.data_identity()));
             if let Some(mark) = mark.clone().filter(|mark| Some(mark) != saved.as_ref()) {
                 match self.save(&mark, saved.as_ref()).await {
                     Ok(()) => saved = Some(mark),
@@ -107,16 +133,31 @@ impl Voter {
         })
     }
 
-    async fn save(&self, mark: &Mark, saved: Option<&Mark>) -> io::Result<()> {
+    /// The data folder gets no cluster's name while its log may be another's, since the next start would trust it.
+    fn data_identity(&self) -> Identity {
+        let cluster = self.context.tail.cluster_id();
+        let state = self.state.lock();
+        Identity {
+            node: self.context.me,
+            cluster: cluster.filter(|_| !state.is_unnamed && !state.is_unchecked),
+        }
+    }
+
+    async fn save(
+        &self,
+        (mark, identity): &(Mark, Identity),
+        saved: Option<&(Mark, Identity)>,
+    ) -> io::Result<()> {
         let Context { env, config, .. } = &*self.context;
         // The store records a change of members only when the next one arrives, and only on a voter.
         if let Some(changed_at) = *mark.membership.log_id() {
             self.store.bootstrap_state().raise(changed_at.into()).await?;
         }
-        let is_named = saved.is_some_and(|saved| saved.identity == mark.identity);
-        let (data, outside, mark) = (env.disk.clone(), config.bootstrap_disk.clone(), mark.clone());
+        let is_named = saved.is_some_and(|saved| saved.1 == *identity);
+        let (data, outside) = (env.disk.clone(), config.bootstrap_disk.clone());
+        let (mark, identity) = (mark.clone(), *identity);
         let write = move || {
-            let named = if is_named { Ok(()) } else { marks::write(&*data, IDENTITY, &mark.identity) };
+            let named = if is_named { Ok(()) } else { marks::write(&*data, IDENTITY, &identity) };
             named.and(marks::write(&*outside, MARK, &mark))
         };
         env.blocking(write).await
@@ -157,13 +198,14 @@ impl Voter {
     }
 
     /// A node of another cluster takes this one for its voter. That usually means that its disk is foreign.
-    /// But if this node has only just founded its cluster, and no other has joined, it was a seed on a new
-    /// machine, and the cluster is a second one.
+    /// But if this node has only just founded its cluster, or did so alone, and no other has joined, it was a
+    /// seed on a new machine, and the cluster is a second one.
     pub fn hear_claim(&self, node: NodeId) {
         let Context { tail, config, .. } = &*self.context;
         let (lineage, cluster_state) = tail.whole();
         let is_alone = cluster_state.nodes().all(|node| config.seeds.contains_key(&node.spec.id));
-        if self.state.lock().has_founded && is_alone && !config.seeds.contains_key(&node) {
+        let may_be_second = self.state.lock().has_founded || config.seeds.len() == 1;
+        if may_be_second && is_alone && !config.seeds.contains_key(&node) {
             tail.witness.hear_of(Objection { lineage, node });
         }
     }
@@ -172,19 +214,18 @@ impl Voter {
 /// Says what a node must wait for if its `data` folder or its `mark` is not its own. `unnamed` is the end of
 /// the log, if that lacks the name of the mark's cluster.
 fn mismatch(me: NodeId, data: Identity, unnamed: Option<Tip>, mark: Option<&Mark>) -> Option<String> {
-    let cure = "Stop the node, and put its own folder or an empty one in that place";
     if data.node != me {
-        return Some(format!("its own disk: the data folder is that of node {}. {cure}", data.node));
+        return Some(format!("its own disk: the data folder is that of node {}. {CURE}", data.node));
     }
     let Mark { identity, committed, .. } = mark?;
     if identity.node != me {
-        return Some(format!("its own marks: the folder is that of node {}. {cure}", identity.node));
+        return Some(format!("its own marks: the folder is that of node {}. {CURE}", identity.node));
     }
     // A log of this cluster that went beyond the mark would include the command that named the cluster.
     let is_own =
         data.cluster.map_or(committed.is_none() || unnamed <= *committed, |it| Some(it) == identity.cluster);
     (identity.cluster.is_some() && !is_own)
-        .then(|| format!("its own disk: the data folder is of another cluster than the node's marks. {cure}"))
+        .then(|| format!("its own disk: the data folder is of another cluster than the node's marks. {CURE}"))
 }
 
 /// The addresses of the members of the Raft group, and of the first few other nodes.

@@ -9,6 +9,7 @@ mod compact;
 mod confirmations;
 mod inbound;
 mod lead;
+mod listen;
 mod mark;
 mod outbound;
 mod recover;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
+use tideline_model::NodeId;
 use tideline_state::{Reign, TicketTable};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -75,8 +77,12 @@ struct State {
     reign: Option<(u64, Reign)>,
     /// Whether this process has written the log's first entry.
     has_founded: bool,
-    /// Whether the log names no cluster although the node's mark does. It is then old, or another cluster's.
+    /// Whether the log lacks the name that the node's cluster has. It is then old, or another cluster's.
     is_unnamed: bool,
+    /// Whether the node started with a log but without a cluster's name, and has yet to compare the two.
+    is_unchecked: bool,
+    /// The last node that took this one for a voter of a cluster that exists.
+    caller: Option<NodeId>,
     /// What the recovery is waiting for, if one is under way.
     recovering: Option<String>,
     incoming_snapshot: Vec<u8>,
@@ -146,15 +152,17 @@ impl Voter {
             && self.store.failure().is_none()
     }
 
-    /// Recovers and runs Raft whenever this node seems to be a member. It never returns.
+    /// Recovers and runs Raft whenever this node seems to be a member. It returns only if the node's
+    /// disk turns out to be another cluster's.
     pub async fn run(self: Arc<Self>) {
         let me = self.context.me;
         let is_member = self.store.read(|image| members(&image.membership()).contains(&me));
         if is_member || self.context.config.seeds.contains_key(&me) {
             self.should_start.notify_one();
         }
+        self.listen_if_alone().await;
         let mut pause = ANNOUNCE_INTERVAL;
-        loop {
+        while !self.is_misplaced() {
             self.should_start.notified().await;
             let Some(best) = self.recover().await else { continue };
             self.abandon_other_history().await;
@@ -191,6 +199,7 @@ impl Voter {
             self.store.read(|image| (image.last().map(Tip::from), image.snapshot.is_some()));
         {
             let mut state = self.state.lock();
+            state.is_unchecked = false;
             let is_unnamed = std::mem::take(&mut state.is_unnamed);
             let Some(target) = state.target.filter(|target| !target.is_reached_by(tip)) else { return };
             let is_overruled = has_snapshot && tip.is_some_and(|tip| tip.lineage() < target.lineage());

@@ -46,6 +46,9 @@ impl Voter {
         let best = loop {
             recovery.forced = self.state.lock().is_forced;
             let reports = self.round(&recovery, request, &mut strangers).await;
+            if self.is_misplaced() {
+                break None;
+            }
             let step =
                 recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
             recovery.remember(request, &reports);
@@ -130,6 +133,7 @@ impl Voter {
             asked.difference(strangers).map(|&node| self.ask(node, request, limit)).collect();
         let mut reports = VoterReports::new();
         let mut cluster = self.context.tail.cluster_id();
+        let mut named = Vec::new();
         let mut deadline = Instant::now() + limit;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             let Some((node, reply)) = answer else { continue };
@@ -139,6 +143,7 @@ impl Voter {
                 continue;
             }
             self.context.learn_members(&reply.membership);
+            named.extend(reply.cluster.filter(|_| node != self.context.me).map(|_| reply.report.clone()));
             reports.insert(node, reply.report);
             // Any node that is still to answer may be the only one that remembers the last entries. After the
             // survey that is true only of voters, and only a forced round goes on without some of those.
@@ -146,6 +151,9 @@ impl Voter {
             if is_enough && recovery.next(request, &reports).is_some() {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
+        }
+        if let Some(cluster) = cluster {
+            self.check_log_against(cluster, &named).await;
         }
         reports
     }
@@ -261,6 +269,7 @@ impl Voter {
     /// Does what a recovering node asks, and reports once that is durable.
     pub async fn answer(&self, request: RecoveryRequest) -> Option<RecoveryReply> {
         match request {
+            _ if self.is_misplaced() => return None,
             RecoveryRequest::Survey if self.store.bootstrap_state().get().is_some() => {
                 return Some(self.report());
             }

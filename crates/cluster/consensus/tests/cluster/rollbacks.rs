@@ -392,3 +392,147 @@ async fn a_forced_recovery_waits_for_a_distant_voter() {
     }
     cluster.expect_collections(9).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_power_loss_does_not_hide_that_a_log_has_lost_its_last_commit() {
+    for seed in 0..crate::SEEDS {
+        let mut cluster = named(1, 1, seed).await;
+        let old = cluster.disks[&1].copy();
+        let mark = cluster.bootstrap_disk[&1].read("seen").unwrap().unwrap();
+        cluster.create(1, "late").await.unwrap();
+        cluster.crash(1);
+        cluster.bootstrap_disk[&1].replace("seen", &mark).unwrap();
+        cluster.restart_on(1, old);
+        cluster.expect_refusal([1], "has lost its end").await;
+    }
+}
+
+/// A data folder as a program from before version 4 left it, which has no identity.
+fn without_identity(data: MemoryDisk) -> MemoryDisk {
+    data.remove("identity").unwrap();
+    data.copy()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_foreign_log_without_a_name_is_refused_on_a_node_without_marks() {
+    let foreign = without_identity(foreign_image(false).await.0);
+    let mut cluster = named(3, 3, 0).await;
+    cluster.put_back(1, (foreign, MemoryDisk::default()));
+    for _ in 0..2 {
+        cluster.restart_on(1, cluster.disks[&1].copy());
+        cluster.expect_refusal([1], "another cluster").await;
+    }
+    cluster.create(2, "late").await.unwrap();
+    cluster.restart_on(1, MemoryDisk::default());
+    cluster.expect_collections(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_log_without_a_name_is_set_aside_on_a_node_without_marks() {
+    let earlier = Cluster::ready(3, 3, 0).await;
+    earlier.create(1, "foreign").await.unwrap();
+    let mut cluster = named(3, 3, 0).await;
+    cluster.put_back(1, (without_identity(earlier.image(1).0), MemoryDisk::default()));
+    cluster.start(1);
+    cluster.expect_collections(1).await;
+    assert!(cluster.disks[&1].read("log/journal.abandoned").unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_logs_that_are_set_aside_recover_from_a_third_that_starts_slowly() {
+    let mut cluster = Cluster::ready(3, 3, 0).await;
+    let old = [1, 2].map(|node| (node, cluster.disks[&node].copy()));
+    name(&cluster, 3).await;
+    old.into_iter().for_each(|(node, disk)| cluster.restart_on(node, disk));
+    cluster.restart_on(3, cluster.disks[&3].copy());
+    cluster.mute(Some(3));
+    sleep(A_WHILE / 6).await;
+    cluster.mute(None);
+    cluster.expect_collections(1).await;
+}
+
+/// A cluster that began with node 1 alone and has three voters now, and that node's folders from before it grew.
+async fn grown(seed: u64) -> (Cluster, Image) {
+    let mut cluster = Cluster::new(1, seed);
+    cluster.voters = 3;
+    cluster.start(1);
+    cluster.wait_ready().await;
+    name(&cluster, 1).await;
+    let alone = cluster.image(1);
+    cluster.start_all(2..=3);
+    cluster.wait_for("three voters", |log| log.status().voters.len() == 3 && log.is_ready()).await;
+    cluster.create(2, "late").await.unwrap();
+    sleep(MARKING).await;
+    (cluster, alone)
+}
+
+impl Cluster {
+    /// Asserts that for a while `node` either refuses to read, or has this many collections.
+    async fn expect_all_or_nothing(&self, node: u32, count: usize) {
+        for _ in 0..100 {
+            if let Ok(cluster_state) = self.log(node).read_index().await {
+                assert_eq!(cluster_state.collections().count(), count, "node {node} serves without a write");
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seed_that_has_forgotten_that_its_cluster_grew_rejoins_it() {
+    for is_replaced in [false, true] {
+        let (mut cluster, alone) = grown(0).await;
+        cluster.put_back(1, if is_replaced { Image::default() } else { alone });
+        cluster.start(1);
+        cluster.expect_all_or_nothing(1, 2).await;
+        cluster.expect_collections(2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_one_calls() {
+    let mut cluster = named(1, 2, 0).await;
+    cluster.voters = 3;
+    cluster.put_back(1, Image::default());
+    cluster.start(1);
+    cluster.expect_all_or_nothing(1, 1).await;
+    cluster.expect_refusal([1], "node 2 takes it for a voter").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_cluster_is_stopped_even_if_its_lone_seed_has_restarted() {
+    let mut cluster = named(1, 2, 0).await;
+    cluster.cut_off(&[2]);
+    cluster.put_back(1, Image::default());
+    for _ in 0..2 {
+        cluster.restart_on(1, cluster.disks[&1].copy());
+        sleep(MARKING).await;
+    }
+    let register = Command::Register { node: NodeId(1), replaces: None, nonce: 0, supports: Version::V4 };
+    cluster.log(1).commit(register).await.unwrap().unwrap();
+    cluster.log(1).require_version(Version::V4, "the test").await.unwrap();
+    sleep(MARKING).await;
+    cluster.cut_off(&[]);
+    cluster.expect_refusal([1], "node 2 has seen changes").await;
+}
+
+/// A known issue: see the README. To the voters, this is a power cut after which node 4 is dead.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves without a write")]
+async fn voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away() {
+    let mut cluster = rolled_back_but_for_node_4().await;
+    cluster.cut_off(&[4]);
+    cluster.start_all(1..=3);
+    cluster.expect_all_or_nothing(1, 11).await;
+}
+
+/// A known issue: see the README. To the seed, this is its first start.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves without a write")]
+async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_all_are_away() {
+    let (mut cluster, _) = grown(0).await;
+    cluster.cut_off(&[1]);
+    cluster.put_back(1, Image::default());
+    cluster.start(1);
+    cluster.expect_all_or_nothing(1, 2).await;
+}

@@ -162,6 +162,7 @@ fn the_bootstrap_state_is_needed() {
 
 #[test]
 fn an_era_must_be_reserved_before_it_is_used() {
+    holds(FIVE_AND_A_LEARNER);
     breaks(FIVE_AND_A_LEARNER, Rule::Reserve);
 }
 

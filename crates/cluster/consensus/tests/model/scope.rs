@@ -65,12 +65,10 @@ impl Scope {
         self.without != Some(rule)
     }
 
-    /// The note of where a log ended makes up for three other rules, as long as the marks survive. So it is
-    /// taken out together with each of them.
+    /// A note of where a log ended may be missing, and it would make up for three other rules. So only the
+    /// scopes in which several voters forget at once may rely on it.
     pub fn keeps_marks(&self) -> bool {
-        [Rule::NoteWhereTheLogEnds, Rule::FoundOnce, Rule::CountEmptyDisks, Rule::RecordChanges]
-            .into_iter()
-            .all(|it| self.keeps(it))
+        self.overlapping && self.keeps(Rule::NoteWhereTheLogEnds)
     }
 
     pub fn node_count(&self) -> usize {

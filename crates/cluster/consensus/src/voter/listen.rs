@@ -1,0 +1,63 @@
+//! A seed that knows of no other node may have forgotten them, because its machine was replaced or has gone
+//! back whole. It has nobody to ask, so it gives them time to call before it goes on alone.
+
+use std::time::Duration;
+
+use tideline_model::{NodeId, Snapshot};
+use tokio::time::{Instant, sleep};
+
+use super::Voter;
+use crate::message::LogRequest;
+
+/// Other voters call within the time that an election takes, and other nodes sooner.
+const LISTENING: Duration = Duration::from_secs(2);
+/// A leader takes up to about ten seconds to tell a silent voter who the members are. A caller that has not done
+/// so by this time is a former voter.
+const LISTENING_IF_CALLED: Duration = Duration::from_secs(20);
+const PAUSE: Duration = Duration::from_millis(50);
+
+impl Voter {
+    /// Remembers the sender of a request that would not be sent to a node which is alone or new.
+    pub fn note_caller(&self, from: NodeId, request: &LogRequest) {
+        let is_known = match request {
+            LogRequest::Raft(_) => true,
+            LogRequest::Follow(follow) => follow.position > Snapshot(0) && self.is_new(),
+            LogRequest::Meet(_) => self.is_new(),
+            _ => false,
+        };
+        if is_known {
+            self.state.lock().caller = Some(from);
+        }
+    }
+
+    /// Returns once this node knows of another, or may take itself for the only one. A new node that has been
+    /// called never may, unless it is forced.
+    pub(super) async fn listen_if_alone(&self) {
+        let began = Instant::now();
+        while self.is_alone() && !self.state.lock().is_forced {
+            let caller = self.state.lock().caller;
+            let reason = match caller {
+                None if began.elapsed() < LISTENING => "a moment, in case another node calls".into(),
+                Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => format!(
+                    "its cluster: node {node} takes it for a voter of one that its disk doesn't know. If this \
+                     lasts, see \"A log that has gone back\" in the runbook"
+                ),
+                _ => return,
+            };
+            self.state.lock().recovering = Some(reason);
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Whether this node knows of no other, although its cluster is one that can grow.
+    fn is_alone(&self) -> bool {
+        let context = &self.context;
+        context.config.voters > 1
+            && context.contacts().iter().eq([&context.me])
+            && context.bystanders().is_empty()
+    }
+
+    fn is_new(&self) -> bool {
+        self.store.bootstrap_state().get().is_none()
+    }
+}
