@@ -194,12 +194,7 @@ impl Recovery {
                 RecoveryStep::Ask(reserve()?)
             }
             RecoveryRequest::Reserve(era) => RecoveryStep::Ask(RecoveryRequest::Fence(era)),
-            RecoveryRequest::Fence(_) => {
-                // Only voters count here. A learner may hold more than any voter, but it can't be elected, so
-                // a target taken from it might never be reached.
-                let voters = best.configs.iter().flatten().filter_map(|voter| reports.get(voter));
-                RecoveryStep::Start(RecoveryTarget(voters.map(|report| report.tip).max()?))
-            }
+            RecoveryRequest::Fence(_) => RecoveryStep::Start(RecoveryTarget(best_of_voters(best, reports))),
         })
     }
 
@@ -212,14 +207,15 @@ impl Recovery {
         }
     }
 
-    /// Whether there is evidence that even the best log lacks an entry that may have been committed.
+    /// Whether there is evidence that even the best log of a voter lacks an entry that may have been committed.
     pub fn has_gone_back(&self, reports: &VoterReports) -> bool {
         let Some(best) = best_log(reports) else { return self.witnessed.is_some() };
+        let tip = best_of_voters(best, reports);
         // If some node has recorded a later change of members than the best log has, these may all be former
         // voters. Those never catch up, so any number of them may have forgotten that they were replaced.
-        let is_outdated = reports.values().any(|report| report.committed_membership > best.tip);
-        let is_forgotten = best.configs.last().is_some_and(|voters| had_more(voters, best.tip, reports));
-        self.witnessed > best.tip || is_outdated || is_forgotten
+        let is_outdated = reports.values().any(|report| report.committed_membership > tip);
+        let is_forgotten = best.configs.last().is_some_and(|voters| had_more(voters, tip, reports));
+        self.witnessed > tip || is_outdated || is_forgotten
     }
 
     /// Returns the era after the highest that a round has found. If the round succeeded only because it was
@@ -255,6 +251,12 @@ impl Recovery {
 
 fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
     reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())
+}
+
+/// Where the best log of the voters that `best` names ends. A learner may hold more, but it can't be elected. So
+/// a target taken from it might never be reached, and the next leader would overwrite what only it has.
+fn best_of_voters(best: &VoterReport, reports: &VoterReports) -> Option<Tip> {
+    best.configs.iter().flatten().filter_map(|voter| reports.get(voter)?.tip).max()
 }
 
 /// Whether a majority of the voters are known to have forgotten nothing, so that no other node can add to

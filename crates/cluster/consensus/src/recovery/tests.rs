@@ -185,3 +185,14 @@ fn the_last_voter_to_be_forced_joins_the_lineage_that_the_others_have_begun() {
     recovery.remember(RecoveryRequest::Survey, &now);
     assert_eq!(recovery.next(RecoveryRequest::Survey, &now), reserves(era.0 + 1));
 }
+
+#[test]
+fn a_learner_that_has_the_last_entries_does_not_hide_that_the_voters_have_lost_them() {
+    let whole = VoterReport { learners: [NodeId(4)].into(), ..report(3, Unverified, 5) };
+    let old = VoterReport { forgotten: tip(6), ..whole.clone() };
+    let learner = VoterReport { tip: tip(6), ..whole.clone() };
+    assert_eq!(step(FENCE, false, [&whole, &old, &old, &learner].map(Clone::clone)), None);
+    let reports = (1..).map(NodeId).zip([&whole, &whole, &whole, &learner].map(Clone::clone)).collect();
+    assert!(Recovery { witnessed: tip(6), ..Recovery::default() }.has_gone_back(&reports));
+    assert!(!Recovery { witnessed: tip(5), ..Recovery::default() }.has_gone_back(&reports));
+}
