@@ -16,7 +16,7 @@ use crate::store::marks::{Mark, Objection};
 pub struct Witness {
     /// What the node had seen before this start. It is set before the node follows anyone.
     pub before: OnceLock<Mark>,
-    /// Set instead if the node's folders are not its own. It says what the node is waiting for.
+    /// Set if the node's folders turn out not to be its own. It says what the node is waiting for.
     pub misplaced: OnceLock<String>,
     /// Whether the cluster state of a confirmed leader has been found to include `before`.
     pub is_reassured: AtomicBool,

@@ -20,7 +20,7 @@ impl Voter {
         {
             self.wait_out_append_pause(append.vote).await;
         }
-        let Some(raft) = self.raft() else {
+        let Some(raft) = self.raft().filter(|_| !self.is_misplaced()) else {
             self.should_start.notify_one();
             return None;
         };

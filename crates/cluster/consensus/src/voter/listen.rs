@@ -8,6 +8,8 @@ use tokio::time::{Instant, sleep};
 
 use super::Voter;
 use crate::message::LogRequest;
+use crate::recovery::Tip;
+use crate::types::members;
 
 /// Other voters call within the time that an election takes, and other nodes sooner.
 const LISTENING: Duration = Duration::from_secs(2);
@@ -28,6 +30,25 @@ impl Voter {
         if is_known {
             self.state.lock().caller = Some(from);
         }
+        // Raft would mix the caller's entries with those that this node has committed alone.
+        if matches!(request, LogRequest::Raft(_)) && self.has_always_voted_alone() {
+            _ = self.context.tail.witness.misplaced.set(format!(
+                "an operator: it has gone on alone, but node {from} takes it for one of several voters. \
+                 See \"A log that has gone back\" in the runbook"
+            ));
+        }
+    }
+
+    /// Whether this node has recovered with a log that has never had another member.
+    fn has_always_voted_alone(&self) -> bool {
+        let context = &self.context;
+        context.config.seeds.keys().eq([&context.me])
+            && self.store.bootstrap_state().get() == Some(Tip::FIRST)
+            && self.state.lock().is_verified
+            && self.store.read(|image| {
+                let membership = image.membership();
+                membership.log_id().map(Tip::from) == Some(Tip::FIRST) && members(&membership).len() == 1
+            })
     }
 
     /// Returns once this node knows of another, or may take itself for the only one. A new node that has been

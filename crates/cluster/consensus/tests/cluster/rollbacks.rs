@@ -490,6 +490,19 @@ async fn a_seed_that_has_forgotten_that_its_cluster_grew_rejoins_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_seed_that_went_on_alone_refuses_once_the_other_voters_reach_it() {
+    for is_replaced in [false, true] {
+        let (mut cluster, alone) = grown(0).await;
+        cluster.cut_off(&[1]);
+        cluster.put_back(1, if is_replaced { Image::default() } else { alone });
+        cluster.start(1);
+        sleep(A_WHILE / 3).await;
+        cluster.cut_off(&[]);
+        cluster.expect_refusal([1], "it has gone on alone").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_one_calls() {
     let mut cluster = named(1, 2, 0).await;
     cluster.voters = 3;
