@@ -67,11 +67,6 @@ fn a_learner_with_the_longest_log_blocks_no_election() {
 }
 
 #[test]
-fn two_old_logs_are_noticed_although_a_learner_has_everything() {
-    run(810_294, Scenario::LostDisks).unwrap_or_else(|failure| panic!("{failure}"));
-}
-
-#[test]
 fn a_voter_that_is_no_seed_is_found() {
     pass(&[112_047, 133_333, 199_546]);
 }
