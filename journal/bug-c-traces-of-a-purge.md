@@ -14,6 +14,12 @@ write that was expired is stored again with a later expiry, which the parts of q
 **Cost.** Beside such parts, a write that takes over five seconds may be stored twice. `erasing` still doesn't wait for
 the few seconds in which a part is overdue.
 
+**A bug of the fix.** On such a shard, a write whose check always took over five seconds was expired by its own parts in
+every round, and ended as `overloaded`. The test of slow writes had used another shard than the purge's. A part that is
+stored again now keeps its grace, unless a purge came after it
+(`a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_parts`). When it was stored is reckoned from its
+expiry, so after a second expiry a part that is then abandoned may have the grace although a purge followed.
+
 **What is open.** A shard's basis stays as it was fitted, on a sample that may have held the purged vectors. No request
 can read it. Nothing records which vectors a basis was fitted on, and all of a node's shards share it, so each purge
 would have to fit again and rewrite the whole collection. Copies also carry a basis to nodes that never held the purged

@@ -125,6 +125,9 @@ fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_its_shard_has_had_a_p
     assert!(expiring(&plain, 10, 399, overdue_at));
     assert!(expiring(&purged, 19, 400, overdue_at));
     assert!(expiring(&purged, 20, 400, overdue_at), "it may be an old write that was sent again");
+    let stored_again = |began| began + settings.part_lifetime;
+    assert!(expiring(&purged, stored_again(19), 400, overdue_at));
+    assert!(!expiring(&purged, stored_again(20), 400, overdue_at));
 }
 
 #[test]

@@ -35,6 +35,9 @@ pub(crate) struct Uncommitted {
 /// An overdue part normally gets a long grace period, which outlasts the slowest write anywhere in the
 /// cluster. It gets none if disk or memory is short, or if its shard has had a purge. It may then hold
 /// purged documents, even if it came later, since a client may have sent an old write again.
+///
+/// A part that is stored again with a later expiry is no such repeat, since the log answers those before it
+/// looks at the expiry. It loses its grace only to a later purge, or else a slow write would never get through.
 pub(crate) fn worth_expiring(
     parts: &[Uncommitted],
     cluster_state: &ClusterState,
@@ -45,8 +48,12 @@ pub(crate) fn worth_expiring(
     let bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let is_disk_short = bytes * SHORT_DISK_RATIO > free_bytes.saturating_sub(settings.reserve_bytes);
     let is_memory_short = parts.len() as u64 * MEMORY_BYTES_PER_PART > settings.memory_bytes;
-    let may_hold_purged =
-        |part: &Uncommitted| cluster_state.shard(part.shard).is_some_and(|it| it.last_purge > Snapshot(0));
+    let may_hold_purged = |part: &Uncommitted| {
+        let is_stored_again = part.expires > cluster_state.expiry_after(settings.part_lifetime);
+        let began = part.expires.0.saturating_sub(2 * settings.part_lifetime);
+        let harmless_through = Snapshot(if is_stored_again { began } else { 0 });
+        cluster_state.shard(part.shard).is_some_and(|it| it.last_purge > harmless_through)
+    };
     let is_due = |part: &&Uncommitted| match is_disk_short || is_memory_short || may_hold_purged(part) {
         true => now >= part.overdue_at,
         false => now >= part.overdue_at + settings.abandoned_part_grace,

@@ -115,3 +115,13 @@ async fn a_slow_write_gets_through_although_repeated_writes_keep_being_expired()
     let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
     cluster.node(2).replication.write_if("cases", upsert(1), None, Some(&slow_check)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_parts() {
+    let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
+    let cluster =
+        Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
+    cluster.node(1).replication.write("cases", purge(0), None).await.unwrap();
+    let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
+    cluster.node(2).replication.write_if("cases", upsert(0), None, Some(&slow_check)).await.unwrap();
+}
