@@ -32,7 +32,10 @@ impl Voter {
     pub(super) async fn require_room_for_keys(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<()> {
         let memory = &self.context.env.memory;
         let Err(full) = memory.reserve(0, Purpose::Maintenance) else { return Ok(()) };
-        let adds_key = |it: &Arc<Command>| matches!(it.without_ticket(), Command::Commit(it) if it.expires > Snapshot(0));
+        let adds_key = |it: &Arc<Command>| match it.without_ticket() {
+            Command::Commit(commit) => commit.expires > Snapshot(0),
+            other => matches!(other, Command::RestoreKeys { .. }),
+        };
         if !commands.iter().any(adds_key) {
             return Ok(());
         }
