@@ -6,4 +6,6 @@
 
 **Fix.** The write waits up to 250 ms for the replica to catch up. The test has its small limit again.
 
+**Test.** `a_write_waits_for_a_replica_that_lags_only_for_a_moment`.
+
 **Cost.** A replica that really is overloaded says so 250 ms later.

@@ -122,6 +122,28 @@ async fn lagging_replicas_refuse_writes_as_overloaded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_waits_for_a_replica_that_lags_only_for_a_moment() {
+    let max_lag = Backlog { writes: 2, bytes: u64::MAX };
+    let mut cluster = Cluster::with(Settings { max_lag, ..Settings::small() }, 3).await;
+    cluster.check().await;
+    cluster.hold(3, [1, 2], Replication);
+    cluster.hold(3, [1, 2], Copy);
+    cluster.hold(SPARE, [3], Replication);
+    cluster.write(4).await;
+    let lag = || cluster.node(3).replication.status().replicas[0].lag.writes;
+    until("node 3 lags", || lag() == 4).await;
+    // The held parts must not arrive, so this write goes through another node.
+    cluster.hold(1, [2], Replication);
+    let coordinator = cluster.node(1).replication.clone();
+    let write = tokio::spawn(async move { coordinator.write("cases", sample(9), None).await });
+    sleep(Duration::from_millis(100)).await;
+    assert!(lag() == 4 && !write.is_finished());
+    cluster.release(3, [1, 2], Replication);
+    cluster.release(3, [1, 2], Copy);
+    write.await.unwrap().expect("the write was refused although the lag passed");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failing_disk_refuses_writes_by_name_and_loses_nothing() {
     for fault in [DiskFault::Full, DiskFault::FailingSync] {
         let mut cluster = Cluster::new().await;
