@@ -84,7 +84,7 @@ fn draw(corpus: &Corpus, arguments: &Arguments, number: u64) -> Search {
         // Matters are of many sizes, and these three hold 1% each.
         Narrowing::Matter => {
             let values = vec![Value::Keyword(format!("m{:03}", 17 + number % 3))];
-            Filter::In { attribute: "matter".into(), values }
+            Filter::In { attribute: "matter".into(), values: values.into() }
         }
         // 37 days of the corpus's ten years.
         Narrowing::Dates => {
