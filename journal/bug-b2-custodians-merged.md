@@ -16,6 +16,9 @@ the collection has had a purge. With `--set custodian=` alone it is let through 
 add no second custodian. Also,
 an attachment that an older version had numbered otherwise was doubled, and a resume forgot the mail that had been set aside.
 
+That rule also refused a write key its resume of new mail, in a collection that had ever had a purge. Such a resume is now as new as its
+first run (`test_a_key_that_only_writes_can_resume_new_mail_after_a_purge`).
+
 **Test.** The tests of mail in `tests/test_import_keeps_tags.py` and `tests/test_import_again.py`.
 
 **Cost.** Mail that goes into a collection that has mail needs a lookup for each message, and is read twice unless it is

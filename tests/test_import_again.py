@@ -244,3 +244,20 @@ def test_a_header_with_countless_parameters_is_refused(cluster, mail):  # noqa: 
     parameters = b"".join(b"\n n%d*1=a" % number for number in range(6000))
     Path("in.eml").write_bytes(HEADERS + b"Content-Type: text/plain;" + parameters + b"\n\nHello")
     assert "too many parameters" in cluster.refuse("import", mail.name, "in.eml", "--create")
+
+
+def messages(numbers):
+    return b"".join(ENVELOPE + HEADERS + b"\nNumber %d\n\n" % number for number in numbers)
+
+
+def test_a_key_that_only_writes_can_resume_new_mail_after_a_purge(cluster, mail):  # noqa: F811
+    cluster.run("import", mail.name, "lay/Inbox", "--create")
+    cluster.run("purge", mail.name, *texts(mail), "--yes")
+    Path("in.mbox").write_bytes(messages(range(3)))
+    Path("more.csv").write_text('id,text\n1,"never\nclosed')
+    command = ["import", mail.name, "in.mbox", "more.csv", "--batch-size=1", new_key(cluster)]
+    assert "3 records are in" in cluster.refuse(*command)
+    Path("in.mbox").write_bytes(messages(range(5)))
+    Path("more.csv").write_text("id,text\n")
+    cluster.run(*command)
+    assert len(texts(mail)) == 5

@@ -27,10 +27,10 @@ const LEFT_ALONE: &str = "and was left as it is to keep its tags; to read it ane
 /// Reads all the mail before anything is written, and refuses it if one id may stand for two copies. Returns
 /// `None` if the collection has none of its documents.
 pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> Result<Option<KnownMail>> {
-    let known = KnownMail::new(arguments);
     let sources: Vec<_> = arguments.sources()?.into_iter().filter(|source| source.is_mail()).collect();
     let has_mail = !sources.is_empty() && may_have_mail(remote).await;
     let names_custodian = arguments.set.iter().any(|(name, _)| name.to_lowercase().contains("custodian"));
+    let known = KnownMail::new(arguments, !arguments.repeat && !names_custodian);
     let may_repeat = is_resumed || arguments.repeat || names_custodian;
     let must_be_new = has_mail && !may_repeat;
     if sources.len() > 1 || must_be_new {
@@ -123,16 +123,20 @@ pub struct KnownMail {
     constants: Vec<String>,
     /// Whether the user has said so, or the collection has turned out to have some of this mail.
     is_repeat: bool,
+    /// Whether the flags allow only mail that the collection lacks. A resume of such an import is as new as its
+    /// first run was.
+    is_given_as_new: bool,
     brings_back: Vec<Removal>,
     /// The last family of which the collection has an attachment that differs from the one read.
     doubtful_family: String,
 }
 
 impl KnownMail {
-    fn new(arguments: &Arguments) -> Self {
+    fn new(arguments: &Arguments, is_given_as_new: bool) -> Self {
         Self {
             constants: arguments.set.iter().map(|(name, _)| name.clone()).collect(),
             is_repeat: arguments.repeat,
+            is_given_as_new,
             brings_back: arguments.bring_back.clone(),
             doubtful_family: String::new(),
         }
@@ -264,6 +268,9 @@ impl KnownMail {
 
     /// Only an admin key may ask what a collection has had. Others must still be able to add a new custodian.
     async fn refuse_in_doubt(&self, remote: &Remote) -> Result<()> {
+        if self.is_given_as_new && !self.is_repeat {
+            return Ok(());
+        }
         let collection = remote.nodes.with_retries(|node| async move { node.collection(&remote.name).await });
         let has_purges = collection.await?.last_purge.0 > 0;
         let doubts = [(Removal::Deleted, self.is_repeat), (Removal::Purged, has_purges)];
