@@ -9,3 +9,5 @@
 **The test.** `test_a_hang_up_stops_a_search_and_leaves_a_line` in `tests/test_strangers_and_audit.py`.
 
 **The cost.** A timer for each HTTP/1.1 request. A client that closes its sending half after pipelined requests counts as having hung up, as it did after a single one.
+So does one that sends a CRLF after its body and then closes that half, if its request takes over 200 ms. It used to be answered, but only through this very bug:
+a node can't tell such a close from a hang-up without writing to the socket. A write that is cut off so may have taken effect, as after any hang-up.
