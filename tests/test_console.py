@@ -547,3 +547,13 @@ def test_no_receipt_of_an_export_holds_a_value_of_an_omitted_field(visit, cluste
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-jsonl")
     expect(page.locator("#search-error")).to_contain_text("the receipts would hold values of reviewed")
+
+
+def test_nothing_is_exported_if_a_text_is_marked_and_then_replaced(visit, cluster, mail):
+    mail.add_attributes({"privileged": "boolean"})
+    page = visit(cluster, mail)
+    mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
+    mail.write([{"id": "M07", "text": "redacted"}])
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("M07 has gone")

@@ -12,6 +12,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import tideline
+from support import Proxy
+from test_import_again import new_key
 
 ATTRIBUTES = {"family": "keyword", "to": "keywords", "sent": "date", "subject": "text"}
 TEXAS = timezone(timedelta(hours=-6))
@@ -252,3 +254,48 @@ def test_an_export_that_is_sorted_by_an_omitted_attribute_does_not_hold_its_valu
     for omission in ["--omit=family", "--attributes=tags"]:
         assert exported(cluster, coded, *flags, omission) == "ecdab"
         assert '"sort"' not in Path("out.jsonl").read_text()
+
+
+def test_an_export_stops_at_a_text_that_was_marked_and_then_replaced(cluster, coded):
+    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    coded.write([{"id": "d", "text": "corrected"}])
+    assert "d" in exported(cluster, coded, *flags)
+    coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
+    coded.write([{"id": "c", "text": "redacted", "privileged": False}])
+    assert "c has come under" in cluster.refuse("export", coded.name, *flags, "-o", "late.jsonl")
+
+
+def test_an_export_stops_at_a_marked_document_that_is_deleted_during_its_check(cluster, coded):
+    flags = ["--no-text", f"--snapshot={coded.describe()['snapshot']}"]
+    coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
+
+    def delete(_, request, answer):
+        if "_id" in json.dumps(request):
+            coded.write(delete=["c"])
+        return answer
+
+    with Proxy(cluster, delete) as proxy:
+        refusal = cluster.refuse("export", coded.name, *flags, "--url", proxy.url, "-o", "late.jsonl")
+    assert "c has come under" in refusal
+
+
+def test_an_export_says_so_if_a_purge_hides_how_a_document_was_marked(cluster, coded):
+    flags = [f"--snapshot={coded.describe()['snapshot']}"]
+    coded.write([{"id": "stray"}])
+    coded.write(delete=["d"])
+    cluster.run("purge", coded.name, "stray", "--yes")
+    assert "--ignore-later-marks" in cluster.refuse("export", coded.name, *flags, "-o", "late.jsonl")
+    assert exported(cluster, coded, *flags, "--ignore-later-marks") == "abcde"
+
+
+def test_an_export_of_a_scope_stops_at_a_document_that_was_marked_and_moved_out_of_it(cluster):
+    kinds = {"matter": "keyword", "privileged": "boolean"}
+    cases = cluster.client().create_collection(uuid.uuid4().hex, attributes=kinds, cluster_by="matter")
+    cases.write([{"id": id, "matter": "acme"} for id in "abc"])
+    flags = ["--scope=acme", f"--snapshot={cases.describe()['snapshot']}"]
+    cases.write(delete=["c"])
+    assert exported(cluster, cases, *flags, new_key(cluster, scopes=["acme"])) == "abc"
+    cases.write([{"id": "b", "matter": "vault"}])
+    assert exported(cluster, cases, *flags) == "abc"
+    cases.write([{"id": "a", "matter": "vault", "privileged": True}])
+    assert "a has come under" in cluster.refuse("export", cases.name, *flags, "-o", "late.jsonl")

@@ -104,14 +104,15 @@ async function refuseNewMarks(result, hits, warned, signal) {
   }
 }
 
-// No search finds the marks of a deleted document, so it may have been marked before it went.
+// No search finds the marks of a document that was deleted or got another text, so it may have been marked before that.
 async function refuseDeleted({ collection, request: { scope } }, hits, signal) {
-  for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
-    const ids = hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id);
-    const page = await pageAfter(collection, { filter: { in: { _id: ids } }, scope, k: ids.length }, undefined, signal);
-    const left = new Set(page.hits.map(({ id }) => id));
-    const gone = ids.find((id) => !left.has(id));
-    if (gone) throw new Error(`Nothing was exported, because ${gone} has gone since, and may have been marked first. Search again, or use “tideline export”.`);
+  const include = hits.some(({ text }) => text !== undefined) ? ["text"] : [];
+  for (let at = 0; at < hits.length; at += PAGE) {
+    const some = hits.slice(at, at + PAGE);
+    const page = await pageAfter(collection, { filter: { in: { _id: some.map(({ id }) => id) } }, scope, include, k: some.length }, undefined, signal);
+    const texts = new Map(page.hits.map(({ id, text }) => [id, text]));
+    const gone = some.find(({ id, text }) => !texts.has(id) || texts.get(id) !== text);
+    if (gone) throw new Error(`Nothing was exported, because ${gone.id} has gone or been replaced since, and may have been marked first. Search again, or use “tideline export”.`);
   }
 }
 

@@ -3,24 +3,40 @@
 //! An export reads one snapshot, so what it withholds is judged by that snapshot too. But reviewers go on working,
 //! and a mark that they make afterwards is their last word.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tideline_api::{Attribute, FilterBody, SearchRequest};
-use tideline_model::{DocId, ErrorCode, Snapshot};
+use tideline_api::{Attribute, FilterBody, HitBody, Included, SearchRequest};
+use tideline_client::Failure;
+use tideline_model::{Digest, DocId, ErrorCode, Snapshot};
 
 use super::relatives::unwanted;
 use crate::data::Remote;
 use crate::data::condition::condition;
 
 const PAGE_SIZE: u32 = 10_000;
+const CANT_TELL: &str = "nothing was exported, because it can't be told whether documents were marked before they were \
+    deleted or replaced. Export the newest snapshot, or add --ignore-later-marks to export this one as it was";
 
 /// What an export has written.
 pub struct Exported {
-    pub ids: BTreeSet<DocId>,
+    /// The [`text_digest`] of each document.
+    pub documents: BTreeMap<DocId, Option<Digest>>,
     pub scope: Option<Attribute>,
     pub snapshot: Snapshot,
+}
+
+/// It is `None` if the text was not asked for.
+pub fn text_digest(hit: &HitBody) -> Option<Digest> {
+    hit.text.as_ref().map(|text| Digest::of_fields([text.as_bytes()]))
+}
+
+/// What an exported document must have at a snapshot to be listed.
+#[derive(Clone, Copy, PartialEq)]
+enum Same {
+    Id,
+    Text,
 }
 
 /// Fails if an exported document now meets one of the `withheld` conditions or is marked as privileged, and
@@ -34,16 +50,27 @@ pub async fn check(
         let filter = condition(&text, &remote.schema)?;
         withheld.push((text, filter));
     }
-    let deleted = if withheld.is_empty() { Vec::new() } else { deletions(remote, exported).await? };
+    if withheld.is_empty() {
+        return Ok(());
+    }
+    let listing = SearchRequest { k: Some(1), scope: exported.scope.clone(), ..Default::default() };
+    let newest = remote.search(&listing).await?.snapshot;
+    let mut gone = departures(remote, exported, Same::Id, newest).await.context(CANT_TELL)?;
+    if exported.documents.values().any(Option::is_some) {
+        gone.extend(departures(remote, exported, Same::Text, newest).await.context(CANT_TELL)?);
+    }
     for (text, filter) in withheld {
-        let mut now = meeting(remote, exported, &filter, None).await?;
-        for (last, ids) in &deleted {
-            now.extend(among(remote, exported, ids, Some(&filter), *last).await?);
+        let mut now = meeting(remote, exported, &filter, Same::Id, None).await?;
+        // A marked document may have been deleted while the others were looked for.
+        now.extend(meeting(remote, exported, &filter, Same::Id, Some(newest)).await?);
+        for (last, ids) in &gone {
+            now.extend(among(remote, exported, ids, Some(&filter), Same::Id, *last).await?);
+            now.extend(in_other_scopes(remote, exported, ids, &filter, newest).await?);
         }
         if now.is_empty() {
             continue;
         }
-        let then = meeting(remote, exported, &filter, Some(exported.snapshot)).await?;
+        let then = meeting(remote, exported, &filter, Same::Id, Some(exported.snapshot)).await?;
         if let Some(id) = now.difference(&then).next() {
             bail!(
                 "nothing was exported, because {id} has come under {text} since snapshot {} ({} in all).\n\
@@ -56,42 +83,69 @@ pub async fn check(
     Ok(())
 }
 
-/// The exported documents that have been deleted since, by the last snapshot that had them. Only that snapshot
-/// shows whether they were marked before they went. It is found by halving.
-async fn deletions(remote: &Remote, exported: &Exported) -> Result<Vec<(Snapshot, BTreeSet<DocId>)>> {
-    let listing = SearchRequest { k: Some(1), scope: exported.scope.clone(), ..Default::default() };
-    let newest = remote.search(&listing).await?.snapshot;
+/// The exported documents that are no longer the `same` at `newest`, by the last snapshot at which they were.
+/// Only that snapshot shows whether they were marked before they went. It is found by halving.
+async fn departures(
+    remote: &Remote,
+    exported: &Exported,
+    same: Same,
+    newest: Snapshot,
+) -> Result<Vec<(Snapshot, BTreeSet<DocId>)>> {
     if newest <= exported.snapshot {
         return Ok(Vec::new());
     }
-    let left = among(remote, exported, &exported.ids, None, newest).await?;
-    let mut spans = vec![(exported.snapshot, newest, &exported.ids - &left)];
+    let all = exported.documents.keys().cloned().collect();
+    let left = among(remote, exported, &all, None, same, newest).await?;
+    let mut spans = vec![(exported.snapshot, newest, &all - &left)];
     let mut found = Vec::new();
     while let Some((present, absent, ids)) = spans.pop() {
         let middle = Snapshot(present.0.midpoint(absent.0));
         if middle == present && !ids.is_empty() {
             found.push((present, ids));
         } else if !ids.is_empty() {
-            let left = among(remote, exported, &ids, None, middle).await?;
+            let left = among(remote, exported, &ids, None, same, middle).await?;
             spans.extend([(present, middle, &ids - &left), (middle, absent, left)]);
         }
     }
     Ok(found)
 }
 
-/// Those of `ids` that exist at `snapshot`, and pass `filter` if there is one.
+/// Those of `ids` that pass `filter` in whatever scope they have at `newest`. A key that is confined to scopes
+/// can't ask that, but it is refused the export's snapshot once a document has left them.
+async fn in_other_scopes(
+    remote: &Remote,
+    exported: &Exported,
+    ids: &BTreeSet<DocId>,
+    filter: &FilterBody,
+    newest: Snapshot,
+) -> Result<BTreeSet<DocId>> {
+    if exported.scope.is_none() {
+        return Ok(BTreeSet::new());
+    }
+    let documents = ids.iter().map(|id| (id.clone(), None)).collect();
+    let anywhere = Exported { documents, scope: None, snapshot: exported.snapshot };
+    match among(remote, &anywhere, ids, Some(filter), Same::Id, newest).await {
+        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Forbidden) => {
+            Ok(BTreeSet::new())
+        }
+        found => found,
+    }
+}
+
+/// Those of `ids` that are the `same` at `snapshot`, and pass `filter` if there is one.
 async fn among(
     remote: &Remote,
     exported: &Exported,
     ids: &BTreeSet<DocId>,
     filter: Option<&FilterBody>,
+    same: Same,
     snapshot: Snapshot,
 ) -> Result<BTreeSet<DocId>> {
     let mut found = BTreeSet::new();
     for ids in Vec::from_iter(ids).chunks(PAGE_SIZE as usize) {
         let named = serde_json::from_value(json!({"in": {"_id": ids}}))?;
         let both = FilterBody::And([named].into_iter().chain(filter.cloned()).collect());
-        found.extend(meeting(remote, exported, &both, Some(snapshot)).await?);
+        found.extend(meeting(remote, exported, &both, same, Some(snapshot)).await?);
     }
     Ok(found)
 }
@@ -102,6 +156,7 @@ async fn meeting(
     remote: &Remote,
     exported: &Exported,
     filter: &FilterBody,
+    same: Same,
     snapshot: Option<Snapshot>,
 ) -> Result<BTreeSet<DocId>> {
     let mut request = SearchRequest {
@@ -109,7 +164,11 @@ async fn meeting(
         scope: exported.scope.clone(),
         snapshot,
         k: Some(PAGE_SIZE),
+        include: (same == Same::Text).then_some(Included::Text).into_iter().collect(),
         ..Default::default()
+    };
+    let is_exported = |hit: &HitBody| {
+        exported.documents.get(&hit.id).is_some_and(|text| same == Same::Id || *text == text_digest(hit))
     };
     let mut ids = BTreeSet::new();
     loop {
@@ -123,6 +182,6 @@ async fn meeting(
         let Some(last) = page.hits.last() else { return Ok(ids) };
         request.snapshot = Some(page.snapshot);
         request.after = Some(last.after());
-        ids.extend(page.hits.into_iter().map(|hit| hit.id).filter(|id| exported.ids.contains(id)));
+        ids.extend(page.hits.into_iter().filter(is_exported).map(|hit| hit.id));
     }
 }

@@ -4,7 +4,7 @@
 mod later_marks;
 mod relatives;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -15,7 +15,7 @@ use tideline_api::{Fusion, Included, RrfBody, SearchRequest, SearchResponse};
 use tideline_files::{Columns, Writer};
 use tideline_model::{AttributeKind, ErrorCode, Schema, Snapshot};
 
-use self::later_marks::Exported;
+use self::later_marks::{Exported, text_digest};
 use super::Remote;
 use super::condition::unknown_attribute;
 use super::query::{PreparedSearch, QueryArguments};
@@ -130,21 +130,21 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let draft = draft_of(&output)?;
     let mut receipts = draft_of(&receipts_path)?;
     let mut writer = Writer::new(draft.reopen()?, &output, columns)?;
-    let mut ids = BTreeSet::new();
+    let mut documents = BTreeMap::new();
     let keep = |page: &mut SearchResponse| {
         // A hit's `sort` is the value of an attribute, so it is left out if that is.
         if hides_sort {
-            ensure!(ids.is_empty(), SORT_IN_RECEIPTS);
+            ensure!(documents.is_empty(), SORT_IN_RECEIPTS);
             page.hits.iter_mut().for_each(|hit| hit.sort = None);
         }
-        ids.extend(page.hits.iter().map(|hit| hit.id.clone()));
+        documents.extend(page.hits.iter().map(|hit| (hit.id.clone(), text_digest(hit))));
         writer.append(&page.hits)?;
         Ok(writeln!(receipts, "{}", serde_json::to_string(&page.receipt)?)?)
     };
     let Summary { snapshot, count, hits } =
         unless_stopped(pages.read(limit.unwrap_or(u64::MAX), keep)).await?;
     if !ignore_later_marks {
-        let exported = Exported { ids, scope, snapshot: Snapshot(snapshot) };
+        let exported = Exported { documents, scope, snapshot: Snapshot(snapshot) };
         let check = async {
             later_marks::check(&Remote::open(&connection, &collection).await?, &exported, withheld).await
         };
