@@ -18,7 +18,7 @@ also finds the last snapshot that had the exported text, and the console refuses
 and its twin). A marked document that was deleted during the check slipped through too, and so did one that was marked and moved to another scope. For the first cure, the command reads the texts
 a second time if anything has been written since the snapshot, and the console always does. Both need that only if there is a field of privilege or a `--withhold`.
 If the halving meets a snapshot that a purge has made unsearchable, or that is closed to the key, the export fails and names `--ignore-later-marks`,
-even if nothing was marked. A key with several scopes doesn't notice a mark that comes with a move from one of them to another.
+even if nothing was marked.
 
 **Cost.** An export lists the ids of all marked documents in its scope, and the command keeps the exported ids in memory. It fails
 at its very end if one of them was marked while it ran. No search of the newest snapshot finds the marks of a deleted document. So the

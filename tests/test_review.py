@@ -298,4 +298,5 @@ def test_an_export_of_a_scope_stops_at_a_document_that_was_marked_and_moved_out_
     cases.write([{"id": "b", "matter": "vault"}])
     assert exported(cluster, cases, *flags) == "abc"
     cases.write([{"id": "a", "matter": "vault", "privileged": True}])
-    assert "a has come under" in cluster.refuse("export", cases.name, *flags, "-o", "late.jsonl")
+    for key in [[], [new_key(cluster, scopes=["acme", "vault"])]]:
+        assert "a has come under" in cluster.refuse("export", cases.name, *flags, *key, "-o", "late.jsonl")

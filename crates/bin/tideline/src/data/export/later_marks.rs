@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use serde_json::json;
 use tideline_api::{Attribute, FilterBody, HitBody, Included, SearchRequest};
-use tideline_client::Failure;
 use tideline_model::{Digest, DocId, ErrorCode, Snapshot};
 
 use super::relatives::unwanted;
@@ -111,7 +110,7 @@ async fn departures(
 }
 
 /// Those of `ids` that pass `filter` in whatever scope they have at `newest`. A key that is confined to scopes
-/// can't ask that, but it is refused the export's snapshot once a document has left them.
+/// asks only those, since it is refused the export's snapshot once a document has left them.
 async fn in_other_scopes(
     remote: &Remote,
     exported: &Exported,
@@ -122,14 +121,15 @@ async fn in_other_scopes(
     if exported.scope.is_none() {
         return Ok(BTreeSet::new());
     }
-    let documents = ids.iter().map(|id| (id.clone(), None)).collect();
-    let anywhere = Exported { documents, scope: None, snapshot: exported.snapshot };
-    match among(remote, &anywhere, ids, Some(filter), Same::Id, newest).await {
-        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Forbidden) => {
-            Ok(BTreeSet::new())
-        }
-        found => found,
+    let key = remote.nodes.with_retries(|node| async move { node.whoami().await }).await?;
+    let scopes = key.scopes.map_or(vec![None], |scopes| scopes.into_iter().map(Some).collect());
+    let mut found = BTreeSet::new();
+    for scope in scopes {
+        let documents = ids.iter().map(|id| (id.clone(), None)).collect();
+        let there = Exported { documents, scope, snapshot: exported.snapshot };
+        found.extend(among(remote, &there, ids, Some(filter), Same::Id, newest).await?);
     }
+    Ok(found)
 }
 
 /// Those of `ids` that are the `same` at `snapshot`, and pass `filter` if there is one.
