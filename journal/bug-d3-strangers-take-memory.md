@@ -23,6 +23,7 @@ The tests are `test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served`,
 stay idle for a second meanwhile, they are closed. A flood from a peer's own address, or from hundreds of addresses, can make that peer repeat a handshake.
 Idle connections also slow the accepting of all others, to those 170 a second: on a node of 256 MiB, 600 of them delayed a client by 13 s with TLS and 4 s without.
 Of a burst of 1,000 TLS clients that took three seconds, that node cut off one.
+No cure has been tried for that delay, and `idle_connections_from_one_address_hold_up_no_client_from_another` is expected to fail.
 
 **Still open.** A connection that has shown a key is read freely, so its headers can expand as before: one took a node of 128 MiB to 253 MiB. A cure has to
 reserve them before HTTP/2 decodes them, and none has been tried. `test_the_headers_of_a_client_with_a_key_keep_a_node_within_its_memory_limit` is expected to fail.

@@ -226,6 +226,20 @@ def test_an_export_stops_at_a_document_that_was_marked_and_then_deleted(cluster,
     assert not Path("late.jsonl").exists()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="halving finds only one of a document's deletions"
+)
+def test_an_export_stops_at_a_document_that_was_marked_between_two_deletions(cluster, coded):
+    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    coded.write(delete=["c"])
+    for number in range(100):
+        coded.write([{"id": f"filler-{number}"}])
+    coded.write([{"id": "c", "text": "a bid", "privileged": True}])
+    coded.write(delete=["c"])
+    cluster.spawn("export", coded.name, *flags, "-o", "late.jsonl").communicate()
+    assert not Path("late.jsonl").exists()
+
+
 def test_the_receipts_of_an_export_hold_no_value_of_an_omitted_attribute(cluster, coded):
     coded.write(patch=[{"id": id, "set": {"family": "unmentionable"}} for id in "abcde"])
     flags = ["--sort=family", "--omit=family"]

@@ -177,6 +177,20 @@ mod tests {
         assert_eq!(lobby.seats.lock().bytes, 0);
     }
 
+    /// A known issue: see the README.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the client waited")]
+    async fn idle_connections_from_one_address_hold_up_no_client_from_another() {
+        let grace = Duration::from_secs(1);
+        let (lobby, began) = (Lobby::new(1000, grace), Instant::now());
+        let mut seats = Vec::new();
+        for address in [[10, 0, 0, 2]; 600].into_iter().chain([[10, 0, 0, 1]]) {
+            lobby.wait_for_room().await;
+            seats.push(lobby.enter(address.into(), 10));
+        }
+        assert!(began.elapsed() < 2 * grace, "the client waited {:?} to be accepted", began.elapsed());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn newcomers_outlast_idle_connections_and_a_greedy_one_from_their_own_address() {
         let lobby = Lobby::new(1000, Duration::from_secs(1));
