@@ -25,7 +25,3 @@ at its very end if one of them was marked while it ran. No search of the newest 
 command finds the last snapshot that had it, by halving, which takes some searches for each write that deleted one
 (`test_an_export_stops_at_a_document_that_was_marked_and_then_deleted`). The console, where it is easy to search again, refuses after
 any such deletion (`test_nothing_is_exported_if_a_document_is_marked_and_then_deleted`).
-
-**What is open.** Halving finds one deletion of each document. If one was deleted, written again, marked and deleted again, the mark can be
-missed. No cure has been tried: only an admin may ask for a document's lifetimes.
-`test_an_export_stops_at_a_document_that_was_marked_between_two_deletions` is expected to fail.

@@ -538,6 +538,18 @@ def test_nothing_is_exported_if_a_document_is_marked_and_then_deleted(visit, clu
     expect(page.locator("#search-error")).to_contain_text("M07 has gone")
 
 
+def test_nothing_is_exported_if_a_marked_document_is_deleted_and_written_again(visit, cluster, mail):
+    mail.add_attributes({"privileged": "boolean"})
+    page = visit(cluster, mail)
+    text = mail.document("M07").text
+    mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
+    mail.write(delete=["M07"])
+    mail.write([{"id": "M07", "text": text}])
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+
+
 def test_no_receipt_of_an_export_holds_a_value_of_an_omitted_field(visit, cluster, mail):
     mail.write([{"id": f"N{number}", "reviewed": True} for number in range(1001)])
     page = visit(cluster, mail)

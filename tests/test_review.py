@@ -226,9 +226,6 @@ def test_an_export_stops_at_a_document_that_was_marked_and_then_deleted(cluster,
     assert not Path("late.jsonl").exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="halving finds only one of a document's deletions"
-)
 def test_an_export_stops_at_a_document_that_was_marked_between_two_deletions(cluster, coded):
     flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write(delete=["c"])

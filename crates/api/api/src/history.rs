@@ -1,6 +1,8 @@
 //! The JSON of a collection's history, as backups read it and restores send it, and of purges.
 //! Archives store these same shapes, so they must stay readable for ever.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tideline_model::{Change, Digest, DocId, ErasedScope, Error, PatchGroup, Result, Snapshot, Write};
 use tideline_signature::{PublicKey, SecretKey};
@@ -40,6 +42,39 @@ pub struct SnapshotRange {
     /// case the range ends just before the purge.
     #[schema(value_type = Option<u64>)]
     pub last: Option<Snapshot>,
+}
+
+impl From<(Snapshot, Option<Snapshot>)> for SnapshotRange {
+    /// Takes the first snapshot, and the first one after the range.
+    fn from((first, end): (Snapshot, Option<Snapshot>)) -> Self {
+        Self { first, last: end.map(|end| Snapshot(end.0.saturating_sub(1))) }
+    }
+}
+
+/// Asks which of some documents have been deleted or replaced since a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct VersionsRequest {
+    #[schema(value_type = Vec<String>, max_items = 1000)]
+    pub ids: Vec<DocId>,
+    #[schema(value_type = u64)]
+    pub since: Snapshot,
+}
+object!(VersionsRequest);
+
+impl VersionsRequest {
+    pub const MAX_IDS: usize = 1000;
+}
+
+/// When documents were deleted or replaced.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct VersionsResponse {
+    /// The newest snapshot that was taken into account.
+    #[schema(value_type = u64)]
+    pub snapshot: Snapshot,
+    /// For each such document, the snapshots that show each of its versions, from the one at `since` on.
+    #[schema(value_type = BTreeMap<String, Vec<SnapshotRange>>)]
+    pub versions: BTreeMap<DocId, Vec<SnapshotRange>>,
 }
 
 /// A node's signed statement of a collection's settings and hash chain at one moment. An archive's

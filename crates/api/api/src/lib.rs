@@ -47,7 +47,7 @@ pub use findings::{
 };
 pub use history::{
     ArchivedKey, ArchivedWrite, BeginRestore, Erased, HistoryBody, IdempotencyKeys, PurgePreview,
-    PurgeRequest, RestoreRequest, Seal, SnapshotRange,
+    PurgeRequest, RestoreRequest, Seal, SnapshotRange, VersionsRequest, VersionsResponse,
 };
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};

@@ -5,7 +5,8 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tideline_api::{
     BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, PurgePreview, PurgeRequest, Receipt,
-    RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, WriteResponse,
+    RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, VersionsRequest,
+    VersionsResponse, WriteResponse,
 };
 use tideline_model::{DocId, Snapshot};
 
@@ -45,6 +46,10 @@ impl Client {
     pub async fn preview_purge(&self, collection: &str, ids: &[DocId]) -> Result<PurgePreview> {
         let request = self.request(Method::POST, &["v1", "collections", collection, "purge", "preview"]);
         read(request.json(&PurgeRequest { ids: ids.to_vec() })).await
+    }
+
+    pub async fn versions(&self, collection: &str, request: &VersionsRequest) -> Result<VersionsResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "versions"]).json(request)).await
     }
 
     /// Places or releases a legal hold.

@@ -104,15 +104,16 @@ async function refuseNewMarks(result, hits, warned, signal) {
   }
 }
 
-// No search finds the marks of a document that was deleted or got another text, so it may have been marked before that.
-async function refuseDeleted({ collection, request: { scope } }, hits, signal) {
-  const include = hits.some(({ text }) => text !== undefined) ? ["text"] : [];
+// No search finds the marks of a document that was deleted or replaced, so it may have been marked before that.
+async function refuseDeleted({ collection, request: { scope, snapshot } }, hits, signal) {
   for (let at = 0; at < hits.length; at += PAGE) {
-    const some = hits.slice(at, at + PAGE);
-    const page = await pageAfter(collection, { filter: { in: { _id: some.map(({ id }) => id) } }, scope, include, k: some.length }, undefined, signal);
-    const texts = new Map(page.hits.map(({ id, text }) => [id, text]));
-    const gone = some.find(({ id, text }) => !texts.has(id) || texts.get(id) !== text);
-    if (gone) throw new Error(`Nothing was exported, because ${gone.id} has gone or been replaced since, and may have been marked first. Search again, or use “tideline export”.`);
+    const ids = hits.slice(at, at + PAGE).map(({ id }) => id);
+    const { versions } = await post(collection, "versions", { ids, since: snapshot }, signal);
+    // A document that has been hidden from the key has no versions, and is missing from the page.
+    const page = await pageAfter(collection, { filter: { in: { _id: ids } }, scope, k: ids.length }, undefined, signal);
+    const left = new Set(page.hits.map(({ id }) => id));
+    const gone = ids.find((id) => Object.hasOwn(versions, id) || !left.has(id));
+    if (gone) throw new Error(`Nothing was exported, because ${gone} has gone or been replaced since, and may have been marked first. Search again, or use “tideline export”.`);
   }
 }
 

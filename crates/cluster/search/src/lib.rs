@@ -338,6 +338,21 @@ impl Searcher {
         self.supervise(&trace, Options::default(), work).await
     }
 
+    /// The newest snapshot, and for each id the stretches of its versions up to then, oldest first. A patch
+    /// begins no new version.
+    pub async fn versions(
+        &self,
+        collection: &str,
+        ids: &[DocId],
+    ) -> Result<(Snapshot, Vec<Vec<past::Stretch>>)> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::begin(self, &trace, collection, None).await?;
+            Ok((coordinator.snapshot, coordinator.versions(ids).await?))
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
     /// Cancels the searches sent to any node under `request_id`. Returns whether one was found.
     pub async fn cancel(&self, request_id: &str) -> bool {
         requests::cancel_everywhere(&self.log, self.network.me(), request_id).await

@@ -30,7 +30,7 @@ pub struct Lifetimes {
     pub stretches: Vec<Stretch>,
 }
 
-type Stretch = (Snapshot, Option<Snapshot>);
+pub(crate) type Stretch = (Snapshot, Option<Snapshot>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Remains {
@@ -76,8 +76,12 @@ impl Coordinator<'_> {
         }
     }
 
+    pub async fn versions(&self, ids: &[DocId]) -> Result<Vec<Vec<Stretch>>> {
+        self.ask_about(&Task::Lifetimes, ids).await
+    }
+
     pub async fn lifetimes(&self, ids: &[DocId]) -> Result<Lifetimes> {
-        let each = self.ask_about::<Vec<Stretch>>(&Task::Lifetimes, ids).await?;
+        let each = self.versions(ids).await?;
         let documents = each.iter().filter(|stretches| !stretches.is_empty()).count() as u64;
         Ok(Lifetimes { snapshot: self.snapshot, documents, stretches: united(each.concat()) })
     }

@@ -46,6 +46,7 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         }
         ("POST", route) if is_search(route) => Permission::Collection(AccessRole::Read),
         ("GET", "/v1/collections/{name}")
+        | ("POST", "/v1/collections/{name}/versions")
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
             Permission::Collection(AccessRole::Read)
         }

@@ -14,6 +14,7 @@ mod report;
 mod rerun;
 mod retention;
 mod search;
+mod versions;
 
 use std::sync::Arc;
 
@@ -61,6 +62,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(documents::patch))
         .routes(routes!(documents::read))
         .routes(routes!(documents::read_by_query))
+        .routes(routes!(versions::list))
         .routes(routes!(search::search))
         .routes(routes!(embed::embed))
         .routes(routes!(report::explain))

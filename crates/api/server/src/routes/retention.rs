@@ -5,7 +5,6 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse};
-use tideline_model::Snapshot;
 use tideline_runtime::joined;
 use tideline_scheduler::{Demand, Phase, inherit, timed};
 use tideline_search::Lifetimes;
@@ -54,11 +53,7 @@ pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: B
     ids.sort_unstable();
     ids.dedup();
     let Lifetimes { snapshot, documents, stretches } = app.node.searcher.lifetimes(&name, &ids).await?;
-    let range = |(first, end): (Snapshot, Option<Snapshot>)| SnapshotRange {
-        first,
-        last: end.map(|end| Snapshot(end.0.saturating_sub(1))),
-    };
-    let unsearchable = stretches.into_iter().map(range).collect();
+    let unsearchable = stretches.into_iter().map(SnapshotRange::from).collect();
     Ok(with_audited_snapshot(name, snapshot, json(&PurgePreview { snapshot, documents, unsearchable })))
 }
 

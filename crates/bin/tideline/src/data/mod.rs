@@ -12,8 +12,12 @@ mod search;
 mod term_list;
 mod terms;
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
-use tideline_api::{EmbedRequest, SearchRequest, SearchResponse, TextRole, Vector};
+use tideline_api::{
+    EmbedRequest, KeyBody, SearchRequest, SearchResponse, SnapshotRange, TextRole, Vector, VersionsRequest,
+};
 use tideline_client::{CollectionBody, Failover};
 use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot};
 
@@ -86,6 +90,32 @@ impl Remote {
             Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(None),
             found => found.map(Some),
         }
+    }
+
+    /// The versions of those documents that have been deleted or replaced since a snapshot. It is `None` if the
+    /// node is too old to tell.
+    async fn versions(
+        &self,
+        ids: &[DocId],
+        since: Snapshot,
+    ) -> tideline_client::Result<Option<BTreeMap<DocId, Vec<SnapshotRange>>>> {
+        let mut versions = BTreeMap::new();
+        for ids in ids.chunks(VersionsRequest::MAX_IDS) {
+            let request = &VersionsRequest { ids: ids.to_vec(), since };
+            match self
+                .nodes
+                .with_retries(|node| async move { node.versions(&self.name, request).await })
+                .await
+            {
+                Err(failure) if failure.code() == Some(ErrorCode::NotFound) => return Ok(None),
+                answer => versions.extend(answer?.versions),
+            }
+        }
+        Ok(Some(versions))
+    }
+
+    async fn key(&self) -> tideline_client::Result<KeyBody> {
+        self.nodes.with_retries(|node| async move { node.whoami().await }).await
     }
 
     /// Returns one vector for each text, from the collection's model.

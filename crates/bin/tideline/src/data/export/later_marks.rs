@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tideline_api::{Attribute, FilterBody, HitBody, Included, SearchRequest};
-use tideline_model::{Digest, DocId, ErrorCode, Snapshot};
+use tideline_api::{Attribute, FilterBody, SearchRequest};
+use tideline_model::{DocId, ErrorCode, Snapshot};
 
 use super::relatives::unwanted;
 use crate::data::Remote;
@@ -20,26 +20,21 @@ const CANT_TELL: &str = "nothing was exported, because it can't be told whether 
 
 /// What an export has written.
 pub struct Exported {
-    /// The [`text_digest`] of each document.
-    pub documents: BTreeMap<DocId, Option<Digest>>,
+    pub documents: BTreeSet<DocId>,
     pub scope: Option<Attribute>,
     pub snapshot: Snapshot,
 }
 
-/// It is `None` if the text was not asked for.
-pub fn text_digest(hit: &HitBody) -> Option<Digest> {
-    hit.text.as_ref().map(|text| Digest::of_fields([text.as_bytes()]))
+/// Some exported documents, and a snapshot and scope that show them.
+struct Sighting {
+    ids: BTreeSet<DocId>,
+    scope: Option<Attribute>,
+    snapshot: Snapshot,
 }
 
-/// What an exported document must have at a snapshot to be listed.
-#[derive(Clone, Copy, PartialEq)]
-enum Same {
-    Id,
-    Text,
-}
-
-/// Fails if an exported document now meets one of the `withheld` conditions or is marked as privileged, and
-/// didn't at the export's snapshot. `remote` must have a fresh schema, since the field may be new too.
+/// Fails if an exported document meets one of the `withheld` conditions or is marked as privileged, now or just
+/// before it was deleted or replaced, and didn't at the export's snapshot. `remote` must have a fresh schema,
+/// since the field may be new too.
 pub async fn check(
     remote: &Remote,
     exported: &Exported,
@@ -54,22 +49,19 @@ pub async fn check(
     }
     let listing = SearchRequest { k: Some(1), scope: exported.scope.clone(), ..Default::default() };
     let newest = remote.search(&listing).await?.snapshot;
-    let mut gone = departures(remote, exported, Same::Id, newest).await.context(CANT_TELL)?;
-    if exported.documents.values().any(Option::is_some) {
-        gone.extend(departures(remote, exported, Same::Text, newest).await.context(CANT_TELL)?);
-    }
+    let sightings = last_sightings(remote, exported, newest).await.context(CANT_TELL)?;
     for (text, filter) in withheld {
-        let mut now = meeting(remote, exported, &filter, Same::Id, None).await?;
+        let mut now = meeting(remote, &filter, &exported.scope, None).await?;
         // A marked document may have been deleted while the others were looked for.
-        now.extend(meeting(remote, exported, &filter, Same::Id, Some(newest)).await?);
-        for (last, ids) in &gone {
-            now.extend(among(remote, exported, ids, Some(&filter), Same::Id, *last).await?);
-            now.extend(in_other_scopes(remote, exported, ids, &filter, newest).await?);
+        now.extend(meeting(remote, &filter, &exported.scope, Some(newest)).await?);
+        now.retain(|id| exported.documents.contains(id));
+        for sighting in &sightings {
+            now.extend(among(remote, sighting, Some(&filter)).await.context(CANT_TELL)?);
         }
         if now.is_empty() {
             continue;
         }
-        let then = meeting(remote, exported, &filter, Same::Id, Some(exported.snapshot)).await?;
+        let then = meeting(remote, &filter, &exported.scope, Some(exported.snapshot)).await?;
         if let Some(id) = now.difference(&then).next() {
             bail!(
                 "nothing was exported, because {id} has come under {text} since snapshot {} ({} in all).\n\
@@ -82,93 +74,81 @@ pub async fn check(
     Ok(())
 }
 
-/// The exported documents that are no longer the `same` at `newest`, by the last snapshot at which they were.
-/// Only that snapshot shows whether they were marked before they went. It is found by halving.
-async fn departures(
-    remote: &Remote,
-    exported: &Exported,
-    same: Same,
-    newest: Snapshot,
-) -> Result<Vec<(Snapshot, BTreeSet<DocId>)>> {
+/// Each version of the exported documents that have been deleted or replaced, at the last snapshot that has it.
+/// Only that snapshot shows whether it was marked before it went. It fails unless the key can see them all.
+async fn last_sightings(remote: &Remote, exported: &Exported, newest: Snapshot) -> Result<Vec<Sighting>> {
     if newest <= exported.snapshot {
         return Ok(Vec::new());
     }
-    let all = exported.documents.keys().cloned().collect();
-    let left = among(remote, exported, &all, None, same, newest).await?;
-    let mut spans = vec![(exported.snapshot, newest, &all - &left)];
-    let mut found = Vec::new();
-    while let Some((present, absent, ids)) = spans.pop() {
-        let middle = Snapshot(present.0.midpoint(absent.0));
-        if middle == present && !ids.is_empty() {
-            found.push((present, ids));
-        } else if !ids.is_empty() {
-            let left = among(remote, exported, &ids, None, same, middle).await?;
-            spans.extend([(present, middle, &ids - &left), (middle, absent, left)]);
+    let ids = Vec::from_iter(exported.documents.iter().cloned());
+    let versions = remote.versions(&ids, exported.snapshot).await?;
+    let versions = versions.context("the node's program is too old to list the versions of documents")?;
+    let key = remote.key().await?;
+    // A document may have moved to another scope. A key that is confined to scopes can ask only those.
+    let other_scopes = key.scopes.map_or(vec![None], |scopes| scopes.into_iter().map(Some).collect());
+    let scopes = [vec![exported.scope.clone()], other_scopes].concat();
+
+    // The node lists no versions of a document that has been hidden from the key.
+    let unchanged = ids.into_iter().filter(|id| !versions.contains_key(id)).collect();
+    locate(remote, unchanged, &scopes[..1], newest).await?;
+    let mut by_snapshot = BTreeMap::<Snapshot, BTreeSet<DocId>>::new();
+    for (id, ranges) in versions {
+        for range in ranges.iter().filter(|range| range.first <= newest) {
+            by_snapshot.entry(range.last.unwrap_or(newest).min(newest)).or_default().insert(id.clone());
         }
     }
-    Ok(found)
+    let mut sightings = Vec::new();
+    for (snapshot, ids) in by_snapshot {
+        sightings.extend(locate(remote, ids, &scopes, snapshot).await?);
+    }
+    Ok(sightings)
 }
 
-/// Those of `ids` that pass `filter` in whatever scope they have at `newest`. A key that is confined to scopes
-/// asks only those, since it is refused the export's snapshot once a document has left them.
-async fn in_other_scopes(
+/// Finds each of `ids` in one of `scopes`, or fails.
+async fn locate(
     remote: &Remote,
-    exported: &Exported,
-    ids: &BTreeSet<DocId>,
-    filter: &FilterBody,
-    newest: Snapshot,
-) -> Result<BTreeSet<DocId>> {
-    if exported.scope.is_none() {
-        return Ok(BTreeSet::new());
-    }
-    let key = remote.nodes.with_retries(|node| async move { node.whoami().await }).await?;
-    let scopes = key.scopes.map_or(vec![None], |scopes| scopes.into_iter().map(Some).collect());
-    let mut found = BTreeSet::new();
-    for scope in scopes {
-        let documents = ids.iter().map(|id| (id.clone(), None)).collect();
-        let there = Exported { documents, scope, snapshot: exported.snapshot };
-        found.extend(among(remote, &there, ids, Some(filter), Same::Id, newest).await?);
-    }
-    Ok(found)
-}
-
-/// Those of `ids` that are the `same` at `snapshot`, and pass `filter` if there is one.
-async fn among(
-    remote: &Remote,
-    exported: &Exported,
-    ids: &BTreeSet<DocId>,
-    filter: Option<&FilterBody>,
-    same: Same,
+    mut ids: BTreeSet<DocId>,
+    scopes: &[Option<Attribute>],
     snapshot: Snapshot,
-) -> Result<BTreeSet<DocId>> {
+) -> Result<Vec<Sighting>> {
+    let mut sightings = Vec::new();
+    for scope in scopes {
+        let sought = Sighting { ids, scope: scope.clone(), snapshot };
+        let found = among(remote, &sought, None).await?;
+        ids = &sought.ids - &found;
+        sightings.push(Sighting { ids: found, ..sought });
+    }
+    match ids.first() {
+        Some(id) => bail!("snapshot {snapshot} doesn't show {id} to this key"),
+        None => Ok(sightings),
+    }
+}
+
+/// Those documents of a sighting that are there, and pass `filter` if there is one.
+async fn among(remote: &Remote, sighting: &Sighting, filter: Option<&FilterBody>) -> Result<BTreeSet<DocId>> {
     let mut found = BTreeSet::new();
-    for ids in Vec::from_iter(ids).chunks(PAGE_SIZE as usize) {
+    for ids in Vec::from_iter(&sighting.ids).chunks(PAGE_SIZE as usize) {
         let named = serde_json::from_value(json!({"in": {"_id": ids}}))?;
         let both = FilterBody::And([named].into_iter().chain(filter.cloned()).collect());
-        found.extend(meeting(remote, exported, &both, same, Some(snapshot)).await?);
+        found.extend(meeting(remote, &both, &sighting.scope, Some(sighting.snapshot)).await?);
     }
     Ok(found)
 }
 
-/// The exported documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out,
-/// because a document that has been marked may have been recoded too.
+/// The documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out, because a
+/// document that has been marked may have been recoded too.
 async fn meeting(
     remote: &Remote,
-    exported: &Exported,
     filter: &FilterBody,
-    same: Same,
+    scope: &Option<Attribute>,
     snapshot: Option<Snapshot>,
 ) -> Result<BTreeSet<DocId>> {
     let mut request = SearchRequest {
         filter: Some(filter.clone()),
-        scope: exported.scope.clone(),
+        scope: scope.clone(),
         snapshot,
         k: Some(PAGE_SIZE),
-        include: (same == Same::Text).then_some(Included::Text).into_iter().collect(),
         ..Default::default()
-    };
-    let is_exported = |hit: &HitBody| {
-        exported.documents.get(&hit.id).is_some_and(|text| same == Same::Id || *text == text_digest(hit))
     };
     let mut ids = BTreeSet::new();
     loop {
@@ -182,6 +162,6 @@ async fn meeting(
         let Some(last) = page.hits.last() else { return Ok(ids) };
         request.snapshot = Some(page.snapshot);
         request.after = Some(last.after());
-        ids.extend(page.hits.into_iter().filter(is_exported).map(|hit| hit.id));
+        ids.extend(page.hits.into_iter().map(|hit| hit.id));
     }
 }

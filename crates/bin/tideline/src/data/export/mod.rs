@@ -4,7 +4,7 @@
 mod later_marks;
 mod relatives;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -15,7 +15,7 @@ use tideline_api::{Fusion, Included, RrfBody, SearchRequest, SearchResponse};
 use tideline_files::{Columns, Writer};
 use tideline_model::{AttributeKind, ErrorCode, Schema, Snapshot};
 
-use self::later_marks::{Exported, text_digest};
+use self::later_marks::Exported;
 use super::Remote;
 use super::condition::unknown_attribute;
 use super::query::{PreparedSearch, QueryArguments};
@@ -130,14 +130,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let draft = draft_of(&output)?;
     let mut receipts = draft_of(&receipts_path)?;
     let mut writer = Writer::new(draft.reopen()?, &output, columns)?;
-    let mut documents = BTreeMap::new();
+    let mut documents = BTreeSet::new();
     let keep = |page: &mut SearchResponse| {
         // A hit's `sort` is the value of an attribute, so it is left out if that is.
         if hides_sort {
             ensure!(documents.is_empty(), SORT_IN_RECEIPTS);
             page.hits.iter_mut().for_each(|hit| hit.sort = None);
         }
-        documents.extend(page.hits.iter().map(|hit| (hit.id.clone(), text_digest(hit))));
+        documents.extend(page.hits.iter().map(|hit| hit.id.clone()));
         writer.append(&page.hits)?;
         Ok(writeln!(receipts, "{}", serde_json::to_string(&page.receipt)?)?)
     };

@@ -53,6 +53,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 333 33 3 3", "PUT /v1/collections/{name}/replicas"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents/{id}"),
+    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/versions"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/search"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/embed"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/explain"),
