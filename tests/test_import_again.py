@@ -141,7 +141,9 @@ def test_mail_that_was_removed_comes_back_only_if_that_is_asked_for(cluster, mai
     mail.write(delete=[gone]) if removal == "delete" else cluster.run("purge", mail.name, gone, "--yes")
     command = ["import", mail.name, "lay", "--repeat"]
     assert "deleted or purged" in cluster.refuse(*command)
-    assert "use an admin key" in cluster.refuse(*command, new_key(cluster))
+    assert "deleted or purged" in cluster.refuse(*command, new_key(cluster))
+    confined = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
+    assert "use an admin key" in cluster.refuse(*command, confined)
     Path("lay/Inbox/Dinner.eml").write_text(MESSAGE)
     cluster.run(*command, "--rejects=rejects.jsonl")
     assert [it["id"] for it in rejects()] == [gone] and len(texts(mail)) == 2
@@ -156,7 +158,8 @@ def test_a_key_that_only_writes_can_add_another_custodian(cluster, mail):  # noq
     cluster.run("import", mail.name, "skilling/Inbox", "--set=custodian=skilling", new_key(cluster))
     assert len(texts(mail)) == 2
     Path("lay/Inbox/Lunch.eml").write_text(MESSAGE)
-    again = ["import", mail.name, "lay/Inbox", "--set=custodian=lay", new_key(cluster)]
+    confined = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
+    again = ["import", mail.name, "lay/Inbox", "--set=custodian=lay", confined]
     assert "--bring-back deleted" in cluster.refuse(*again)
     cluster.run(*again, "--bring-back=deleted")
 

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tideline_model::{Digest, DocId};
 use walkdir::WalkDir;
 
@@ -33,9 +33,16 @@ pub struct Messages {
     files: Vec<PathBuf>,
     files_begun: usize,
     mailbox: Option<Mailbox>,
-    /// While the first message of a mailbox is read: the id of the whole file, if older versions took that for
-    /// one message.
+    /// The id of the whole mailbox, if older versions took that for one message.
     former_id: Option<String>,
+    /// The number of the last message in its mailbox.
+    number: u64,
+    /// The id of the last message that had its envelope on a line of its own, if others are joined to it.
+    joined_id: Option<String>,
+    /// Those others that have yet to be read, each with its `source`.
+    joined: VecDeque<(String, Vec<u8>)>,
+    /// Whether the last message was one of them.
+    is_joined: bool,
     /// The file and number of the last message.
     source: String,
     /// The members of its family that have yet to be returned.
@@ -56,6 +63,10 @@ impl Messages {
             files_begun: 0,
             mailbox: None,
             former_id: None,
+            number: 0,
+            joined_id: None,
+            joined: VecDeque::new(),
+            is_joined: false,
             source: String::new(),
             family: VecDeque::new(),
             constants: serde_json::to_string(constants)?,
@@ -63,19 +74,17 @@ impl Messages {
     }
 
     fn next_message(&mut self) -> Result<Option<Result<Identified>>> {
+        self.is_joined = !self.joined.is_empty();
+        if let Some((source, bytes)) = self.joined.pop_front() {
+            self.source = source;
+            return Ok(Some(Ok((self.id_of(&bytes), bytes))));
+        }
+        self.joined_id = None;
         loop {
             if let Some(mailbox) = &mut self.mailbox
-                && let Some(Message { number, bytes, id_length, doubtful_line }) = mailbox.next_message()?
+                && let Some(message) = mailbox.next_message()?
             {
-                self.source = format!("{}#{number}", self.file_name());
-                self.former_id.take_if(|_| number > 1);
-                if let Some(line) = doubtful_line {
-                    return Ok(Some(Err(anyhow!(
-                        "its line {line:?} may begin another message. If it does, end the line with a date such as \
-                         \"Fri Dec  7 13:14:00 2001\", and if not, put a \">\" before it"
-                    ))));
-                }
-                return Ok(Some(Ok((self.id_of(&bytes[..id_length]), bytes))));
+                return Ok(Some(self.identify(message)));
             }
             self.mailbox = None;
             self.former_id = None;
@@ -86,6 +95,32 @@ impl Messages {
                 return Ok(Some(message));
             }
         }
+    }
+
+    /// Also keeps the messages that are joined to this one, for later.
+    fn identify(&mut self, mut message: Message) -> Result<Identified> {
+        self.number = message.number;
+        self.source = format!("{}#{}", self.file_name(), message.number);
+        if let Some(line) = message.doubtful_line {
+            bail!(
+                "its line {line:?} may begin another message. If it does, end it with a date such as \
+                 \"Fri Dec  7 13:14:00 2001\" and leave no space before it. If not, begin a line with \">\" and it"
+            );
+        }
+        let id = self.id_of(&message.bytes[..message.id_length]);
+        if let Some(joint) = message.joints.first() {
+            let later = message.pieces().zip(1..).skip(1);
+            self.joined =
+                later.map(|(bytes, place)| (format!("{}.{place}", self.source), bytes.to_vec())).collect();
+            self.joined_id = Some(id.clone());
+            message.bytes.truncate(joint.start);
+        }
+        Ok((id, message.bytes))
+    }
+
+    /// The id of the whole mailbox, while its first message is read.
+    fn former_id_of_first(&self) -> Option<&str> {
+        self.former_id.as_deref().filter(|_| self.number == 1 && !self.is_joined)
     }
 
     /// The file's one message, or `None` if it is a mailbox, which is then open.
@@ -169,13 +204,17 @@ impl Records for Messages {
 
     /// An attachment that an older version lost is to be compared with its message.
     fn former_ids(&self, id: &DocId) -> Vec<DocId> {
-        let Some(former) = self.former_id.as_deref() else { return Vec::new() };
+        let Some(former) = self.former_id_of_first() else { return Vec::new() };
         let number = id.as_str().get(former.len()..).unwrap_or_default();
         vec![format!("{former}{number}").as_str().into(), former.into()]
     }
 
     fn former_source(&self) -> Option<String> {
-        self.former_id.as_ref().map(|_| self.file_name())
+        self.former_id_of_first().map(|_| self.file_name())
+    }
+
+    fn former_hosts(&self) -> Vec<DocId> {
+        self.former_id.iter().chain(&self.joined_id).map(|id| id.as_str().into()).collect()
     }
 
     fn place(&self) -> String {

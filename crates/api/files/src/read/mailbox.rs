@@ -4,9 +4,12 @@
 //! Not every program escapes a line of a body that begins with "From ". So such a line begins a message only if
 //! it has the form of an envelope, or if the headers after it are those of mail that was delivered. Where it may be
 //! either, the message is not read, since one document must never get the text of another.
+//!
+//! If mailboxes are put together and one lacks its last line feed, an envelope lies at the end of another line.
 
 use std::collections::VecDeque;
 use std::io::{BufRead, Result};
+use std::ops::Range;
 
 use super::{mail_date, mime};
 
@@ -45,6 +48,17 @@ pub struct Message {
     pub id_length: usize,
     /// The first of its lines that may be the envelope of another message.
     pub doubtful_line: Option<String>,
+    /// The envelopes that don't begin a line. Each begins another message, which older versions didn't count.
+    pub joints: Vec<Range<usize>>,
+}
+
+impl Message {
+    /// Its own bytes, and then those of each message that is joined to it.
+    pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        let starts = [0].into_iter().chain(self.joints.iter().map(|joint| joint.end));
+        let ends = self.joints.iter().map(|joint| joint.start).chain([self.bytes.len()]);
+        starts.zip(ends).map(|(start, end)| &self.bytes[start..end])
+    }
 }
 
 impl Mailbox {
@@ -69,25 +83,41 @@ impl Mailbox {
         let number = self.from_lines;
         let mut bytes = Vec::new();
         let (mut id_length, mut doubtful_line) = (None, None);
+        let (mut joints, mut is_in_body) = (Vec::new(), false);
         while !self.next_line.is_empty() {
             let line = self.read_line()?;
+            is_in_body |= line.trim_ascii().is_empty();
+            let mut verdict = FromLine::Text;
             if line.starts_with(ENVELOPE_START) {
                 self.from_lines += 1;
                 id_length.get_or_insert(bytes.len());
-                match self.judge(&line)? {
-                    FromLine::Envelope => break,
-                    FromLine::Doubtful if doubtful_line.is_none() => {
-                        doubtful_line =
-                            Some(String::from_utf8_lossy(line.trim_ascii()).chars().take(80).collect());
-                    }
-                    _ => {}
-                }
+                verdict = self.judge(&line)?;
             }
             let quotes = line.iter().take_while(|&&byte| byte == b'>').count();
             let is_escaped = quotes > 0 && line[quotes..].starts_with(ENVELOPE_START);
-            bytes.extend(&line[usize::from(is_escaped)..]);
+            let text = &line[usize::from(is_escaped)..];
+            match (verdict, self.judge_end(text, is_in_body)?) {
+                (FromLine::Envelope, _) => break,
+                (_, (FromLine::Envelope, start)) => {
+                    joints.push(bytes.len() + start..bytes.len() + text.len());
+                    is_in_body = false;
+                }
+                (FromLine::Text, (FromLine::Text, _)) => {}
+                _ if doubtful_line.is_some() => {}
+                (_, (_, start)) => {
+                    let doubtful = String::from_utf8_lossy(text[start..].trim_ascii());
+                    doubtful_line = Some(doubtful.chars().take(80).collect());
+                }
+            }
+            bytes.extend(text);
         }
-        Ok(Some(Message { number, id_length: id_length.unwrap_or(bytes.len()), bytes, doubtful_line }))
+        Ok(Some(Message {
+            number,
+            id_length: id_length.unwrap_or(bytes.len()),
+            bytes,
+            doubtful_line,
+            joints,
+        }))
     }
 
     fn read_line(&mut self) -> Result<Vec<u8>> {
@@ -125,6 +155,35 @@ impl Mailbox {
         })
     }
 
+    /// Judges the last "From " within a line, and says where that is.
+    fn judge_end(&mut self, line: &[u8], is_in_body: bool) -> Result<(FromLine, usize)> {
+        const TEXT: (FromLine, usize) = (FromLine::Text, 0);
+        let may_be_followed = mime::header_name(&self.next_line).is_some();
+        let mut windows = line.windows(ENVELOPE_START.len());
+        let start = may_be_followed.then(|| windows.rposition(|it| it == ENVELOPE_START)).flatten();
+        let Some(start) = start else { return Ok(TEXT) };
+        let (before, end) = line.split_at(start);
+        // An envelope may be quoted, or be the value of a header such as X-Mailbox-Line.
+        let is_quoted = before.iter().all(|byte| b">| \t".contains(byte));
+        let is_value = before.trim_ascii_end().ends_with(b":") && mime::header_name(before).is_some();
+        let is_like_envelope = has_usual_form(end) || (is_in_body && (is_dated(end) || is_sender_alone(end)));
+        if is_quoted || is_value || !is_like_envelope {
+            return Ok(TEXT);
+        }
+        let names = self.next_headers()?;
+        let count = |wanted: &[&str]| wanted.iter().filter(|name| names.iter().any(|it| it == *name)).count();
+        let is_delivered = count(&DELIVERY_HEADERS) > 0;
+        let may_be_mail = is_delivered || count(&["from"]) > 0 || count(&VISIBLE_HEADERS) > 1;
+        let is_glued = !before.ends_with(b" ");
+        Ok(match has_usual_form(end) {
+            true if may_be_mail && (is_glued || is_delivered) => (FromLine::Envelope, start),
+            false if is_glued && is_delivered => (FromLine::Envelope, start),
+            true if may_be_mail => (FromLine::Doubtful, start),
+            false if may_be_mail && (is_glued || is_delivered) => (FromLine::Doubtful, start),
+            _ => TEXT,
+        })
+    }
+
     /// The names of the headers with which the next lines begin.
     fn next_headers(&mut self) -> Result<Vec<String>> {
         let mut names = Vec::new();
@@ -140,12 +199,9 @@ impl Mailbox {
     }
 
     fn is_envelope(&self, line: &[u8]) -> bool {
-        let rest = line[ENVELOPE_START.len()..].trim_ascii();
-        let is_sender_alone =
-            !rest.contains(&b' ') && (rest.iter().any(|it| b"@-".contains(it)) || rest.len() <= 1);
         let is_followed =
             mime::header_name(&self.next_line).is_some() || self.next_line.starts_with(b">From ");
-        is_followed && (!self.has_dates || is_sender_alone || is_dated(line))
+        is_followed && (!self.has_dates || is_sender_alone(line) || is_dated(line))
     }
 }
 
@@ -153,6 +209,9 @@ impl Mailbox {
 pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
     let mut mailbox = Mailbox::new(lines)?;
     let Some(first) = mailbox.next_message()? else { return Ok(false) };
+    if !first.joints.is_empty() {
+        return Ok(true);
+    }
     if mailbox.next_line.is_empty() {
         return Ok(first.doubtful_line.is_some());
     }
@@ -163,6 +222,11 @@ pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
         }
     }
     Ok(true)
+}
+
+fn is_sender_alone(line: &[u8]) -> bool {
+    let rest = line[ENVELOPE_START.len()..].trim_ascii();
+    !rest.contains(&b' ') && (rest.iter().any(|it| b"@-".contains(it)) || rest.len() <= 1)
 }
 
 /// Whether a line is a sender and then a date as C's `asctime` writes it, and so an envelope whatever follows.

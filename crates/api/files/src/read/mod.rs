@@ -64,6 +64,11 @@ trait Records: Send {
         None
     }
 
+    /// The documents in which older versions put the last record's text together with that of other messages.
+    fn former_hosts(&self) -> Vec<DocId> {
+        Vec::new()
+    }
+
     /// Counts the records that are left. That may use them up.
     fn count(&mut self) -> Result<u64> {
         let mut records = 0;
@@ -128,6 +133,8 @@ pub struct MailOrigin {
     pub ids: Vec<DocId>,
     /// The `source` that it had if its file was once taken for one message.
     pub former_source: Option<String>,
+    /// The ids of the documents in which older versions put its text together with that of other messages.
+    pub former_hosts: Vec<DocId>,
 }
 
 /// The documents of one source, each known to fit the collection.
@@ -177,6 +184,7 @@ impl Reader {
             record: self.bad_record(Some(id.to_string()), String::new()),
             ids: std::iter::once(id.clone()).chain(self.records.former_ids(id)).collect(),
             former_source: self.records.former_source(),
+            former_hosts: self.records.former_hosts(),
         })
     }
 

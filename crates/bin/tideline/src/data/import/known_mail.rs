@@ -10,9 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tideline_api::{After, ScoreBits, SearchRequest};
 use tideline_files::{MAIL_ID_PREFIX, MailOrigin, Reader};
-use tideline_model::{DocId, Document, ErrorCode, Score, Snapshot};
+use tideline_model::{DocId, Document, Score};
 
 use super::batches::Record;
+use super::removed_mail::{Removal, has_purges, removed};
 use super::totals::Totals;
 use super::{Arguments, LOOKUPS_AT_ONCE};
 use crate::data::Remote;
@@ -23,15 +24,18 @@ const HINT: &str = "import each custodian's mail with its own --set custodian=NA
                     or give the folder that holds all custodians";
 const LEFT_ALONE: &str = "and was left as it is to keep its tags; to read it anew, note the tags of its family, \
                           delete that and import it again with --bring-back deleted";
+const MAY_BE_PURGED: &str = "an older version took a mailbox of this name for one message, and the collection has \
+                             had a purge. If that was not of this mailbox, give --bring-back purged";
 
 /// Reads all the mail before anything is written, and refuses it if one id may stand for two copies. Returns
-/// `None` if the collection has none of its documents.
+/// `None` if there is no mail.
 pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> Result<Option<KnownMail>> {
     let sources: Vec<_> = arguments.sources()?.into_iter().filter(|source| source.is_mail()).collect();
     let has_mail = !sources.is_empty() && may_have_mail(remote).await;
     let names_custodian = arguments.set.iter().any(|(name, _)| name.to_lowercase().contains("custodian"));
-    let known = KnownMail::new(arguments, !arguments.repeat && !names_custodian);
     let may_repeat = is_resumed || arguments.repeat || names_custodian;
+    let may_be_held = arguments.repeat || (has_mail && may_repeat);
+    let known = KnownMail::new(arguments, !arguments.repeat && !names_custodian, may_be_held);
     let must_be_new = has_mail && !may_repeat;
     if sources.len() > 1 || must_be_new {
         let mut places = BTreeMap::new();
@@ -54,7 +58,7 @@ pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> 
             );
         }
     }
-    Ok((arguments.repeat || (has_mail && may_repeat)).then_some(known))
+    Ok((!sources.is_empty()).then_some(known))
 }
 
 /// The first valid document of each family. Bad records are left for the import itself to report.
@@ -111,34 +115,31 @@ async fn may_have_mail(remote: &Remote) -> bool {
     answer.hits.iter().any(|hit| hit.id.as_str().starts_with(MAIL_ID_PREFIX))
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Removal {
-    Deleted,
-    Purged,
-}
-
 /// Compares mail that is imported again with what the collection has, or has had.
 pub struct KnownMail {
     /// The attributes that `--set` names.
     constants: Vec<String>,
-    /// Whether the user has said so, or the collection has turned out to have some of this mail.
-    is_repeat: bool,
+    /// Whether the collection may have some of this mail now. If not, it may still have had some.
+    may_be_held: bool,
     /// Whether the flags allow only mail that the collection lacks. A resume of such an import is as new as its
     /// first run was.
     is_given_as_new: bool,
     brings_back: Vec<Removal>,
     /// The last family of which the collection has an attachment that differs from the one read.
     doubtful_family: String,
+    /// The last mailbox that may have been purged as one document, by the id that it would have had.
+    doubtful_host: Option<DocId>,
 }
 
 impl KnownMail {
-    fn new(arguments: &Arguments, is_given_as_new: bool) -> Self {
+    fn new(arguments: &Arguments, is_given_as_new: bool, may_be_held: bool) -> Self {
         Self {
             constants: arguments.set.iter().map(|(name, _)| name.clone()).collect(),
-            is_repeat: arguments.repeat,
+            may_be_held,
             is_given_as_new,
             brings_back: arguments.bring_back.clone(),
             doubtful_family: String::new(),
+            doubtful_host: None,
         }
     }
 
@@ -152,10 +153,10 @@ impl KnownMail {
     ) -> Result<Vec<Record>> {
         let lookups = stream::iter(records).map(|record| self.look_up(remote, record));
         let found: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
-        self.is_repeat |= found.iter().any(|(_, held)| held.is_some());
         let missing = found.iter().filter(|(_, held)| held.is_none());
         let origins = missing.filter_map(|(record, _)| record.mail_origin.as_ref());
-        let removed = self.removed(remote, origins.flat_map(ids_with_family).collect()).await?;
+        let ids = origins.flat_map(ids_with_family).collect();
+        let removed = removed(remote, ids, &self.brings_back, self.is_given_as_new).await?;
         let mut new = Vec::new();
         for (record, held) in found {
             let id = &record.document.id;
@@ -163,7 +164,13 @@ impl KnownMail {
                 new.push(record);
                 continue;
             };
+            if held.is_none() && self.may_be_purged_whole(remote, &origin, &removed).await? {
+                self.doubtful_host = origin.former_hosts.first().cloned();
+            }
             origin.record.reason = match held {
+                Some(held) if origin.former_hosts.contains(id) && !covers(&record.document, &held) => {
+                    format!("{id} is in the collection with the text of the next message, {LEFT_ALONE}")
+                }
                 Some(held) if covers(&held, &record.document) => {
                     totals.known += 1;
                     continue;
@@ -176,6 +183,9 @@ impl KnownMail {
                 }
                 None if ids_with_family(&origin).any(|id| removed.contains(&id)) => {
                     "it or its message was deleted or purged from the collection; see --bring-back".into()
+                }
+                None if self.doubtful_host.as_ref().is_some_and(|it| origin.former_hosts.contains(it)) => {
+                    MAY_BE_PURGED.into()
                 }
                 None if family_of(id) == self.doubtful_family => {
                     format!("it may be in the collection under another number, {LEFT_ALONE}")
@@ -190,8 +200,23 @@ impl KnownMail {
         Ok(new)
     }
 
+    /// Whether a message that the collection lacks begins a mailbox that may have been purged as one document.
+    /// That had its id from the bytes that the file had then, and a purge leaves no `source` to find it by.
+    async fn may_be_purged_whole(
+        &self,
+        remote: &Remote,
+        origin: &MailOrigin,
+        removed: &BTreeSet<DocId>,
+    ) -> Result<bool> {
+        let is_first = origin.former_source.is_some() && family_of(&origin.ids[0]) == origin.ids[0].as_str();
+        let is_unexplained = is_first && !ids_with_family(origin).any(|id| removed.contains(&id));
+        let is_wanted = self.is_given_as_new || self.brings_back.contains(&Removal::Purged);
+        Ok(is_unexplained && !is_wanted && has_purges(remote).await?)
+    }
+
     async fn look_up(&self, remote: &Remote, mut record: Record) -> Result<(Record, Option<Document>)> {
-        let Some(origin) = &mut record.mail_origin else { return Ok((record, None)) };
+        let origin = record.mail_origin.as_mut().filter(|_| self.may_be_held);
+        let Some(origin) = origin else { return Ok((record, None)) };
         if let Some(held) = held(remote, origin).await? {
             return Ok((record, Some(held)));
         }
@@ -235,68 +260,11 @@ impl KnownMail {
         let is_same = |name: &String| held.attributes.get(name) == read.attributes.get(name);
         thread(held) == thread(read) && custodians.chain(&self.constants).all(is_same)
     }
-
-    /// Those of the ids that had a document once, and have none now, unless they are to be brought back.
-    async fn removed(&self, remote: &Remote, ids: BTreeSet<DocId>) -> Result<BTreeSet<DocId>> {
-        let mut removed = BTreeSet::new();
-        let ids = Vec::from_iter(ids);
-        let mut groups = Vec::from_iter(Some(&ids[..]).filter(|ids| !ids.is_empty()));
-        while let Some(group) = groups.pop() {
-            let ask =
-                |node: tideline_client::Client| async move { node.preview_purge(&remote.name, group).await };
-            let preview = match remote.nodes.with_retries(ask).await {
-                Err(failure) if failure.code() == Some(ErrorCode::Forbidden) => {
-                    return self.refuse_in_doubt(remote).await.map(|()| removed);
-                }
-                preview => preview?,
-            };
-            match group {
-                _ if preview.documents == 0 => {}
-                [id] => {
-                    let last = preview.unsearchable.last().filter(|range| range.last.is_some());
-                    if let Some(range) = last
-                        && !self.brings_back.contains(&removal(remote, id, range.first).await?)
-                    {
-                        removed.insert(id.clone());
-                    }
-                }
-                _ => groups.extend(group.chunks(group.len().div_ceil(2))),
-            }
-        }
-        Ok(removed)
-    }
-
-    /// Only an admin key may ask what a collection has had. Others must still be able to add a new custodian.
-    async fn refuse_in_doubt(&self, remote: &Remote) -> Result<()> {
-        if self.is_given_as_new && !self.is_repeat {
-            return Ok(());
-        }
-        let collection = remote.nodes.with_retries(|node| async move { node.collection(&remote.name).await });
-        let has_purges = collection.await?.last_purge.0 > 0;
-        let doubts = [(Removal::Deleted, self.is_repeat), (Removal::Purged, has_purges)];
-        if doubts.iter().any(|(removal, is_possible)| *is_possible && !self.brings_back.contains(removal)) {
-            bail!(
-                "this key can't tell whether mail that {} lacks was removed from it; \
-                 use an admin key, or give --bring-back {} to add it in any case",
-                remote.name,
-                if has_purges { "deleted,purged" } else { "deleted" }
-            );
-        }
-        Ok(())
-    }
 }
 
-/// How a document went that the snapshot had.
-async fn removal(remote: &Remote, id: &DocId, snapshot: Snapshot) -> Result<Removal> {
-    match remote.document(id, Some(snapshot)).await {
-        Err(failure) if failure.code() == Some(ErrorCode::SnapshotPurged) => Ok(Removal::Purged),
-        found => Ok(found.map(|_| Removal::Deleted)?),
-    }
-}
-
-/// Every id that a document or its message may have had.
+/// Every id that a document or its message may have had, or have been a part of.
 fn ids_with_family(origin: &MailOrigin) -> impl Iterator<Item = DocId> {
-    origin.ids.iter().cloned().chain([family_of(&origin.ids[0]).into()])
+    origin.ids.iter().chain(&origin.former_hosts).cloned().chain([family_of(&origin.ids[0]).into()])
 }
 
 /// An older version lost words and attachments of some messages, and that must not pass for a mere repeat.

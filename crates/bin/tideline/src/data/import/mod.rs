@@ -6,6 +6,7 @@ mod embed;
 mod known_mail;
 mod progress;
 mod rejects;
+mod removed_mail;
 mod schema;
 mod totals;
 mod unsettled;
@@ -24,9 +25,10 @@ use tokio::task::JoinHandle;
 
 use self::batches::{Batches, ImportBatch, ImportPosition, write_of};
 use self::embed::embed_and_write;
-use self::known_mail::{KnownMail, Removal};
+use self::known_mail::KnownMail;
 use self::progress::ProgressFile;
 use self::rejects::Rejects;
+use self::removed_mail::Removal;
 use self::totals::Totals;
 use self::written::Written;
 use super::Remote;
@@ -239,7 +241,7 @@ impl Arguments {
 struct Import {
     remote: Arc<Remote>,
     progress: ProgressFile,
-    /// Present if the collection may have some of the mail already.
+    /// Present if there is mail among the files.
     known_mail: Option<KnownMail>,
     /// The writes that have not been acknowledged yet, oldest first.
     in_flight: VecDeque<Sent>,

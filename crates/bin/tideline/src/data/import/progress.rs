@@ -196,7 +196,7 @@ impl ProgressFile {
 }
 
 async fn key_filter(remote: &Remote) -> Result<Digest> {
-    let key = remote.nodes.with_retries(|node| async move { node.whoami().await }).await?;
+    let key = remote.key().await?;
     Ok(Digest::of(&serde_json::to_vec(&(key.filter, key.scopes))?))
 }
 

@@ -1,0 +1,122 @@
+"""Mail that was removed stays out, and mailboxes that were put together keep their messages apart."""
+
+from pathlib import Path
+
+import pytest
+
+from test_import_again import SECOND, messages, new_key
+from test_import_keeps_tags import mail, texts  # noqa: F401
+from test_import_loses_nothing import ENVELOPE, HEADERS
+from test_load_files import rejects
+
+LAY = "--set=custodian=lay"
+
+
+@pytest.fixture
+def cases(mail):  # noqa: F811
+    Path("box").mkdir()
+    return mail
+
+
+@pytest.mark.parametrize("role", ["write", "admin"])
+@pytest.mark.parametrize("flags", [[LAY], []], ids=["custodian", "plain"])
+@pytest.mark.parametrize("has_other_mail", [True, False])
+def test_deleted_mail_stays_out_although_none_of_its_file_is_left(
+    cluster, cases, role, flags, has_other_mail
+):
+    cluster.run("import", cases.name, "lay", "--create", *flags)
+    [gone] = texts(cases)
+    if has_other_mail:
+        cluster.run("import", cases.name, "skilling", "--create")
+    cases.write(delete=[gone])
+    command = ["import", cases.name, "lay", *flags, new_key(cluster, role=role)]
+    assert "deleted or purged" in cluster.refuse(*command) and gone not in texts(cases)
+    cluster.run(*command, "--bring-back=deleted")
+    assert gone in texts(cases)
+
+
+def test_a_key_with_a_filter_brings_back_no_mail_that_was_hidden_and_deleted(cluster, cases):
+    cluster.run("import", cases.name, "lay", "--create", LAY)
+    [gone] = texts(cases)
+    cases.write(patch=[{"id": gone, "set": {"privileged": True}}])
+    cases.write(delete=[gone])
+    key = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
+    assert "can't tell" in cluster.refuse("import", cases.name, "lay", LAY, key) and not texts(cases)
+
+
+def import_as_one_document(cluster, cases, content):
+    """A file in a maildir is read as older versions read any with a dot in its name."""
+    for folder in ["cur", "new", "tmp"]:
+        Path("box", folder).mkdir()
+    Path("box/new/U.S. v. Lay").write_bytes(content)
+    cluster.run("import", cases.name, "box", "--create", LAY)
+    Path("box/tmp").rmdir()
+    [whole] = texts(cases)
+    return whole
+
+
+@pytest.mark.parametrize("removal, count", [("deleted", 3), ("purged", 3), ("purged", 4)])
+def test_a_mailbox_that_was_removed_as_one_document_stays_out(cluster, cases, removal, count):
+    whole = import_as_one_document(cluster, cases, messages(range(3)))
+    cases.write(delete=[whole]) if removal == "deleted" else cluster.run("purge", cases.name, whole, "--yes")
+    Path("box/new/U.S. v. Lay").write_bytes(messages(range(count)))
+    command = ["import", cases.name, "box", LAY, "--repeat", "--batch-size=2"]
+    cluster.run(*command, "--rejects=rejects.jsonl")
+    assert not texts(cases) and len(rejects()) == count
+    cluster.run(*command, "--bring-back", removal)
+    assert len(texts(cases)) == count
+
+
+@pytest.mark.parametrize("file", ["in.mbox", "U.S. v. Lay"])
+@pytest.mark.parametrize(
+    "joint",
+    [
+        b"\nLunch?" + ENVELOPE,
+        b"\n<p>Lunch?</p>" + ENVELOPE,
+        b"\nLunch? " + ENVELOPE + b"Message-ID: <2@x>\n",
+        b"\nLunch?From counsel@firm.com\nMessage-ID: <2@x>\n",
+        b"\nLunch?\n\n\xef\xbb\xbf" + ENVELOPE,
+        b"X-Note: Lunch?" + ENVELOPE,
+    ],
+)
+def test_an_envelope_at_the_end_of_a_line_begins_a_message(cluster, cases, file, joint):
+    Path("box", file).write_bytes(ENVELOPE + HEADERS + joint + SECOND)
+    cluster.run("import", cases.name, "box", "--create")
+    [second] = texts(cases, filter={"eq": {"source": f"box/{file}#1.2"}}).values()
+    assert "Privileged" in second and "Lunch" not in second
+    assert sorted("Privileged" in it for it in texts(cases).values()) == [False, True]
+
+
+def test_a_line_that_may_end_in_an_envelope_is_named(cluster, cases):
+    Path("in.mbox").write_bytes(ENVELOPE + HEADERS + b"\nLunch? " + ENVELOPE + SECOND)
+    assert "may begin another message" in cluster.refuse("import", cases.name, "in.mbox", "--create")
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        b"\n>" + ENVELOPE + b"Message-ID: <2@x>\n" + SECOND,
+        b"\n> " + ENVELOPE + SECOND,
+        b"X-Mailbox-Line: " + ENVELOPE + b"Message-ID: <2@x>\n\nHello\n",
+        b"X-Note: (From ken@enron.com)\nMessage-ID: <2@x>\n\nHello\n",
+        b"\n--- Forwarded From Ken Lay on 7 Dec 2001 13:14 ---\n" + SECOND,
+        b"\nIt began with:" + ENVELOPE + b"and went on.\n",
+    ],
+)
+def test_an_envelope_that_is_quoted_begins_no_message(cluster, cases, rest):
+    Path("in.mbox").write_bytes(ENVELOPE + HEADERS + rest)
+    cluster.run("import", cases.name, "in.mbox", "--create")
+    assert len(texts(cases)) == 1
+
+
+def test_a_repeat_names_a_document_that_holds_two_messages_and_brings_neither_back(cluster, cases):
+    Path("in.mbox").write_bytes(ENVELOPE + HEADERS + b"\nLunch?" + ENVELOPE + SECOND)
+    cluster.run("import", cases.name, "in.mbox", "--create")
+    [(first, text)] = texts(cases, text="lunch").items()
+    older = cluster.client().create_collection(f"{cases.name}-older")
+    older.write([{"id": first, "text": f"{text} Privileged"}])
+    command = ["import", older.name, "in.mbox", "--create", "--repeat"]
+    assert "with the text of the next message" in cluster.refuse(*command)
+    cluster.run("purge", older.name, first, "--yes")
+    cluster.run(*command, "--rejects=rejects.jsonl")
+    assert not texts(older) and len(rejects()) == 2
