@@ -113,6 +113,6 @@ def test_a_key_is_told_no_versions_of_a_document_that_is_hidden_or_purged(cluste
     reader = new_key(cluster, role="read")
     assert list(versions(reader).json()["versions"]) == list("abcd")
     assert list(versions(reader, since=before_purge).json()["versions"]) == ["d"]
-    assert versions(reader, ids="a" * 1001).status_code == 400
+    assert versions(reader, ids="a" * 1001).status_code == versions(reader, since=2**62).status_code == 400
     for grant in [{"scopes": ["acme"]}, {"filter": {"eq": {"matter": "acme"}}}]:
         assert list(versions(new_key(cluster, **grant)).json()["versions"]) == ["c"]

@@ -38,6 +38,9 @@ pub async fn list(
     ids.dedup();
     let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
     let (snapshot, stretches) = app.node.searcher.versions(&name, &ids).await?;
+    if since > snapshot.max(app.node.log.cluster_state().position()) {
+        return Err(Error::invalid(format!("since: snapshot {since} doesn't exist yet")).into());
+    }
     let mut versions = BTreeMap::new();
     for (id, stretches) in ids.into_iter().zip(stretches) {
         let ranges = stretches.into_iter().map(SnapshotRange::from);
