@@ -55,6 +55,20 @@ fn an_import_resumes_after_a_restart_and_after_a_full_disk() {
 }
 
 #[test]
+fn a_half_copy_with_zeros_is_fetched_again_without_blaming_the_peer() {
+    let (mut world, export) = exported(2);
+    let disk = MemoryDisk::default();
+    begin(&export, &disk).append(&[0; 100]).unwrap();
+    let mut import = begin(&export, &disk);
+    assert_eq!(import.wanted().unwrap().1, 100);
+    while let Some((file, offset)) = import.wanted() {
+        import.append(&export.read(file, offset, 777).unwrap()).unwrap();
+    }
+    import.install().unwrap();
+    world.check_all(&world.open(&disk).unwrap()).unwrap();
+}
+
+#[test]
 fn a_file_damaged_on_the_way_is_fetched_again() {
     let (_, export) = exported(3);
     let disk = MemoryDisk::default();
