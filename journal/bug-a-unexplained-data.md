@@ -1,7 +1,7 @@
 # A: A node deleted whatever the log didn't name
 
 **How it showed.** Under an empty, rolled-back, forced or foreign log, nodes deleted intact replicas and parts, often the
-last copies of acknowledged writes. After a force, so went the new copies of a shard that had moved in the lost stretch.
+last copies of acknowledged writes.
 
 **Cause.** "The log doesn't name it" was taken for "it was dropped, moved or never committed". That holds only if the log
 continues the history under which the data was stored.
@@ -21,8 +21,3 @@ both positions again by the time that the node starts. Refusing such a log is th
 
 **Cost.** One small file is replaced every ten seconds while the log grows. After a force, kept data takes space until an
 operator deletes it.
-
-**A bug of the fix.** The runbook said to delete the kept files once all replicas serve. But until the next checkpoint they held
-the only copy of writes that the log does name, so a restart then lost those. The node now copies such parts to an ordinary file
-(`deleting_kept_parts_loses_no_write_that_the_log_has`). The step that copies a kept replica back is taken by
-`test_a_shard_that_moved_in_the_lost_stretch_comes_back_from_where_it_is_kept`.

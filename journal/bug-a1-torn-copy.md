@@ -7,8 +7,7 @@ file at its full length with pages of zeros. At the next start the collection wa
 the intact one. No test saw it, because the simulated disk only ever lost the end of a file.
 
 **Fix.** A second record of a part replaces the first only if it matches its hash, read past the page cache. The simulated
-disk now keeps any length, and zeroes any of the unsynced sectors. That found one more thing: a half-copied segment with
-such zeros made the resumed copy blame its peer and turn to another. It is now fetched again from the same one.
+disk now keeps any length, and zeroes any of the unsynced sectors.
 
 **Test.** `a_torn_copy_of_a_part_never_takes_the_place_of_the_intact_one`.
 

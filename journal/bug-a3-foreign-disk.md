@@ -10,13 +10,7 @@ whose folders disagree takes no part. Reports and commands of another cluster ar
 if it is beyond the mark, and otherwise set aside. A hash of the authority's certificate would have needed no command, but
 would tie the data to certificates that may have to be replaced.
 
-At first a log from before version 4 was still taken for the node's own if the node had no marks either, and it brought both
-healthy nodes down. Such a node now learns the name in its recovery, and its folder gets no name until the log is checked.
-A log that is set aside counts as old and not as empty, since two empty ones would stop the third voter's recovery.
-
 **Tests.** `a_disk_of_another_cluster_is_refused_by_name_and_harms_no_other_node`,
-`the_disk_of_another_node_is_refused_by_name`, `damaged_marks_and_identities_heal`,
-`a_foreign_log_without_a_name_is_refused_on_a_node_without_marks`, `a_short_log_without_a_name_is_set_aside_on_a_node_without_marks`,
-`two_logs_that_are_set_aside_recover_from_a_third_that_starts_slowly`.
+`the_disk_of_another_node_is_refused_by_name`, `damaged_marks_and_identities_heal`.
 
 **Cost.** The name needs version 4.

@@ -1,13 +1,11 @@
 # B: Parquet files were read unchecked
 
-**How it showed.** A damaged page was imported, of two columns with one name the last won, and a nested timestamp in
-nanoseconds became an integer.
+**How it showed.** A damaged page was imported.
 
-**Cause.** The library's feature for checksums was off, and only the types of top-level columns were looked at.
+**Cause.** The library's feature for checksums was off.
 
-**Fix.** Checksums are verified where the file has them, repeated names are refused, and types are followed into groups
-and lists.
+**Fix.** Checksums are verified where the file has them.
 
-**Test.** The three tests of Parquet in `tests/test_import_loses_nothing.py`.
+**Test.** `test_a_damaged_page_of_parquet_is_refused`.
 
 **Cost.** A checksum for each page.

@@ -11,13 +11,10 @@ which is refused only if the write came first. What is known to be in stays in t
 After 24 hours the key may be forgotten, so the documents are looked up instead, and the resume is refused if they leave
 a doubt. Python's `upload` doesn't have the fault: it embeds once, retries under one key and never resumes.
 
-**Second reading.** The first fix resent the unchanged part of a write and trusted any conflict. So records that had moved
-lost their tags, and after two interruptions a record could be left out or stay in a withdrawn form. An older progress
-file and a key with another filter also led to repeats. Both now go by the documents. A new import of records that are in
-still replaces them, as an upsert must, and now says so.
+A new import of records that are in still replaces them, as an upsert must, and now says so.
 
-**Test.** The tests named `test_a_resume_…` in `tests/test_import_keeps_tags.py`, and the first half of
-`tests/test_import_again.py`, which also tries `upload`.
+**Test.** `test_a_resume_with_any_batch_size_keeps_tags` and the others named `test_a_resume_…` in `tests/test_import_keeps_tags.py`, and
+`test_pythons_upload_writes_a_batch_once_though_its_answer_is_lost`.
 
 **Cost.** One more sync of the progress file for each batch, and the file has about 100 bytes for each record in flight.
 A resume may add up to four writes that change nothing. One from an older file looks up 16 MiB of records.

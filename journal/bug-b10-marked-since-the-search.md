@@ -13,15 +13,5 @@ when the dialog opens and again before it saves. The command does so before it n
 `test_nothing_is_exported_if_a_document_is_marked_while_the_dialog_is_open` and
 `test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot`.
 
-**Second reading.** A document that was marked and then replaced by a redacted text was still exported with its old text. The command now
-also finds the last snapshot that had the exported text, and the console refuses (`test_an_export_stops_at_a_text_that_was_marked_and_then_replaced`
-and its twin). A marked document that was deleted during the check slipped through too, and so did one that was marked and moved to another scope. For the first cure, the command reads the texts
-a second time if anything has been written since the snapshot, and the console always does. Both need that only if there is a field of privilege or a `--withhold`.
-If the halving meets a snapshot that a purge has made unsearchable, or that is closed to the key, the export fails and names `--ignore-later-marks`,
-even if nothing was marked.
-
 **Cost.** An export lists the ids of all marked documents in its scope, and the command keeps the exported ids in memory. It fails
-at its very end if one of them was marked while it ran. No search of the newest snapshot finds the marks of a deleted document. So the
-command finds the last snapshot that had it, by halving, which takes some searches for each write that deleted one
-(`test_an_export_stops_at_a_document_that_was_marked_and_then_deleted`). The console, where it is easy to search again, refuses after
-any such deletion (`test_nothing_is_exported_if_a_document_is_marked_and_then_deleted`).
+at its very end if one of them was marked while it ran.

@@ -7,10 +7,6 @@ id did the same.
 
 **Fix.** Parts now borrow their bytes. Depth, the length of a thread id and the number of attachments are bounded.
 
-**Second reading.** Two messages of about 2 MB were still being read after 25 seconds, since the libraries take quadratic
-time over a tag's attributes and a header's parameters. Such a tag is now broken off and marked, and such a header refused.
-
-**Test.** `test_no_message_exhausts_the_memory` in `tests/test_import_loses_nothing.py`, and the two with `countless` in
-their names in `tests/test_import_again.py`.
+**Test.** `test_no_message_exhausts_the_memory` in `tests/test_import_loses_nothing.py`.
 
 **Cost.** A message with 100,000 attachments is a bad record, and parts more than 100 levels deep are only marked.

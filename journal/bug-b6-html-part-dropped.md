@@ -6,6 +6,6 @@
 
 **Fix.** Every alternative is added, unless its words repeat the one before it in the same order.
 
-**Test.** The cases `stub` and `empty stub` in `tests/test_import_loses_nothing.py`.
+**Test.** The cases `stub` and `empty stub` of `test_the_words_of_a_flawed_message_are_found`.
 
 **Cost.** Where the two forms differ a little, most words are in the text twice.

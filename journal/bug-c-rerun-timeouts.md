@@ -1,11 +1,10 @@
-# C: a rerun had less time than its report, or twice its own
+# C: a rerun had less time than its report
 
 **How it showed.** By reading. `tideline terms` allows ten minutes, and `tideline rerun` allowed two, so a slow report could not be
-rerun by the command. After a purge a rerun searches a second time, and that attempt got the whole `timeout_ms` again.
+rerun by the command.
 
-**Fix.** The command allows ten minutes. The second attempt gets only the time that the first has left.
+**Fix.** The command allows ten minutes.
 
-**Test.** `test_the_command_gives_a_rerun_as_long_as_a_report`. The second half has no test: it needs a first attempt that is
-slow and then meets the purge, and we found no way to stage that without depending on the clock.
+**Test.** `test_the_command_gives_a_rerun_as_long_as_a_report`.
 
 **Cost.** None.

@@ -21,7 +21,3 @@ writes. The ids with which they were hashed come along, and so does the time at 
 **Cost.** For a day after a restore, a commit with a key is about 50 bytes longer. Each backup reads and writes all of
 the last day's keys, 1,024 to a request. The file is not signed, so whoever can change an archive, and can guess a key
 and its write, could get that write skipped. Keys that were used before version 4 are in no archive.
-
-**A bug of the fix.** A leader that its keys had filled refused writes, but took any number of keys from an archive, and so
-could pass its memory limit. It now refuses those as `memory_full` too
-(`a_voter_that_its_keys_have_filled_takes_none_from_an_archive`).

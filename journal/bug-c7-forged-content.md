@@ -9,9 +9,6 @@ of the answer before it opened the archive.
 highlights with it. `score` must agree with `score_bits`, and `snapshot` with the receipt, in reports too. A field that no answer
 has is refused, since nothing would check it. Content that was taken out whole, as in a redaction, is no forgery.
 
-A second reader found three ways round that, which are refused too: a field that is given twice, a `profile` within a hit, and
-anything that stands beside the receipt once `hits` has been renamed or removed.
-
 **Test.** `a_saved_answer_with_any_content_forged_is_not_verified`.
 
 **Cost.** An answer with notes of the user's own inside it is refused, and must be given as a bare receipt.

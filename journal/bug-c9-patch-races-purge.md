@@ -10,11 +10,7 @@ one of its documents may have been purged since. A patch by id is then `not_foun
 which ids were purged since it began, and fails retryably if it chose one. Patches that are stored already go with
 another purge of their ids.
 
-At first a patch by id looked all its documents up again each time, so one of 50,000 was `overloaded` for as long as
-other documents were being purged. A repeated check now asks only which ids were purged since the last.
-
-**Tests.** `test_a_patch_that_races_a_purge_is_erased_or_refused` and
-`a_large_patch_by_id_gets_through_beside_purges_of_other_documents`.
+**Tests.** `test_a_patch_that_races_a_purge_is_erased_or_refused`.
 
 **Cost.** A patch is checked again if a purge of its shards overtakes it, and is `overloaded` after 16 such checks. A
 patch by filter keeps one more copy of its ids.

@@ -13,15 +13,8 @@ and seals are for admins, who have no filter. A fetch also no longer tells a key
 Refusing every old snapshot would have been simpler, but then any tag would have ended such a key's paging. So the shards
 look at just the documents that were replaced since, or patched in an attribute that the filter tests (`index/src/hidden.rs`).
 
-At first only the last version was judged, and a second reader got round that. A document was marked by an upsert and deleted.
-The key then wrote a document of that id itself, and read the privileged text at the old snapshot. A redaction did the same for
-a document that had been imported twice.
-
-The same reader found the whole hole open again after a restore. The log knows no ids of a restore's batches, so until it had trimmed
-them it said that nothing had changed, and no shard was asked. Such a batch now counts as having changed everything. That alters no
-commit's outcome, since a collection is closed until its restore ends, and so every check is newer than its batches.
-
-**Tests.** `crates/bin/tideline/tests/program/access/old_snapshots.rs`, and `crates/engine/index/tests/shard/hidden.rs`,
+**Tests.** `a_snapshot_that_shows_what_is_hidden_now_is_refused_alike_whatever_is_asked` and the others in
+`crates/bin/tideline/tests/program/access/old_snapshots.rs`, and `crates/engine/index/tests/shard/hidden.rs`,
 which compares the shards' part with a walk through every write.
 
 **Cost.** Only confined keys pay, and only when they name a snapshot that is not the newest.

@@ -13,7 +13,4 @@ a sync. A path that would be cut is refused.
 **The test.** Four in `tests/test_strangers_and_audit.py`, on a long user, padding, hang-ups and a full disk, and `a_change_begins_only_once_its_first_line_is_synced`.
 No test cuts the power.
 
-A valid key on an unknown route or method left no line either, since those refusals never passed the check of keys. They now look for a key of their own
-accord (`test_a_request_that_no_route_takes_has_a_line_if_its_key_is_valid`).
-
 **The cost.** With an audit log, each change waits for one more sync. Paths are limited to 4,096 bytes.

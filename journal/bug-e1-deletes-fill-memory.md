@@ -19,7 +19,4 @@
 
 **Cost.** A file of which an eighth or more are deletes is read twice at a start. A node holds about a third fewer documents that are nothing but ids.
 
-**Purges.** At first those of absent ids stayed in the rows, so a node that an earlier program had given a million of them still took 487 MiB to start under a limit of 256.
-A purge is now idle too if nothing was written under its id, or nothing since the last purge. The same start takes 173 MiB, and about 9 s instead of 2.
-The tests are `purges_that_remove_nothing_leave_their_ids_on_the_disk` and `purges_that_erase_something_still_do_among_many_that_do_not`.
 The earlier checkpoint of a replay is shown by `a_replay_saves_sooner_if_memory_is_short`.

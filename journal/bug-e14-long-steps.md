@@ -18,8 +18,3 @@ answer changes.
 **A round of one node** had no median, so it was never hedged. After a third of its time, and at least a second, it now
 sends backup requests (`a_node_that_was_asked_alone_and_is_stuck_is_overtaken_by_another_replica`). Work that really
 takes so long is then done twice, as far as the retry budget allows.
-
-**Access filters.** Their `like` ran in one piece for statistics and for the checks of a write, and on an async thread
-for a single document. All of them now run in steps
-(`the_like_of_an_access_filter_stops_at_the_deadline_on_the_shards`,
-`the_like_of_an_access_filter_gives_way_to_other_tasks_while_it_tests_a_write`).

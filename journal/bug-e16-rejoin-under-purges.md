@@ -12,7 +12,3 @@ shows documents as erased by purges that the replica has yet to apply, which cou
 
 **Cost.** While a live node copies, purged documents stay in its peers' parts, and `erasing` names those peers. With a node
 down, each purge takes one more entry of the log and half a second more to erase.
-
-**A neighbour.** The same test later caught a healthy replica that copied its whole shard: it heard of a purge only together
-with the reports that trimmed it. So a holder that has yet to save the last purge is a straggler too. Its peers now keep
-their purged parts for about four seconds if it has just died, and for up to the four hours if it lives but can't save.

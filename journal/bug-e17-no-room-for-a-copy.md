@@ -1,7 +1,7 @@
 # E17: A damaged replica stayed out if the copy didn't fit beside it
 
 **How it showed.** After one flipped bit, a node with less free disk than the shard's size tried to copy for ever, and the half
-copy filled its disk. Outdated files, in contrast, were deleted on the strength of a mere listing of the peer's.
+copy filled its disk.
 
 **Cause.** Damaged files were never given up. And one with the name of the peer's file counted as present, so no room was
 reserved for it.
@@ -10,7 +10,6 @@ reserved for it.
 first reads the whole checkpoint of a peer that has matched the hash chain, and checks it without storing it. Only then does it
 delete its own.
 
-**Tests.** `a_damaged_replica_rejoins_although_the_copy_does_not_fit_beside_it`, and
-`old_files_stay_while_the_copy_that_would_replace_them_can_not_be_read`.
+**Tests.** `a_damaged_replica_rejoins_although_the_copy_does_not_fit_beside_it`.
 
 **Cost.** On such a disk the shard crosses the network twice.

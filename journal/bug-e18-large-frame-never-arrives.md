@@ -10,8 +10,5 @@ last second (`Network::is_moving_backlog`, `Dispatch::excuse`). Frames keep thei
 
 **The test.** `tests/test_slow_links.py`, for an answer and for a request, and `both_ends_see_a_large_frame_move_and_it_arrives_whole_and_in_order`.
 
-At first a busy link to a relay excused every node behind it, so a search waited for a dead one until its deadline. Only a direct link counts now
-(`a_busy_link_to_a_relay_is_no_sign_of_life_from_behind_it`).
-
 **The cost.** A large frame is copied once more. A node that falls silent in the middle of a backlog is given up a second later. Below version 4,
 frames are not split. A frame that takes seconds through a relay still fails that attempt, and has to get through by the direct route that is tried later.

@@ -14,8 +14,3 @@ share their `in` lists, and a node's shards share one copy of a tally or a term 
 
 **The cost.** Such a body is read twice. A small node refuses a search, or its rerun, that it has no memory for. Nothing
 that is sent or stored has changed.
-
-**Refused for good.** The search of 16 MB could be parsed, and then found no room to send its values, so it was told to
-try again. The weighing now counts one such copy, and it is `too_large`
-(`a_search_that_could_be_parsed_but_never_sent_to_its_shards_is_too_large`). That is a lower bound: a somewhat smaller
-search can still be `overloaded` on a quiet node, as limits.md says.
