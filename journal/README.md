@@ -142,9 +142,15 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
 - [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
 - [A: Forcing the last voter could end the others](bug-a-forced-twice.md)
+- [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
+- [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
+- [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
+- [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
+- [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
+- [A: A resumed copy blamed its peer for zeros on its own disk](bug-a-zeros-in-a-half-copy.md)
 - [B1: a resumed import wiped tags](bug-b1-resume-wipes-tags.md)
 - [B2: two custodians' copies became one document](bug-b2-custodians-merged.md)
 - [B3: a mailbox was read as one message](bug-b3-mailbox-as-one-message.md)
@@ -163,11 +169,40 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B16: mail dates were misread](bug-b16-mail-dates.md)
 - [B17: `like` took fullwidth `＊` and `？` for wildcards](bug-b17-fullwidth-wildcards.md)
 - [B18: one message exhausted the memory](bug-b18-mail-exhausts-memory.md)
+- [B: a byte order mark hid the first header](bug-b-byte-order-mark.md)
+- [B: files whose lines end in CR alone were one line](bug-b-carriage-returns.md)
+- [B: a tag with countless attributes stalled the import](bug-b-countless-attributes.md)
+- [B: a header with countless parameters stalled the import](bug-b-countless-parameters.md)
+- [B: A marked document that was deleted during the check was exported](bug-b-deleted-during-the-check.md)
+- [B: A key that is no admin's added deleted mail again](bug-b-deleted-mail-and-write-keys.md)
+- [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
-- [B: line ends, envelopes and headers lost mail](bug-b-lines-and-envelopes.md)
+- [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
+- [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
+- [B: An export missed a mark between two deletions](bug-b-mark-between-two-deletions.md)
+- [B: An export missed a mark that was made in another scope](bug-b-mark-beyond-the-scope.md)
+- [B: An export missed the mark of a document that looked unchanged](bug-b-mark-on-a-version-in-between.md)
+- [B: A document that was marked and then deleted was exported](bug-b-marked-and-deleted.md)
+- [B: A document that was marked and moved to another scope was exported](bug-b-marked-and-moved.md)
+- [B: A text that was marked and then replaced was exported](bug-b-marked-and-replaced.md)
 - [B: Python's `upload` dropped a named index](bug-b-named-index.md)
+- [B: a missing blank line hid the first paragraph](bug-b-no-blank-line.md)
+- [B: Removed mail came back if none of it was left](bug-b-no-mail-left.md)
+- [B: An export's receipts held values of an omitted attribute](bug-b-omitted-attribute-in-receipts.md)
+- [B: a nested timestamp in Parquet became an integer](bug-b-parquet-nested-timestamp.md)
+- [B: of two Parquet columns with one name, the last won](bug-b-parquet-repeated-column.md)
 - [B: Parquet files were read unchecked](bug-b-parquet-unchecked.md)
+- [B: a private header was taken for the start of the body](bug-b-private-header.md)
 - [B: `--rejects` truncated any file](bug-b-rejects-truncates.md)
+- [B: A mailbox that was purged as one document came back](bug-b-removed-mailbox-comes-back.md)
+- [B: a repeat doubled an attachment](bug-b-renumbered-attachment.md)
+- [B: a repeat brought back deleted and purged mail](bug-b-repeat-brings-mail-back.md)
+- [B: a write key was refused its resume of new mail](bug-b-resume-after-a-purge.md)
+- [B: a resume forgot the mail that had been set aside](bug-b-resume-forgets-rejects.md)
+- [B: a resume mistook which records were in](bug-b-resume-of-moved-records.md)
+- [B: a resume from an older progress file, or with another key, wrote records again](bug-b-resume-without-its-keys.md)
+- [B: a message with an unusual envelope joined the one before it](bug-b-unusual-envelope.md)
+- [B: a uuencoded file was neither read nor marked](bug-b-uuencoded-files.md)
 - [C1: a backup that could not be restored](bug-c1-run-too-long.md)
 - [C2: a restore forgot idempotency keys](bug-c2-keys-after-restore.md)
 - [C3: a lost snapshot was answered after a second restore](bug-c3-lost-snapshots.md)
@@ -186,14 +221,18 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: one seal could make all later backups unrestorable](bug-c-highest-seal.md)
+- [C: the keys of an archive could take a leader past its memory limit](bug-c-keys-of-an-archive-fill-a-leader.md)
+- [C: a large patch was refused for as long as purges went on](bug-c-large-patch-beside-purges.md)
 - [C: a restore of all collections failed on lost+found](bug-c-lost-and-found.md)
 - [C: an erasure waits for ever on a disk that writes have filled (partly open)](bug-c-no-room-to-erase.md)
 - [C: a purge was abandoned if its client hung up](bug-c-purge-hang-up.md)
-- [C: a rerun had less time than its report, or twice its own](bug-c-rerun-timeouts.md)
+- [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
+- [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
 - [C: purged content stayed in a resent part, and stays in a basis (partly open)](bug-c-traces-of-a-purge.md)
 - [C: two backups into one archive had no lock](bug-c-two-backups.md)
+- [C: forged content could still be hidden in a saved answer](bug-c-ways-round-verify.md)
 - [D1: Any web page could use a node without keys](bug-d1-web-pages.md)
 - [D2: A key read hidden documents at an earlier snapshot](bug-d2-hidden-at-old-snapshots.md)
 - [D3: a client with no key took a node past its memory limit](bug-d3-strangers-take-memory.md)
@@ -205,6 +244,9 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D9: strangers could fill the ordinary log](bug-d9-strangers-fill-the-log.md)
 - [D: archives had the mode of the umask](bug-d-archive-mode.md)
 - [D: audit files got the umask's mode](bug-d-audit-file-mode.md)
+- [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
+- [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
+- [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
 - [E1: deletes put every node into a crash loop](bug-e1-deletes-fill-memory.md)
 - [E2: the Raft log ignores the memory limit](bug-e2-log-outgrows-memory.md)
 - [E3: many `text` attributes make every checkpoint run out of memory](bug-e3-text-attribute-lengths.md)
@@ -228,17 +270,26 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E21: a hang-up went unnoticed if a byte followed the body](bug-e21-unnoticed-hang-up.md)
 - [E22: a pool of clients starved its own searches](bug-e22-pool-starves-its-searches.md)
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
+- [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
+- [E: A healthy replica copied its whole shard after a purge](bug-e-healthy-replica-copies.md)
 - [E: one user's deep searches got other users refused](bug-e-heavy-user-gets-others-refused.md)
+- [E: purges of absent ids stayed in memory](bug-e-idle-purges-fill-memory.md)
+- [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
+- [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
+- [E: building a patched column could not pause](bug-e-patched-column-cannot-pause.md)
+- [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
 - [E: patches stay on the heap, and a restart ignores a lowered limit](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
+- [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
 - [E: whether a sort was `too_large` depended on the layout](bug-e-sort-too-large.md)
 - [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
 - [E: one broken connection gets a write refused](bug-e-store-after-a-broken-connection.md)
 - [E: a huge text of very short words takes more memory than is reserved](bug-e-tokens-of-a-huge-text.md)
+- [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
