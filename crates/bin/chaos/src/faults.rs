@@ -1,8 +1,8 @@
 //! Injects faults into a local cluster. Faults overlap freely, with one exception that marks the
 //! limit of what Tideline promises: once one disk has lost synced data, no other does until that
-//! node is ready again.
+//! node is ready again. [`DiskLosses::Overlapping`] goes beyond that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const MAX_HOLD_MS: u64 = 2_500;
 /// from the node.
 const LONG_HOLD_ODDS: u64 = 25;
 const MAX_ADDED_NODES: usize = 2;
+/// A node takes about this long from its start to the first copies of its shards.
+const MAX_REJOIN_MS: u64 = 1_000;
 const TIMEOUT: Duration = Duration::from_millis(500);
 /// The length of one stage of a scripted fault, which is enough for an election and a few writes.
 const STAGE: Duration = Duration::from_secs(3);
@@ -43,6 +45,28 @@ pub enum Fault {
     /// The only running replica of a shard loses its disk. Random faults seldom cause that, so
     /// every run ends with it.
     LoneReplica,
+    /// A node loses its disk, and loses it again while it catches up.
+    DiskLostAgain,
+    /// A node loses its disk, and another does before the first is ready.
+    SecondDisk,
+}
+
+/// Whether a disk may lose data while a node that has lost some is not yet ready again.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DiskLosses {
+    OneAtATime,
+    /// That node's own disk may. So may a second one, if the cluster has [`Self::replicas`].
+    Overlapping,
+}
+
+impl DiskLosses {
+    /// The fewest voters, and replicas of a shard, of which two are a minority.
+    const SURVIVE_TWO: usize = 5;
+
+    /// The replicas that collections need in a cluster of this size, if the default is too few.
+    pub fn replicas(self, nodes: usize) -> Option<u32> {
+        (self == Self::Overlapping && nodes >= Self::SURVIVE_TWO).then_some(Self::SURVIVE_TWO as u32)
+    }
 }
 
 const FAULTS: [(Fault, u32); 10] = [
@@ -58,19 +82,27 @@ const FAULTS: [(Fault, u32); 10] = [
     (Fault::AddNode, 1),
 ];
 
+const OVERLAPPING_LOSSES: [(Fault, u32); 2] = [(Fault::DiskLostAgain, 6), (Fault::SecondDisk, 10)];
+
 /// Injects faults for about `duration`, and leaves every node running. Returns how often each fault
 /// was injected. It fails if a node exits by itself.
 pub async fn inject_faults(
     cluster: &mut LocalCluster,
     seed: u64,
     duration: Duration,
+    losses: DiskLosses,
     mut upgrade: Option<&mut Upgrade>,
 ) -> Result<BTreeMap<Fault, u64>> {
     let founders = cluster.nodes().len();
     let end = Instant::now() + duration;
     let rng = SeededRng::new(&[seed]);
-    let mut injector =
-        FaultInjector { cluster, founders, rng, held: BTreeMap::new(), damaged: None, draining: None };
+    let (held, damaged) = Default::default();
+    let replicas = losses.replicas(founders);
+    let mut injector = FaultInjector { cluster, founders, replicas, rng, held, damaged, draining: None };
+    let mut faults = FAULTS.to_vec();
+    if losses == DiskLosses::Overlapping {
+        faults.extend(OVERLAPPING_LOSSES);
+    }
     let mut injected = BTreeMap::new();
     while Instant::now() < end {
         sleep(Duration::from_millis(injector.rng.below(MAX_GAP_MS))).await;
@@ -80,7 +112,7 @@ pub async fn inject_faults(
         {
             injector.kill(node);
         }
-        let fault = injector.rng.weighted(&FAULTS);
+        let fault = injector.rng.weighted(&faults);
         let node = injector.any_node();
         if injector.inject(fault, node).await? {
             tracing::debug!("{fault:?}, aimed at n{}", node + 1);
@@ -93,6 +125,9 @@ pub async fn inject_faults(
     }
     if injector.inject(Fault::LoneReplica, 0).await? {
         injected.insert(Fault::LoneReplica, 1);
+    }
+    if losses == DiskLosses::Overlapping {
+        *injected.entry(injector.overlap_losses().await?).or_default() += 1;
     }
     injector.release_all().await?;
     Ok(injected)
@@ -107,11 +142,13 @@ enum Release {
 struct FaultInjector<'a> {
     cluster: &'a mut LocalCluster,
     founders: usize,
+    /// The replicas of each shard, if they are enough for two disks to be lost at once.
+    replicas: Option<u32>,
     rng: SeededRng,
     /// The nodes that are killed or paused, each with when and how that ends.
     held: BTreeMap<usize, (Instant, Release)>,
-    /// The node that has lost synced data and has not been ready since.
-    damaged: Option<usize>,
+    /// The nodes that have lost synced data and have not been ready since.
+    damaged: BTreeSet<usize>,
     draining: Option<usize>,
 }
 
@@ -120,8 +157,13 @@ impl FaultInjector<'_> {
     async fn inject(&mut self, fault: Fault, node: usize) -> Result<bool> {
         let (data, backup) = self.folders(node);
         match fault {
-            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBits | Fault::StaleVoter
-                if self.damaged.is_some() =>
+            Fault::EmptyDisk
+            | Fault::OldDisk
+            | Fault::FlippedBits
+            | Fault::StaleVoter
+            | Fault::DiskLostAgain
+            | Fault::SecondDisk
+                if !self.damaged.is_empty() =>
             {
                 return Ok(false);
             }
@@ -153,6 +195,15 @@ impl FaultInjector<'_> {
             }
             Fault::StaleVoter => return self.stale_voter(node).await,
             Fault::LoneReplica => return self.lone_replica(node).await,
+            Fault::DiskLostAgain => self.lose_two_disks(node, node).await?,
+            Fault::SecondDisk if self.replicas.is_none() => return Ok(false),
+            Fault::SecondDisk => {
+                let nodes = self.cluster.nodes().len();
+                let other = (node + 1 + self.rng.below(nodes as u64 - 1) as usize) % nodes;
+                self.lose_two_disks(node, other).await?;
+            }
+            // A drain would leave too few nodes for a new collection's replicas.
+            Fault::Drain if self.replicas == Some(self.cluster.nodes().len() as u32) => return Ok(false),
             Fault::Drain => return Ok(self.toggle_drain(node).await),
             Fault::AddNode if self.cluster.nodes().len() == self.founders + MAX_ADDED_NODES => {
                 return Ok(false);
@@ -163,6 +214,36 @@ impl FaultInjector<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Makes sure that even a short run has losses that overlap. Returns the fault that it chose.
+    async fn overlap_losses(&mut self) -> Result<Fault> {
+        self.release_all().await?;
+        self.cluster.wait_ready().await?;
+        self.damaged.clear();
+        let fault = if self.replicas.is_some() { Fault::SecondDisk } else { Fault::DiskLostAgain };
+        let node = self.any_node();
+        self.inject(fault, node).await.map(|_| fault)
+    }
+
+    /// Takes the disk of `first`, starts that node, and soon afterwards takes the disk of `second`.
+    async fn lose_two_disks(&mut self, first: usize, second: usize) -> Result<()> {
+        self.lose_disk(first)?;
+        self.held.remove(&first);
+        self.cluster.restart(first)?;
+        sleep(Duration::from_millis(self.rng.below(MAX_REJOIN_MS))).await;
+        self.lose_disk(second)
+    }
+
+    /// Gives the node an old disk or an empty one.
+    fn lose_disk(&mut self, node: usize) -> Result<()> {
+        let (_, backup) = self.folders(node);
+        if backup.exists() && self.rng.percent(60) {
+            return self.restore(node);
+        }
+        self.cluster.wipe(node)?;
+        self.damage(node);
+        Ok(())
     }
 
     /// Tries to make the voters forget acknowledged writes:
@@ -246,10 +327,12 @@ impl FaultInjector<'_> {
                 Release::Resume => self.cluster.resume(node),
             }
         }
-        if let Some(node) = self.damaged.filter(|node| !self.held.contains_key(node))
-            && self.cluster.client(node).with_timeout(TIMEOUT).ready().await.is_ok()
-        {
-            self.damaged = None;
+        for node in self.damaged.clone() {
+            if !self.held.contains_key(&node)
+                && self.cluster.client(node).with_timeout(TIMEOUT).ready().await.is_ok()
+            {
+                self.damaged.remove(&node);
+            }
         }
         Ok(())
     }
@@ -278,7 +361,7 @@ impl FaultInjector<'_> {
     }
 
     fn damage(&mut self, node: usize) {
-        self.damaged = Some(node);
+        self.damaged.insert(node);
         self.hold(node, Release::Restart);
     }
 

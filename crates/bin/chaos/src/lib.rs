@@ -18,6 +18,6 @@ mod upgrade;
 mod watch;
 
 pub use check::{Breach, CheckReport, check};
-pub use faults::{Fault, inject_faults};
-pub use load::Load;
+pub use faults::{DiskLosses, Fault, inject_faults};
+pub use load::{Load, LoadOptions};
 pub use upgrade::Upgrade;

@@ -13,8 +13,8 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_api::{
-    AddAttributes, CollectionSettings, ErrorBody, PatchRequest, Receipt, ReportRequest, SearchRequest,
-    WriteRequest,
+    AddAttributes, CollectionSettings, ErrorBody, KeySettings, PatchRequest, Receipt, ReportRequest,
+    SearchRequest, Secret, WriteRequest,
 };
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
@@ -34,6 +34,11 @@ pub enum RecordEntry {
     Exchange(Box<Exchange>),
     Archiving(Archiving),
     Seen(NodeObservation),
+    /// The faults have ended, and the cluster must now recover while the load goes on. Not every
+    /// run has this stage.
+    FaultsEnded {
+        at_us: u64,
+    },
     /// The load and the faults have ended. What follows is the audit.
     Healed {
         at_us: u64,
@@ -155,6 +160,32 @@ pub enum ApiCall {
         request_id: String,
     },
     Ready,
+    Hold {
+        collection: String,
+        label: String,
+    },
+    Release {
+        collection: String,
+        label: String,
+    },
+    /// The first page of a collection's history.
+    History {
+        collection: String,
+        through: Snapshot,
+    },
+    CreateKey {
+        name: String,
+        settings: KeySettings,
+    },
+    RevokeKey {
+        name: String,
+    },
+    /// A step of a drill, which is sent with the drill's own API key if it has a `key`.
+    InDrill {
+        drill: String,
+        key: Option<Secret>,
+        call: Box<ApiCall>,
+    },
 }
 
 /// What a client got back for a request.
@@ -190,6 +221,12 @@ impl ApiCall {
             ApiCall::Purge { .. } => "purge",
             ApiCall::Cancel { .. } => "cancel",
             ApiCall::Ready => "ready",
+            ApiCall::Hold { .. } => "hold",
+            ApiCall::Release { .. } => "release",
+            ApiCall::History { .. } => "history",
+            ApiCall::CreateKey { .. } => "create key",
+            ApiCall::RevokeKey { .. } => "revoke key",
+            ApiCall::InDrill { call, .. } => call.kind(),
         }
     }
 }
@@ -197,6 +234,11 @@ impl ApiCall {
 impl ApiReply {
     pub fn is_success(&self) -> bool {
         matches!(self, ApiReply::Answered { status: 200, .. })
+    }
+
+    /// Whether it is a success, or an error that trying again would not change.
+    pub fn is_final(&self) -> bool {
+        self.is_success() || self.refusal().is_some_and(|code| !code.is_retryable())
     }
 
     /// The parsed body, if the request succeeded.

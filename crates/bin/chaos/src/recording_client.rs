@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Url};
 use serde_json::json;
-use tideline_client::Client;
+use tideline_client::{Client, Secret};
 use tideline_model::ErrorCode;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -32,14 +32,18 @@ pub struct RecordingClient {
     requests: AtomicUsize,
     urls: Vec<Url>,
     clients: Vec<Client>,
+    root_key: Option<Secret>,
     began: Instant,
     entries: mpsc::Sender<RecordEntry>,
     writer: JoinHandle<Result<()>>,
 }
 
 impl RecordingClient {
-    pub fn new(urls: &[String], record: &Path) -> Result<Self> {
-        let client = |url: &String| anyhow::Ok(Client::new(url)?.with_timeout(TIMEOUT));
+    pub fn new(urls: &[String], root_key: Option<Secret>, record: &Path) -> Result<Self> {
+        let client = |url: &String| {
+            let client = Client::new(url)?.with_timeout(TIMEOUT);
+            anyhow::Ok(root_key.iter().cloned().fold(client, Client::with_key))
+        };
         let clients = urls.iter().map(client).collect::<Result<_>>()?;
         let urls = urls.iter().map(|url| Url::parse(url)).collect::<Result<Vec<_>, _>>()?;
         ensure!(!urls.is_empty() && urls.iter().all(Url::has_host), "give URLs like http://host:port");
@@ -60,6 +64,7 @@ impl RecordingClient {
             requests: AtomicUsize::new(0),
             urls,
             clients,
+            root_key,
             began: Instant::now(),
             entries,
             writer,
@@ -101,7 +106,7 @@ impl RecordingClient {
     }
 
     async fn exchange(&self, node: usize, request: ApiCall, expected_error: Option<ErrorCode>) -> ApiReply {
-        let prepared = self.prepare(node, &request);
+        let prepared = self.prepare(node, &request, self.root_key.as_ref());
         let sent_us = self.now_us();
         let reply = match send(prepared).await {
             Ok(reply) => reply,
@@ -114,12 +119,17 @@ impl RecordingClient {
         reply
     }
 
-    fn prepare(&self, node: usize, request: &ApiCall) -> RequestBuilder {
+    fn prepare(&self, node: usize, request: &ApiCall, key: Option<&Secret>) -> RequestBuilder {
+        if let ApiCall::InDrill { key: own_key, call, .. } = request {
+            return self.prepare(node, call, own_key.as_ref().or(key));
+        }
         let turn = self.requests.fetch_add(1, Relaxed);
         let to = |method, path: &[&str]| {
             let mut url = self.urls[node].clone();
             url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(path);
-            self.http[turn % self.http.len()].request(method, url).header("Tideline-User", turn % USERS)
+            let request = self.http[turn % self.http.len()].request(method, url);
+            let request = key.map(Secret::expose).into_iter().fold(request, RequestBuilder::bearer_auth);
+            request.header("Tideline-User", turn % USERS)
         };
         let on = |method, collection: &str, rest: &[&str]| {
             to(method, &[&["v1", "collections", collection], rest].concat())
@@ -149,6 +159,14 @@ impl RecordingClient {
             }
             ApiCall::Cancel { request_id } => to(Method::DELETE, &["v1", "searches", request_id]),
             ApiCall::Ready => to(Method::GET, &["readyz"]),
+            ApiCall::Hold { collection, label } => on(Method::PUT, collection, &["holds", label]),
+            ApiCall::Release { collection, label } => on(Method::DELETE, collection, &["holds", label]),
+            ApiCall::History { collection, through } => {
+                on(Method::GET, collection, &["history"]).query(&[("after", 0), ("through", through.0)])
+            }
+            ApiCall::CreateKey { name, settings } => to(Method::PUT, &["v1", "keys", name]).json(settings),
+            ApiCall::RevokeKey { name } => to(Method::DELETE, &["v1", "keys", name]),
+            ApiCall::InDrill { .. } => unreachable!("it was unwrapped above"),
         }
     }
 }

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tideline_chaos::{Load, Upgrade, inject_faults};
+use tideline_chaos::{DiskLosses, Load, LoadOptions, Upgrade, inject_faults};
 use tideline_cli::{server_program, stop_signal};
-use tideline_launcher::LocalCluster;
+use tideline_client::Secret;
+use tideline_launcher::{LocalCluster, Security, write_new_secret};
 use tokio::sync::oneshot;
 
 #[derive(clap::Subcommand)]
@@ -23,6 +24,8 @@ pub enum Command {
         /// Start the nodes with this program of the previous version, and upgrade them during the faults
         #[arg(long, value_name = "PROGRAM")]
         upgrade_from: Option<PathBuf>,
+        #[command(flatten)]
+        extras: Extras,
         #[command(flatten)]
         load: LoadArguments,
     },
@@ -54,19 +57,34 @@ pub struct LoadArguments {
     rate: u32,
 }
 
+#[derive(clap::Args)]
+pub struct Extras {
+    /// Require API keys, and add drills: keys that are confined and revoked, legal holds that are
+    /// released, and purges of live documents
+    #[arg(long)]
+    drills: bool,
+    /// Also take a disk while a node that lost one is not yet ready: that node's own or, with five
+    /// nodes or more, another's. Collections then have five replicas
+    #[arg(long, conflicts_with = "upgrade_from")]
+    overlap_disk_losses: bool,
+    /// Keep the load going after the faults, and require that every node recovers under it
+    #[arg(long)]
+    recover_under_load: bool,
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Run { nodes, folder: Some(folder), upgrade_from, load } => {
-            run_locally(nodes, &folder, upgrade_from, load).await
+        Command::Run { nodes, folder: Some(folder), upgrade_from, extras, load } => {
+            run_locally(nodes, &folder, upgrade_from, extras, load).await
         }
-        Command::Run { nodes, folder: None, upgrade_from, load } => {
+        Command::Run { nodes, folder: None, upgrade_from, extras, load } => {
             let folder = tempfile::Builder::new().prefix("tideline-chaos-").tempdir()?;
-            let outcome = run_locally(nodes, folder.path(), upgrade_from, load).await;
+            let outcome = run_locally(nodes, folder.path(), upgrade_from, extras, load).await;
             outcome.inspect_err(|_| eprintln!("the logs and the record are in {}", folder.keep().display()))
         }
         Command::Record { url, record, load: LoadArguments { seed, seconds, rate } } => {
             let stop = stop_signal()?;
-            let load = Load::prepare(&url, seed, &record).await?;
+            let load = Load::prepare(&url, seed, &record, LoadOptions::default()).await?;
             load.run(rate, async { _ = tokio::time::timeout(Duration::from_secs(seconds), stop).await }).await
         }
         Command::Check { record } => check(&record),
@@ -77,6 +95,7 @@ async fn run_locally(
     nodes: u16,
     folder: &Path,
     upgrade_from: Option<PathBuf>,
+    extras: Extras,
     load: LoadArguments,
 ) -> Result<()> {
     let LoadArguments { seed, seconds, rate } = load;
@@ -89,16 +108,19 @@ async fn run_locally(
         Upgrade::MIN_NODES
     );
     let first_program = upgrade_from.as_ref().unwrap_or(&program);
-    let mut cluster = LocalCluster::start(first_program, folder, nodes.into()).await?;
+    let (mut cluster, root_key) = start(first_program, folder, nodes.into(), extras.drills).await?;
     let urls: Vec<_> = cluster.nodes().iter().map(|node| node.url.clone()).collect();
     let record = folder.join("record.zst");
     let (heal, healed) = oneshot::channel::<()>();
-    let load = Load::prepare(&urls, seed, &record).await?;
+    let losses = if extras.overlap_disk_losses { DiskLosses::Overlapping } else { DiskLosses::OneAtATime };
+    let replicas = losses.replicas(nodes.into());
+    let options = LoadOptions { root_key, replicas, outlasts_faults: extras.recover_under_load };
+    let load = Load::prepare(&urls, seed, &record, options).await?;
     let mut upgrade =
         upgrade_from.map(|_| Upgrade::new(&cluster, program, load.collection_names(), duration));
     let load = tokio::spawn(load.run(rate, async { _ = healed.await }));
     let finish = async {
-        let injected = inject_faults(&mut cluster, seed, duration, upgrade.as_mut()).await?;
+        let injected = inject_faults(&mut cluster, seed, duration, losses, upgrade.as_mut()).await?;
         println!("seed {seed}: {} faults, {injected:?}", injected.values().sum::<u64>());
         if let Some(upgrade) = &upgrade {
             println!(
@@ -116,6 +138,24 @@ async fn run_locally(
     };
     drop(cluster);
     outcome.and_then(|()| check(&record))
+}
+
+/// Starts a cluster, and returns its root key if it is to require keys. It has no TLS either way.
+async fn start(
+    program: &Path,
+    folder: &Path,
+    nodes: usize,
+    with_keys: bool,
+) -> Result<(LocalCluster, Option<Secret>)> {
+    if !with_keys {
+        return Ok((LocalCluster::start(program, folder, nodes).await?, None));
+    }
+    std::fs::create_dir_all(folder)?;
+    // The cluster's own clients look for the key in this file.
+    let root_key = write_new_secret(&folder.join("root.key"))?;
+    let flags = ["--root-key-hash", &root_key.hash().to_string()];
+    let cluster = LocalCluster::start_with(program, folder, nodes, Security::Loopback, &flags).await?;
+    Ok((cluster, Some(root_key)))
 }
 
 fn check(record: &Path) -> Result<()> {

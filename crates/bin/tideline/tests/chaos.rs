@@ -4,8 +4,13 @@
 use std::process::Command;
 
 fn survives(nodes: &str, seed: &str, small_thresholds: bool) {
+    survives_with(nodes, seed, small_thresholds, &[]);
+}
+
+fn survives_with(nodes: &str, seed: &str, small_thresholds: bool, extras: &[&str]) {
     let output = Command::new(env!("CARGO_BIN_EXE_tideline"))
         .args(["chaos", "run", "--nodes", nodes, "--seed", seed, "--seconds", "20", "--rate", "60"])
+        .args(extras)
         .env("TIDELINE_SMALL_THRESHOLDS", small_thresholds.to_string())
         .output()
         .unwrap();
@@ -21,4 +26,9 @@ fn three_nodes_keep_the_promises() {
 #[test]
 fn five_nodes_that_compact_and_merge_all_the_time_keep_the_promises() {
     survives("5", "2", true);
+}
+
+#[test]
+fn keys_holds_and_purges_outlast_two_lost_disks_and_the_cluster_recovers_under_load() {
+    survives_with("5", "4", false, &["--drills", "--overlap-disk-losses", "--recover-under-load"]);
 }

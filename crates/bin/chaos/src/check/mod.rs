@@ -1,12 +1,14 @@
 //! Checks a record against the promises, in two passes. The first works out, from the replies to
 //! writes, what each snapshot must hold. The second checks every request and reply against that.
 
+mod drills;
 mod expected;
 mod figures;
 mod overlaps;
 mod patches;
 mod purges;
 mod reads;
+mod recovery;
 mod refusals;
 mod report;
 mod writes;
@@ -19,8 +21,10 @@ use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use tideline_model::{ErrorCode, Search};
 
+use self::drills::Drills;
 use self::expected::ExpectedCollections;
 use self::overlaps::Overlaps;
+use self::recovery::RecoveryUnderLoad;
 use self::writes::Writes;
 use crate::record::{self, ApiCall, ArchiveOutcome, ArchiveStep, Archiving, Exchange, RecordEntry};
 
@@ -35,16 +39,22 @@ pub fn check(path: &Path) -> Result<CheckReport> {
     let mut writes = Writes::default();
     let mut report = CheckReport::default();
     let mut overlaps = Overlaps::default();
+    let mut drills = Drills::default();
+    let mut recovery = RecoveryUnderLoad::default();
     for entry in record::read(path)? {
         let entry = entry?;
         overlaps.learn(&entry);
+        recovery.learn(&entry);
         run.learn(&entry, &mut report);
         if let RecordEntry::Exchange(exchange) = entry {
+            drills.learn(&exchange);
             writes.learn(*exchange);
         }
     }
     let truth = writes.settle(&mut report)?;
     run.check_recovery(&mut report);
+    recovery.check(&run.urls, &run.collections, &mut report);
+    drills.check(run.healed_us, &mut report);
     run.check_archives(&truth, &mut report);
     report.overlaps = overlaps.count();
     let report = Mutex::new(report);
@@ -86,7 +96,7 @@ impl Run {
                 self.collections = collections.clone();
             }
             RecordEntry::Healed { at_us } => self.healed_us = Some(*at_us),
-            RecordEntry::Seen(_) => {}
+            RecordEntry::Seen(_) | RecordEntry::FaultsEnded { .. } => {}
             RecordEntry::Archiving(archiving) => {
                 report.count_archiving(archiving);
                 if let (ArchiveStep::Restore, ArchiveOutcome::Reached(_)) =

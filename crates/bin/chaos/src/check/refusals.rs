@@ -38,8 +38,15 @@ pub fn judge(Exchange { request, expected_error, reply, .. }: &Exchange) -> Verd
 /// that no intact copy is left, and the faults always leave one.
 fn may_get(request: &ApiCall, code: ErrorCode) -> bool {
     use ApiCall::*;
-    let is_read =
-        matches!(request, Search { .. } | Rerun { .. } | Fetch { .. } | Report { .. } | RerunReport { .. });
+    if let InDrill { call, .. } = request {
+        // `drills.rs` checks whether the drill's other steps explain these.
+        return matches!(code, Unauthorized | Forbidden | NotFound | Conflict | SnapshotPurged)
+            || may_get(call, code);
+    }
+    let is_read = matches!(
+        request,
+        Search { .. } | Rerun { .. } | Fetch { .. } | Report { .. } | RerunReport { .. } | History { .. }
+    );
     match code {
         Overloaded | NoQuorum => true,
         ShardUnavailable | ShardRejoining => {
@@ -54,6 +61,10 @@ fn may_get(request: &ApiCall, code: ErrorCode) -> bool {
                     | Create { .. }
                     | AddAttributes { .. }
                     | Drop { .. }
+                    | Hold { .. }
+                    | Release { .. }
+                    | CreateKey { .. }
+                    | RevokeKey { .. }
             )
         }
         // `purges.rs` checks whether a purge explains a `snapshot_purged`.

@@ -31,6 +31,12 @@ pub enum Breach {
     IgnoredCancel,
     /// A document was read although its purge was acknowledged.
     IgnoredPurge,
+    /// A purge or a drop was acknowledged under a legal hold.
+    IgnoredHold,
+    /// A purge or a drop was refused, and yet what it named is gone.
+    RefusalTookEffect,
+    /// An API key did what its role or its filter forbids, or was let in after its revocation.
+    IgnoredAccess,
     /// A backup was incomplete or failed permanently, or its archive could not be verified or
     /// restored.
     BadArchive,
@@ -38,6 +44,8 @@ pub enum Breach {
     BadRefusal,
     /// The cluster did not recover by itself after the faults.
     NoRecovery,
+    /// The cluster did not recover for as long as the load went on.
+    NoRecoveryUnderLoad,
 }
 
 /// What a record shows. It counts outcomes as well as breaches, because a run in which nothing was
@@ -57,6 +65,7 @@ pub struct CheckReport {
     pub recovery_us: u64,
     /// The number of searches for the top 10,000 that returned that many hits.
     pub full_deep_answers: u64,
+    pub drills: usize,
     pub overlaps: Vec<(&'static str, usize)>,
 }
 
@@ -107,12 +116,13 @@ impl fmt::Display for CheckReport {
         for (kind, outcomes) in &self.outcomes {
             let outcomes: Vec<_> =
                 outcomes.iter().map(|(outcome, count)| format!("{count} {outcome}")).collect();
-            writeln!(f, "{kind:9}{}", outcomes.join(", "))?;
+            writeln!(f, "{kind:8} {}", outcomes.join(", "))?;
         }
         writeln!(f, "{} writes took effect", self.writes)?;
         writeln!(f, "{} searches were answered by a node last seen unready", self.answered_while_unready)?;
         writeln!(f, "the last node to be ready took {:.1} s of the audit", self.recovery_us as f64 / 1e6)?;
         writeln!(f, "{} top-10,000 searches had as many hits", self.full_deep_answers)?;
+        writeln!(f, "{} drills were begun", self.drills)?;
         self.overlaps.iter().try_for_each(|(what, count)| writeln!(f, "{count} {what}"))?;
         for (breach, (count, examples)) in &self.breaches {
             writeln!(f, "BREACH: {count} x {breach:?}")?;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Load;
 use crate::load::Collection;
+use crate::load::drills::Drill;
 use crate::record::{ApiCall, RecordEntry};
 use crate::recording_client::RecordingClient;
 
@@ -23,13 +24,34 @@ const NODES_AT_ONCE: usize = 5;
 /// Only a few receipts are verified, because each verification reads the whole archive.
 const VERIFIED_RECEIPTS: usize = 3;
 
-pub async fn run(load: &Load) {
+/// Waits, while the load goes on, until every node is ready, and has written to and searched every
+/// collection. A replica that can catch up only when the writes stop would pass the audit itself.
+pub async fn await_recovery(load: &Load) {
+    let Load { caller, collections, .. } = load;
+    caller.note(RecordEntry::FaultsEnded { at_us: caller.now_us() }).await;
+    let stage = &Stage::begin(caller);
+    let duties = |node| async move {
+        stage.with_retries(node, ApiCall::Ready).await;
+        for collection in collections {
+            let write = collection.write(&format!("recovery-{node}"));
+            collection.to_repeat.lock().push(write.clone());
+            stage.with_retries(node, write).await;
+            let search = collection.search(&Search::top(1, Ranking::Listing), &SearchOptions::default());
+            stage.with_retries(node, search).await;
+        }
+    };
+    join_all((0..caller.nodes()).map(duties)).await;
+}
+
+pub async fn run(load: &Load, drills: Vec<Drill<'_>>) {
     let Load { caller, collections, .. } = load;
     caller.note(RecordEntry::Healed { at_us: caller.now_us() }).await;
     let nodes = 0..caller.nodes();
 
     let stage = Stage::begin(caller);
     join_all(nodes.clone().map(|node| stage.with_retries(node, ApiCall::Ready))).await;
+
+    join_all(drills.into_iter().map(|drill| drill.close(TIMEOUT))).await;
 
     // Repeating a write whose outcome is unknown reveals its number, whether it took effect long
     // ago or does so only now.
@@ -92,8 +114,7 @@ impl<'a> Stage<'a> {
 
     async fn with_retries(&self, node: usize, request: ApiCall) {
         while Instant::now() < self.deadline {
-            let reply = self.caller.call(node, request.clone()).await;
-            if reply.is_success() || reply.refusal().is_some_and(|code| !code.is_retryable()) {
+            if self.caller.call(node, request.clone()).await.is_final() {
                 return;
             }
             sleep(RETRY_INTERVAL).await;

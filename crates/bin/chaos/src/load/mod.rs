@@ -5,6 +5,7 @@ mod actions;
 mod audit;
 mod backups;
 mod burst;
+pub(crate) mod drills;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -16,7 +17,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tideline_api::{CollectionBody, CollectionSettings, SearchOptions, SearchRequest, WriteRequest};
+use tideline_api::{CollectionBody, CollectionSettings, SearchOptions, SearchRequest, Secret, WriteRequest};
 use tideline_archive::Archive;
 use tideline_corpus::{Adversary, Limits, SeededRng};
 use tideline_model::{Change, DocId, ErrorCode, Search, Snapshot, Write};
@@ -90,12 +91,24 @@ const ACTIONS: [(Action, u32); 17] = [
     (Action::PurgeDuringReruns, 2),
 ];
 
+/// What a load does beyond the usual. By default that is nothing.
+#[derive(Default)]
+pub struct LoadOptions {
+    /// The root key of a cluster that requires keys. With it, the load includes drills.
+    pub root_key: Option<Secret>,
+    /// The replicas of each collection that holds documents, instead of the cluster's default.
+    pub replicas: Option<u32>,
+    /// Whether the load goes on after the faults, until every node serves again.
+    pub outlasts_faults: bool,
+}
+
 /// The state that all virtual users of a run share.
 pub struct Load {
     pub(crate) caller: RecordingClient,
     pub(crate) collections: Vec<Collection>,
     pub(crate) archive: Archive,
     pub(crate) seed: u64,
+    pub(crate) options: LoadOptions,
 }
 
 /// A collection under test, and what the load remembers about it.
@@ -117,8 +130,8 @@ pub(crate) struct Collection {
 
 impl Load {
     /// Creates the record, an archive beside it, and the run's own collections on the cluster.
-    pub async fn prepare(urls: &[String], seed: u64, record: &Path) -> Result<Self> {
-        let caller = RecordingClient::new(urls, record)?;
+    pub async fn prepare(urls: &[String], seed: u64, record: &Path, options: LoadOptions) -> Result<Self> {
+        let caller = RecordingClient::new(urls, options.root_key.clone(), record)?;
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let archive = Archive::create(&record.with_extension("archive").to_string_lossy())?;
         let names: Vec<_> = (0..COLLECTIONS.len()).map(|n| format!("chaos-{seed}-{unix_ms}-{n}")).collect();
@@ -126,7 +139,8 @@ impl Load {
         let mut collections = Vec::new();
         for (name, (limits, shards, _)) in names.into_iter().zip(COLLECTIONS) {
             let adversary = Adversary::with_limits(SeededRng::new(&[seed, limits.ids]).next_u64(), limits);
-            let settings = CollectionSettings::new(adversary.schema().clone(), Some(shards), None);
+            let settings =
+                CollectionSettings::new(adversary.schema().clone(), Some(shards), options.replicas);
             let reply = caller.call(0, ApiCall::Create { collection: name.clone(), settings }).await;
             let snapshots = Vec::from_iter(reply.success::<CollectionBody>().map(|made| made.snapshot));
             ensure!(!snapshots.is_empty(), "can't create {name}: {reply:?}");
@@ -135,7 +149,7 @@ impl Load {
             let (patchable, to_repeat, to_rerun) = Default::default();
             collections.push(Collection { name, adversary, snapshots, patchable, to_repeat, to_rerun });
         }
-        Ok(Self { caller, collections, archive, seed })
+        Ok(Self { caller, collections, archive, seed, options })
     }
 
     pub fn collection_names(&self) -> Vec<String> {
@@ -147,15 +161,25 @@ impl Load {
     pub async fn run(self, rate: u32, healed: impl Future<Output = ()>) -> Result<()> {
         let load = Arc::new(self);
         let (end, ended) = tokio::sync::watch::channel(());
+        let drills = load.keep_drilling(ended.clone());
         let backups = load.clone();
         // Backups run in a task of their own, because compressing would hold up the actions.
         let backups = tokio::spawn(async move { backups.keep_backing_up(ended).await });
-        tokio::select! {
-            () = load.run_actions(rate, healed) => drop(end),
-            _ = join_all((0..load.caller.nodes()).map(|node| watch(&load.caller, node))) => {}
-        }
+        let recovered = async {
+            healed.await;
+            if load.options.outlasts_faults {
+                audit::await_recovery(&load).await;
+            }
+        };
+        let actions = async {
+            tokio::select! {
+                () = load.run_actions(rate, recovered) => drop(end),
+                _ = join_all((0..load.caller.nodes()).map(|node| watch(&load.caller, node))) => {}
+            }
+        };
+        let ((), drills) = tokio::join!(actions, drills);
         backups.await?;
-        audit::run(&load).await;
+        audit::run(&load, drills).await;
         Arc::into_inner(load).expect("the archivist has ended").caller.finish().await
     }
 
