@@ -49,6 +49,8 @@ pub enum Fault {
     DiskLostAgain,
     /// A node loses its disk, and another does before the first is ready.
     SecondDisk,
+    /// Like [`Self::StaleVoter`], but two of five voters lose the writes.
+    TwoStaleVoters,
 }
 
 /// Whether a disk may lose data while a node that has lost some is not yet ready again.
@@ -82,7 +84,8 @@ const FAULTS: [(Fault, u32); 10] = [
     (Fault::AddNode, 1),
 ];
 
-const OVERLAPPING_LOSSES: [(Fault, u32); 2] = [(Fault::DiskLostAgain, 6), (Fault::SecondDisk, 10)];
+const OVERLAPPING_LOSSES: [(Fault, u32); 3] =
+    [(Fault::TwoStaleVoters, 6), (Fault::DiskLostAgain, 6), (Fault::SecondDisk, 10)];
 
 /// Injects faults for about `duration`, and leaves every node running. Returns how often each fault
 /// was injected. It fails if a node exits by itself.
@@ -163,6 +166,7 @@ impl FaultInjector<'_> {
             | Fault::StaleVoter
             | Fault::DiskLostAgain
             | Fault::SecondDisk
+            | Fault::TwoStaleVoters
                 if !self.damaged.is_empty() =>
             {
                 return Ok(false);
@@ -193,10 +197,11 @@ impl FaultInjector<'_> {
                 disk::flip_bits(&data, &mut self.rng)?;
                 self.damage(node);
             }
-            Fault::StaleVoter => return self.stale_voter(node).await,
+            Fault::StaleVoter => return self.stale_voters(node, 1).await,
             Fault::LoneReplica => return self.lone_replica(node).await,
             Fault::DiskLostAgain => self.lose_two_disks(node, node).await?,
-            Fault::SecondDisk if self.replicas.is_none() => return Ok(false),
+            Fault::SecondDisk | Fault::TwoStaleVoters if self.replicas.is_none() => return Ok(false),
+            Fault::TwoStaleVoters => return self.stale_voters(node, 2).await,
             Fault::SecondDisk => {
                 let nodes = self.cluster.nodes().len();
                 let other = (node + 1 + self.rng.below(nodes as u64 - 1) as usize) % nodes;
@@ -249,22 +254,23 @@ impl FaultInjector<'_> {
     /// Tries to make the voters forget acknowledged writes:
     ///
     /// 1. A minority of the voters is killed, and the rest keep accepting writes.
-    /// 2. The rest are killed, and one of them gets a disk from before step 1.
-    /// 3. That one restarts with the minority. Together they are a majority, and none has the
+    /// 2. The rest are killed, and `count` of them get disks from before step 1.
+    /// 3. Those restart with the minority. Together they are a majority, and none has the
     ///    writes.
-    async fn stale_voter(&mut self, asked: usize) -> Result<bool> {
-        let Some((_, voters)) = self.roles(asked).await.filter(|(_, voters)| voters.len() >= 3) else {
+    async fn stale_voters(&mut self, asked: usize, count: usize) -> Result<bool> {
+        let Some((_, voters)) = self.roles(asked).await.filter(|(_, voters)| voters.len() > 2 * count) else {
             return Ok(false);
         };
         let (behind, ahead) = voters.split_at(voters.len() / 2);
-        self.kill_and_back_up(ahead[0])?;
+        let stale = &ahead[..count];
+        stale.iter().try_for_each(|&node| self.kill_and_back_up(node))?;
         self.release_all().await?;
         self.cluster.wait_ready().await?;
         behind.iter().for_each(|&node| self.kill(node));
         sleep(STAGE).await;
         ahead.iter().for_each(|&node| self.kill(node));
-        self.restore(ahead[0])?;
-        for &node in behind.iter().chain(&ahead[..1]) {
+        stale.iter().try_for_each(|&node| self.restore(node))?;
+        for &node in behind.iter().chain(stale) {
             self.held.remove(&node);
             self.cluster.restart(node)?;
         }
