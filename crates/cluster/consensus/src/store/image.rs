@@ -12,7 +12,7 @@ use tideline_codec::{DecodeError, v1};
 use super::frame;
 use super::raft_snapshot::open_raft_snapshot;
 use crate::recovery::Era;
-use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
+use crate::types::{Entry, LogId, Membership, Proposal, RaftSnapshot, Vote};
 
 /// One change to the store. The journal is a list of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,7 +87,7 @@ impl Image {
 
     /// Applies the journal's records. Returns false if it ends in damage, and true if it ends cleanly or in a
     /// torn write.
-    fn replay(
+    pub(super) fn replay(
         &mut self,
         mut journal: &[u8],
         adjust: impl Fn(&mut JournalRecord, &[u8]),
@@ -131,6 +131,18 @@ impl Image {
         ];
         let entries = self.entries.iter().cloned().map(JournalRecord::Entry);
         head.into_iter().flatten().chain(entries).chain(self.whole.then_some(JournalRecord::Whole)).collect()
+    }
+
+    /// Replaces each mapped command by that of the same entry in `other`.
+    pub fn take_mapped_commands(&mut self, other: &Image) {
+        for entry in &mut self.entries {
+            if let EntryPayload::Normal(Proposal::Mapped(_)) = entry.payload
+                && let Some(same) = other.entries.get(other.before(entry.log_id.index))
+                && same.log_id == entry.log_id
+            {
+                *entry = same.clone();
+            }
+        }
     }
 
     /// How many entries come before `index`.

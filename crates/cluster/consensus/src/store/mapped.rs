@@ -48,6 +48,17 @@ pub(super) fn load(journal: &Bytes, snapshot: Option<Bytes>) -> Result<(Image, b
     Image::load_with(journal, snapshot, |record, encoded| leave_in_file(record, journal.slice_ref(encoded)))
 }
 
+/// Like [`load`], but takes the journal alone, whether or not it fits a snapshot.
+pub(super) fn load_entries(journal: &Bytes) -> Result<Image, DecodeError> {
+    let mut image = Image::default();
+    image.replay(journal, |record, encoded| leave_in_file(record, journal.slice_ref(encoded)))?;
+    Ok(image)
+}
+
+pub(super) fn is_in_file(record: &JournalRecord) -> bool {
+    matches!(record, JournalRecord::Entry(Entry { payload: EntryPayload::Normal(Proposal::Mapped(_)), .. }))
+}
+
 /// Replaces the record's command, if it has one, by the `encoded` record in the map.
 fn leave_in_file(record: &mut JournalRecord, encoded: Bytes) {
     if let JournalRecord::Entry(Entry { payload: EntryPayload::Normal(proposal), .. }) = record {

@@ -280,6 +280,7 @@ impl Store {
         }
         let disk = self.0.env.disk.clone();
         let held = self.0.held.clone();
+        let must_remap = open.is_none() && records.iter().any(mapped::is_in_file);
         let write = move || {
             let mut journal = match open {
                 Some(open) => open.append(&records)?,
@@ -295,6 +296,19 @@ impl Store {
             io::Result::Ok(journal)
         };
         *journal = Some(self.0.env.blocking(write).await?);
+        if must_remap && let Err(error) = self.remap().await {
+            tracing::warn!(%error, "the old journal keeps its room until the log is compacted");
+        }
+        Ok(())
+    }
+
+    /// Points the mapped commands to the journal that has just been written. The old one takes room for as long
+    /// as it is mapped, and the snapshot that would end that may need this very room.
+    async fn remap(&self) -> io::Result<()> {
+        let disk = self.0.env.disk.clone();
+        let load = move || mapped::load_entries(&disk.map(JOURNAL)?).map_err(io::Error::other);
+        let written = self.0.env.blocking(load).await?;
+        self.0.state.lock().image.take_mapped_commands(&written);
         Ok(())
     }
 }

@@ -7,6 +7,8 @@ use std::io;
 
 use tideline_runtime::Disk;
 
+use super::SNAPSHOT;
+
 const FILE: &str = "log/spare";
 /// The room that a start needs besides a second copy of the journal.
 const MARGIN_BYTES: u64 = 64 << 10;
@@ -19,7 +21,9 @@ pub fn grow(disk: &dyn Disk, journal_bytes: u64) -> io::Result<u64> {
     let covered = journal_bytes + MARGIN_BYTES;
     let wanted = covered + MARGIN_BYTES;
     let length = disk.length(FILE).unwrap_or(0);
-    if length < wanted && disk.free_bytes()? > wanted + AMPLE_BYTES {
+    // The log can only shrink if there is room to write a snapshot, and then the journal, anew.
+    let to_compact = disk.length(SNAPSHOT).unwrap_or(0).max(wanted);
+    if length < wanted && disk.free_bytes()? > wanted - length + to_compact + AMPLE_BYTES {
         let mut file = if length == 0 { disk.create(FILE)? } else { disk.reopen(FILE, length)? };
         file.append(&vec![0xff; (wanted - length) as usize])?;
     } else if length > 4 * wanted {

@@ -246,3 +246,49 @@ fn a_whole_sector_of_zeros_or_a_zeroed_header_is_a_torn_write_but_fewer_zeros_ar
         assert_eq!(frame::is_torn(7, &tail), is_torn, "{zeroed:?}");
     }
 }
+
+/// A journal of about a mebibyte.
+fn write_large_journal(disk: &dyn Disk) -> u64 {
+    let (name, changes, ids, holders) = Default::default();
+    let part = PartCopies { shard: ShardId(0), name, bytes: 0, changes, ids, holders };
+    let command = Arc::new(Command::commit(Commit { parts: vec![part; 400], ..Commit::default() }));
+    let payload = EntryPayload::Normal(Proposal::Decoded(command));
+    let entry = |index| JournalRecord::Entry(Entry { log_id: log_id(index), payload: payload.clone() });
+    Journal::replace(disk, &Vec::from_iter((0..20).map(entry))).unwrap().bytes
+}
+
+/// A file takes room for as long as it is mapped. The snapshot that would end that may need this very room.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_mapped_journal_gives_up_its_room_when_it_is_rewritten() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(tideline_runtime::RealDisk::open(folder.path().into()).unwrap());
+    let bytes = write_large_journal(&*disk);
+    let env = Env::simulated(disk, 0);
+    env.memory.set_limit(bytes);
+    let store = Store::open(&env, Arc::new(MemoryDisk::default())).await.unwrap();
+    let commands = || encode(&store.read(|image| image.entries(..)));
+    let before = commands();
+    store.write([JournalRecord::Whole]);
+    store.flush().await;
+    assert!(commands() == before);
+    let deleted = format!("{} (deleted)", folder.path().join(JOURNAL).display());
+    let began = Instant::now();
+    while std::fs::read_to_string("/proc/self/maps").unwrap().contains(&deleted) {
+        assert!(began.elapsed() < Duration::from_secs(30), "the old journal is still mapped");
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_spare_file_leaves_room_to_compact_the_log() {
+    const SNAPSHOT_BYTES: u64 = 20 << 20;
+    let disk = MemoryDisk::default();
+    let bytes = write_large_journal(&disk);
+    let store = open(&disk).await;
+    disk.replace(SNAPSHOT, &vec![0; SNAPSHOT_BYTES as usize]).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + SNAPSHOT_BYTES + bytes / 2));
+    store.write([JournalRecord::Whole]);
+    store.flush().await;
+    assert!(disk.free_bytes().unwrap() > SNAPSHOT_BYTES, "no room is left for the next snapshot");
+}
