@@ -23,7 +23,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Lineage, NodeId, Result, Snapshot, Version};
 use tideline_runtime::Disk;
-use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
+use tideline_state::{ClusterState, Command, Incarnation, Reign, ShardRef};
 use tokio::time::{Instant, sleep};
 
 use crate::parts::KEPT;
@@ -40,6 +40,8 @@ const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 struct Followed {
     lineage: Lineage,
     position: Snapshot,
+    /// The reign at `position`. It shows the history even when the log has long forgotten the node's start.
+    reign: Option<Reign>,
     /// A log that was rolled back soon passes `position` again, but this only once a replica is placed anew.
     placed_at: Snapshot,
     version: Version,
@@ -71,8 +73,11 @@ impl Followed {
         // Before version 4 the cluster state remembers only a node's latest start.
         let is_forgotten =
             self.version < Version::V4 && cluster_state.incarnation(me) > Some(self.incarnation);
-        let knows_start =
-            is_forgotten || cluster_state.node(me).is_some_and(|it| it.started_with(self.nonce));
+        let reign = cluster_state.moment_at(self.position).and_then(|moment| moment.reign);
+        let is_same_reign = reign.is_some() && reign == self.reign;
+        let knows_start = is_forgotten
+            || is_same_reign
+            || cluster_state.node(me).is_some_and(|it| it.started_with(self.nonce));
         let is_as_far =
             self.position <= cluster_state.position() && self.placed_at <= cluster_state.placed_at();
         knows_start && is_as_far && self.lineage == lineage
@@ -165,6 +170,7 @@ impl Replication {
             let followed = Followed {
                 lineage: self.log.lineage(),
                 position: cluster_state.position(),
+                reign: cluster_state.moment().reign,
                 placed_at: cluster_state.placed_at(),
                 version: cluster_state.version(),
                 incarnation,

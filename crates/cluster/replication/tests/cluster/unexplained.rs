@@ -129,3 +129,20 @@ async fn deleting_kept_parts_loses_no_write_that_the_log_has() {
     restart_with_log(&cluster, cluster.node(VOTER).disk.copy()).await;
     cluster.check().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_very_many_starts_ago_still_gives_up_what_was_purged() {
+    let mut cluster = with_checkpoints().await;
+    let old = cluster.node(1).disk.copy();
+    let segments = contents(&old, ".segment");
+    for _ in 0..70 {
+        cluster.replace_disk(1, cluster.node(1).disk.copy()).await;
+    }
+    let purges = (0..60).map(|number| Change::Purge(format!("d{number}").into())).collect();
+    cluster.try_write(Write { changes: purges }, None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    cluster.replace_disk(1, old.clone()).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(contents(&old, "").iter().all(|file| !segments.contains(file)), "purged content is kept");
+    assert_eq!(cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases")), [].into());
+}
