@@ -12,7 +12,7 @@ whole to before the cluster grew, which used to serve its old state and then abo
 found, but the others ignore the new cluster and stop it within seconds of reaching it, even after it has restarted.
 A seed that went on alone refuses as soon as another voter calls, where Raft used to mix the two logs and abort
 (`a_seed_that_went_on_alone_refuses_once_the_other_voters_reach_it`). An old disk is noticed by
-`marks/held`. No command yet gets the documents out of the replicas when no log is left.
+`marks/held`. When no log is left, [`salvage`](bug-a-documents-only-in-replicas.md) gets the documents out of the replicas.
 
 **Tests.** `a_replaced_lone_seed_founds_no_second_cluster`, `a_lone_seed_waits_for_its_peers_before_it_founds`,
 `a_seed_and_a_new_node_are_told_of_the_nodes_that_are_no_seeds`, `a_seed_that_has_forgotten_that_its_cluster_grew_rejoins_it`,

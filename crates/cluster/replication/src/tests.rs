@@ -42,6 +42,10 @@ fn cluster_state() -> ClusterState {
 
 /// With a purge as write 20, whose part is [`PART`].
 fn cluster_state_after_purge() -> ClusterState {
+    cluster_state_after_purge_by(PART)
+}
+
+pub(crate) fn cluster_state_after_purge_by(name: Digest) -> ClusterState {
     let mut cluster_state = cluster_state();
     let holders = NODES.map(|node| (node, started(node))).into();
     let ids = Default::default();
@@ -50,7 +54,7 @@ fn cluster_state_after_purge() -> ClusterState {
         key: IdempotencyHash::drawn(0),
         digest: PART,
         expires: Snapshot(20),
-        parts: vec![PartCopies { shard: SHARD.shard, name: PART, bytes: 1, changes: PART, ids, holders }],
+        parts: vec![PartCopies { shard: SHARD.shard, name, bytes: 1, changes: PART, ids, holders }],
         purges: true,
         ..Commit::default()
     };
@@ -128,6 +132,8 @@ fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_its_shard_has_had_a_p
     let stored_again = |began| began + settings.part_lifetime;
     assert!(expiring(&purged, stored_again(19), 400, overdue_at));
     assert!(!expiring(&purged, stored_again(20), 400, overdue_at));
+    assert!(expiring(&purged, stored_again(20), 400, overdue_at + settings.abandoned_part_grace));
+    assert!(expiring(&purged, stored_again(20), 399, overdue_at));
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub enum Command {
     /// Load documents from load files, mail, JSONL or Parquet. If it is interrupted, run it again
     /// to resume
     Import(import::Arguments),
+    /// Get the documents out of stopped nodes whose log has lost them, as files to import
+    Salvage(import::salvage::Arguments),
     /// Change some attributes of documents, chosen by id or by filter
     Patch(patch::Arguments),
     /// Show the best matches
@@ -48,6 +50,7 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Collection(command) => collection::run(command).await,
         Command::Import(arguments) => import::run(arguments).await,
+        Command::Salvage(arguments) => import::salvage::run(arguments),
         Command::Patch(arguments) => patch::run(arguments).await,
         Command::Search(arguments) => search::run(arguments).await,
         Command::Export(arguments) => export::run(arguments).await,

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
-use tideline_model::{CollectionId, Digest, ShardId, Snapshot};
+use tideline_model::{CollectionId, Digest, Error, Result, ShardId, Snapshot};
 use tideline_runtime::{Disk, File, is_shortage};
 use tideline_state::{ClusterState, ShardRef};
 use tokio::time::Instant;
@@ -103,6 +103,7 @@ impl PartFiles {
             }
             last_number = number;
         }
+        catalog.forget_torn_copies_of_kept(&*disk)?;
         let tail = Mutex::new(Tail { number: last_number, file: None, length: 0 });
         Ok(Self { disk, file_bytes, min_free_bytes, tail, catalog: Mutex::new(catalog) })
     }
@@ -202,20 +203,23 @@ impl PartFiles {
     /// and an operator may delete the kept files.
     fn copy_kept(&self, tail: &mut Tail, cluster_state: &ClusterState) -> io::Result<()> {
         let named = self.catalog.lock().kept_to_copy(cluster_state);
+        let mut has_read_all = true;
         for (file, entries) in named {
             self.require_room_for(entries.values())?;
             let mut parts = Vec::new();
-            for (name, entry) in entries {
+            for (name, entry) in in_stored_order(entries) {
                 match self.read_from(&kept_path_of(file), name, entry) {
+                    Ok(part) => parts.extend(part.map(|part| (part, entry.lease))),
                     Err(error) if is_shortage(&error) => return Err(error),
-                    part => parts.extend(part.ok().flatten().map(|part| (part, entry.lease))),
+                    // The fault may pass, and a replica may then apply the part from the kept file.
+                    Err(_) => has_read_all = false,
                 }
             }
             if !parts.is_empty() {
                 self.append_to(tail, &parts, Instant::now())?;
             }
         }
-        self.catalog.lock().has_copied_kept = true;
+        self.catalog.lock().has_copied_kept = has_read_all;
         Ok(())
     }
 
@@ -236,7 +240,7 @@ impl PartFiles {
         entries.retain(|_, entry| entry.file == file);
         self.require_room_for(entries.values())?;
         let mut parts = Vec::new();
-        for (name, entry) in entries {
+        for (name, entry) in in_stored_order(entries) {
             parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
         }
         if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
@@ -318,6 +322,18 @@ impl PartFiles {
 }
 
 impl Catalog {
+    /// A power loss may have torn the copy of a kept part. It must not pass for one that need not be made again.
+    fn forget_torn_copies_of_kept(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        for &name in self.kept.keys() {
+            if let Some(&entry) = self.entries.get(&name)
+                && !is_intact_on_device(disk, &path_of(entry.file), name, entry)?
+            {
+                self.entries.remove(&name);
+            }
+        }
+        Ok(())
+    }
+
     /// The kept parts that the log names and that no other file has, by their files.
     fn kept_to_copy(&self, cluster_state: &ClusterState) -> BTreeMap<u64, BTreeMap<Digest, Entry>> {
         let mut files = BTreeMap::<u64, BTreeMap<_, _>>::new();
@@ -351,6 +367,43 @@ impl Catalog {
     }
 }
 
+/// A part in a file of a node that is not running.
+pub(crate) struct Record {
+    path: Arc<str>,
+    name: Digest,
+    entry: Entry,
+}
+
+impl Record {
+    pub fn shard(&self) -> ShardRef {
+        self.entry.shard
+    }
+
+    /// The part may be damaged.
+    pub fn read(&self, disk: &dyn Disk) -> Result<Part> {
+        let bytes = disk.read_at(&self.path, self.entry.offset, self.entry.length);
+        let bytes = bytes.map_err(|error| Error::disk(&self.path, &error))?;
+        Ok(Part { shard: self.entry.shard, name: self.name, bytes })
+    }
+}
+
+/// Lists all parts, kept or not, in the order of their records, and the files that hold anything else. It
+/// changes nothing.
+pub(crate) fn records_on(disk: &dyn Disk) -> io::Result<(Vec<Record>, Vec<Arc<str>>)> {
+    let (mut records, mut damaged) = (Vec::new(), Vec::new());
+    for name in disk.list(FOLDER)? {
+        let Ok(number) = name.trim_end_matches(KEPT).parse() else { continue };
+        let path = Arc::<str>::from(format!("{FOLDER}/{name}"));
+        let mut content = FileReader::open(disk, &path)?;
+        let found = scan(number, &mut content)?;
+        if found.iter().map(|(_, entry)| HEADER_BYTES + entry.length).sum::<usize>() < content.length {
+            damaged.push(path.clone());
+        }
+        records.extend(found.into_iter().map(|(name, entry)| Record { path: path.clone(), name, entry }));
+    }
+    Ok((records, damaged))
+}
+
 fn path_of(number: u64) -> String {
     format!("{FOLDER}/{number:016}")
 }
@@ -370,15 +423,25 @@ fn add_records(
     entries: &mut BTreeMap<Digest, Entry>,
 ) -> io::Result<()> {
     for (name, entry) in records {
-        let is_intact = || match disk.read_uncached(path, entry.offset, entry.length) {
-            Err(error) if is_shortage(&error) => Err(error),
-            read => Ok(read.is_ok_and(|bytes| Digest::of(&bytes) == name)),
-        };
-        if !entries.contains_key(&name) || is_intact()? {
+        if !entries.contains_key(&name) || is_intact_on_device(disk, path, name, entry)? {
             entries.insert(name, entry);
         }
     }
     Ok(())
+}
+
+fn is_intact_on_device(disk: &dyn Disk, path: &str, name: Digest, entry: Entry) -> io::Result<bool> {
+    match disk.read_uncached(path, entry.offset, entry.length) {
+        Err(error) if is_shortage(&error) => Err(error),
+        read => Ok(read.is_ok_and(|bytes| Digest::of(&bytes) == name)),
+    }
+}
+
+/// Parts keep their order when they are copied, since it is all that tells which came later if the log is lost.
+fn in_stored_order(entries: BTreeMap<Digest, Entry>) -> Vec<(Digest, Entry)> {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_key(|(_, entry)| entry.offset);
+    entries
 }
 
 fn header(part: &Part) -> Vec<u8> {

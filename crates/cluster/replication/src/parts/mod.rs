@@ -20,7 +20,7 @@ use tideline_model::{Change, Digest, Error, PatchGroup, Result, ShardId, Snapsho
 use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdempotencyHash, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
-pub(crate) use files::{FOLDER, KEPT};
+pub(crate) use files::{FOLDER, KEPT, Record, records_on};
 pub use lease::Lease;
 
 pub(crate) use store::PartStore;

@@ -292,12 +292,11 @@ pub(crate) fn folder(shard_ref: ShardRef) -> String {
 
 /// Lists the replicas that have a folder on this disk.
 pub(crate) fn on_disk(disk: &dyn Disk) -> io::Result<Vec<ShardRef>> {
-    let parse = |name: &String| {
-        let (collection, shard) = name.split_once('-')?;
-        Some(ShardRef {
-            collection: CollectionId(collection.parse().ok()?),
-            shard: ShardId(shard.parse().ok()?),
-        })
-    };
-    Ok(disk.list(FOLDER)?.iter().filter_map(parse).collect())
+    Ok(disk.list(FOLDER)?.iter().filter_map(|name| shard_of(name)).collect())
+}
+
+/// The shard whose folder has this name.
+pub(crate) fn shard_of(name: &str) -> Option<ShardRef> {
+    let (collection, shard) = name.split_once('-')?;
+    Some(ShardRef { collection: CollectionId(collection.parse().ok()?), shard: ShardId(shard.parse().ok()?) })
 }

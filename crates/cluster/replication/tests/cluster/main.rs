@@ -7,6 +7,7 @@ mod groups;
 mod harness;
 mod memory;
 mod rejoining;
+mod salvage;
 mod storing;
 mod unexplained;
 mod writing;

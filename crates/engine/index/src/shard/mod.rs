@@ -18,7 +18,7 @@ use tideline_runtime::Disk;
 pub use self::bases::Bases;
 pub use self::memory::RemovalBytes;
 use self::scrub::ScrubProgress;
-use crate::folder::{FileListing, Folder, SEGMENT};
+use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
 use crate::segment::{Rows, Segment, build_run, removals};
 use crate::view::Searchable;
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
@@ -116,6 +116,21 @@ impl ShardStore {
             claimed: Mutex::default(),
             state: Mutex::new(State::new(listing.durable, listing.durable, segments)),
         })
+    }
+
+    /// Checks the last checkpoint in `folder` and shows all of it, without changing a file. It is for
+    /// when the schema is lost, so use the view only to read documents and history.
+    pub fn view_of_files(disk: Arc<dyn Disk>, folder: &str) -> Result<View> {
+        Self::check_files(disk.clone(), folder)?;
+        let folder = Folder::new(disk, folder);
+        let listing = folder.listing()?;
+        let open = |&file: &SegmentFile| {
+            Segment::open(&*folder.disk, &folder.path_of(&file.name(SEGMENT)), file, true)
+        };
+        let dimensions = listing.files.last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
+        let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
+        let segments = load(&folder, &listing, &schema, &settings)?;
+        Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default()))
     }
 
     /// Lets new files leave out the lengths of `text` attributes that documents don't have. Programs

@@ -7,6 +7,7 @@ mod known_mail;
 mod progress;
 mod rejects;
 mod removed_mail;
+pub mod salvage;
 mod schema;
 mod totals;
 mod unsettled;

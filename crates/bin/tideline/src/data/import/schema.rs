@@ -59,7 +59,7 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
 }
 
 /// Writes a proposal as the options of `tideline collection create`.
-fn described(proposal: &ProposedSchema) -> String {
+pub fn described(proposal: &ProposedSchema) -> String {
     let spell = |(name, kind)| format!("{name}:{}", serde_json::json!(kind).as_str().unwrap_or_default());
     let attributes = proposal.attributes.iter().map(spell).collect::<Vec<_>>().join(",");
     // The names come from an untrusted file, and this line is meant to be pasted into a shell, so

@@ -148,3 +148,40 @@ fn a_file_that_could_not_be_read_at_one_start_is_still_there_at_the_next() {
     open(&disk).collect(&ClusterState::default()).unwrap();
     assert_eq!(readable(&open(&disk.copy())), [0, 1]);
 }
+
+/// A disk with one kept part of several sectors, and a cluster state that names it.
+fn with_a_kept_part() -> (MemoryDisk, ClusterState, Digest) {
+    let bytes = Bytes::from(vec![7; 2000]);
+    let (name, (small, lease)) = (Digest::of(&bytes), part(0, 10));
+    let disk = MemoryDisk::default();
+    let files = open(&disk);
+    files.append(&[(Part { name, bytes, ..small }, lease)], Instant::now()).unwrap();
+    files.keep_all().unwrap();
+    (disk, crate::tests::cluster_state_after_purge_by(name), name)
+}
+
+#[test]
+fn a_kept_part_whose_copy_was_torn_is_copied_again() {
+    for (steps, seed) in (0..6).flat_map(|steps| (0..100).map(move |seed| (steps, seed))) {
+        let (disk, cluster_state, name) = with_a_kept_part();
+        let files = open(&disk);
+        disk.set_fault(DiskFault::StopAfter(steps));
+        _ = files.collect(&cluster_state);
+        let disk = disk.after_power_loss(seed);
+        open(&disk).collect(&cluster_state).unwrap();
+        disk.remove(&kept_path_of(1)).unwrap();
+        assert!(open(&disk).read(name).unwrap().is_some(), "{steps} steps, seed {seed}");
+    }
+}
+
+#[test]
+fn a_kept_part_that_could_not_be_read_is_copied_once_it_can() {
+    let (disk, cluster_state, name) = with_a_kept_part();
+    let files = open(&disk);
+    disk.set_unreadable(&kept_path_of(1), Some(HEADER_BYTES));
+    files.collect(&cluster_state).unwrap();
+    disk.set_unreadable(&kept_path_of(1), None);
+    files.collect(&cluster_state).unwrap();
+    disk.remove(&kept_path_of(1)).unwrap();
+    assert!(open(&disk).read(name).unwrap().is_some());
+}

@@ -1,0 +1,314 @@
+//! Reads documents out of the data folders of stopped nodes, without a log and without changing a file.
+//!
+//! A checkpoint holds only committed writes, in their order. A part says neither whether it was committed nor
+//! when. So the parts that no checkpoint holds are applied in the order in which they were stored, and each
+//! document that they touch is reported as *unconfirmed*.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use tideline_index::{ShardStore as Index, View};
+use tideline_model::{Change, Digest, DocId, Document, Error, ErrorCode, Result, Snapshot};
+use tideline_runtime::Disk;
+use tideline_state::ShardRef;
+
+use crate::parts::{KEPT, Record, records_on};
+use crate::{replica, unexplained};
+
+const PAGE_BYTES: usize = 64 << 20;
+
+/// What the data folders say of one id.
+pub enum Salvaged {
+    /// A checkpoint has the document, and no later part touches it.
+    Saved(Document),
+    /// These `changes`, which may never have been committed, lead from `saved` to `latest`. `None` is no document.
+    Unconfirmed { id: DocId, changes: Vec<Change>, saved: Option<Document>, latest: Option<Document> },
+    /// A purge names the id, and nothing shows that what is left of it was written afterwards.
+    Withheld(DocId),
+}
+
+/// The replicas and parts in some data folders.
+#[derive(Default)]
+pub struct Salvage {
+    shards: BTreeMap<ShardRef, Vec<Holding>>,
+    /// What could not be read, and so is missing from the result.
+    pub damage: Vec<String>,
+}
+
+/// What one data folder has of one shard.
+struct Holding {
+    name: String,
+    disk: Arc<dyn Disk>,
+    /// The folders of replicas, each with whether it was kept because a log didn't explain it.
+    replicas: Vec<(String, bool)>,
+    parts: Vec<Record>,
+}
+
+/// One replica's files, which have passed their checks.
+struct Checkpoint {
+    path: String,
+    holding: usize,
+    is_kept: bool,
+    view: View,
+    /// The digest of each write's changes.
+    writes: BTreeMap<Snapshot, Digest>,
+    ids: BTreeSet<DocId>,
+    purges: BTreeSet<(DocId, Snapshot)>,
+    /// The digests of the changes whose content has been purged.
+    erased: BTreeSet<Digest>,
+}
+
+impl Salvage {
+    /// Adds a data folder. `name` stands for it in [`Self::damage`].
+    pub fn add(&mut self, name: &str, disk: Arc<dyn Disk>) -> io::Result<()> {
+        let mut found = BTreeMap::<ShardRef, (Vec<_>, Vec<_>)>::new();
+        for folder in disk.list(replica::FOLDER)? {
+            let Some(shard) = folder.split('.').next().and_then(replica::shard_of) else { continue };
+            let is_kept = folder.ends_with(KEPT) || !unexplained::marked(&*disk, [shard])?.is_empty();
+            found.entry(shard).or_default().0.push((format!("{}/{folder}", replica::FOLDER), is_kept));
+        }
+        let (records, damaged) = records_on(&*disk)?;
+        self.damage.extend(damaged.iter().map(|path| format!("{name}: {path} is torn or damaged")));
+        records.into_iter().for_each(|record| found.entry(record.shard()).or_default().1.push(record));
+        for (shard, (replicas, parts)) in found {
+            let holding = Holding { name: name.into(), disk: disk.clone(), replicas, parts };
+            self.shards.entry(shard).or_default().push(holding);
+        }
+        Ok(())
+    }
+
+    pub fn shards(&self) -> Vec<ShardRef> {
+        self.shards.keys().copied().collect()
+    }
+
+    /// Gives `take` all that is left of a shard, and returns the path and the last write of the checkpoint
+    /// that was read, if there was one.
+    pub fn read<E: From<Error>>(
+        &mut self,
+        shard: ShardRef,
+        mut take: impl FnMut(Salvaged) -> Result<(), E>,
+    ) -> Result<Option<(String, Snapshot)>, E> {
+        let holdings = self.shards.remove(&shard).unwrap_or_default();
+        let checkpoints = self.open_checkpoints(&holdings);
+        let best = best_of(&checkpoints);
+        let mut unsaved = self.unsaved_changes(&holdings, &checkpoints, best);
+        let purges = checkpoints.iter().flat_map(|checkpoint| &checkpoint.purges);
+        let foreign = purges.filter(|purge| best.is_none_or(|best| !best.purges.contains(purge)));
+        let mut withheld: BTreeSet<DocId> = foreign.map(|purge| purge.0.clone()).collect();
+        withheld.append(&mut unsaved.purged);
+        let mut ids: BTreeSet<&DocId> = best.iter().flat_map(|best| &best.ids).collect();
+        ids.extend(unsaved.changes.keys().chain(&withheld));
+        for id in ids {
+            let saved = match best.map_or(Ok(None), |best| best.view.document(id)) {
+                Ok(saved) if !withheld.contains(id) => saved,
+                Err(error) if error.code != ErrorCode::SnapshotPurged => return Err(error.into()),
+                _ => {
+                    take(Salvaged::Withheld(id.clone()))?;
+                    continue;
+                }
+            };
+            match unsaved.changes.get(id) {
+                Some(changes) => {
+                    let latest = changes.iter().fold(saved.clone(), changed);
+                    take(Salvaged::Unconfirmed { id: id.clone(), changes: changes.clone(), saved, latest })?
+                }
+                None => saved.map_or(Ok(()), |document| take(Salvaged::Saved(document)))?,
+            }
+        }
+        Ok(best.map(|best| (best.path.clone(), best.last_write())))
+    }
+
+    fn open_checkpoints(&mut self, holdings: &[Holding]) -> Vec<Checkpoint> {
+        let mut checkpoints = Vec::new();
+        for (place, holding) in holdings.iter().enumerate() {
+            for (folder, is_kept) in &holding.replicas {
+                let path = format!("{}/{folder}", holding.name);
+                let view = Index::view_of_files(holding.disk.clone(), folder);
+                match view.and_then(|view| Checkpoint::read(view, path.clone(), place, *is_kept)) {
+                    Ok(checkpoint) => checkpoints.push(checkpoint),
+                    Err(error) => self.damage.push(format!("{path}: {error}")),
+                }
+            }
+        }
+        checkpoints
+    }
+
+    fn unsaved_changes(
+        &mut self,
+        holdings: &[Holding],
+        checkpoints: &[Checkpoint],
+        best: Option<&Checkpoint>,
+    ) -> Unsaved {
+        let writes = best.iter().flat_map(|best| &best.writes);
+        let numbers: BTreeMap<Digest, Snapshot> = writes.map(|(&number, &digest)| (digest, number)).collect();
+        let mut parts = BTreeMap::new();
+        let mut saved = BTreeSet::new();
+        let mut orders = Vec::new();
+        for (place, holding) in holdings.iter().enumerate() {
+            let stored = self.read_parts(holding, &numbers);
+            let own = checkpoints
+                .iter()
+                .filter(|it| it.holding == place && best.is_some_and(|best| it.leads_to(best)));
+            let own = own.map(Checkpoint::last_write).max().unwrap_or_default();
+            saved.extend(saved_among(&stored, own));
+            orders.push(stored.iter().map(|part| part.name).collect());
+            for part in stored {
+                let (_, newest) = parts.entry(part.name).or_insert((part, own));
+                *newest = own.max(*newest);
+            }
+        }
+        let mut unsaved = Unsaved::default();
+        for (part, own) in merged(orders).iter().filter_map(|name| parts.remove(name)) {
+            for change in part.changes {
+                let is_purged = best.is_some_and(|best| best.may_have_purged(&change, own));
+                unsaved.add(change, saved.contains(&part.name), is_purged);
+            }
+        }
+        unsaved
+    }
+
+    /// Decodes a folder's parts of a shard, each at the first place where it is stored intact.
+    fn read_parts(&mut self, holding: &Holding, numbers: &BTreeMap<Digest, Snapshot>) -> Vec<StoredPart> {
+        let mut seen = BTreeSet::new();
+        let mut parts = Vec::new();
+        for record in &holding.parts {
+            match record.read(&*holding.disk).and_then(|part| Ok((part.name, part.shares()?))) {
+                Ok((name, shares)) if seen.insert(name) => {
+                    let number = shares.last().and_then(|it| numbers.get(&digest_of(&it.changes))).copied();
+                    let changes = shares.into_iter().flat_map(|share| share.changes).collect();
+                    parts.push(StoredPart { name, number, changes });
+                }
+                Ok(_) => {}
+                Err(error) => self.damage.push(format!("{}: {error}", holding.name)),
+            }
+        }
+        parts
+    }
+}
+
+impl Checkpoint {
+    fn read(view: View, path: String, holding: usize, is_kept: bool) -> Result<Self> {
+        let (writes, ids, purges, erased) = Default::default();
+        let mut checkpoint = Self { path, holding, is_kept, view, writes, ids, purges, erased };
+        let mut after = Snapshot(0);
+        while after < checkpoint.view.snapshot() {
+            let page = checkpoint.view.history(after, PAGE_BYTES)?;
+            page.writes.iter().for_each(|(number, write)| checkpoint.note(*number, &write.changes));
+            after = page.through;
+        }
+        Ok(checkpoint)
+    }
+
+    fn note(&mut self, number: Snapshot, changes: &[Change]) {
+        self.writes.insert(number, digest_of(changes));
+        for change in changes {
+            match change {
+                Change::Upsert(document) => self.ids.insert(document.id.clone()),
+                Change::Purge(id) => self.purges.insert((id.clone(), number)),
+                Change::Erased { .. } | Change::ErasedPatch { .. } => self.erased.insert(change.digest()),
+                Change::Delete(_) | Change::Patch(_) => continue,
+            };
+        }
+    }
+
+    fn last_write(&self) -> Snapshot {
+        self.writes.keys().next_back().copied().unwrap_or_default()
+    }
+
+    /// Whether a change may hold purged content, if its part is on a node whose checkpoint ends at `own`.
+    /// A client may have sent a purged write again, and a node that missed a purge has not swept its parts.
+    fn may_have_purged(&self, change: &Change, own: Snapshot) -> bool {
+        let [from, to] = [own.0 + 1, u64::MAX].map(|number| (change.id().clone(), Snapshot(number)));
+        self.erased.contains(&change.digest()) || self.purges.range(from..=to).next().is_some()
+    }
+
+    /// Whether `other` is of the same history, and has got at least as far.
+    fn leads_to(&self, other: &Self) -> bool {
+        self.writes.last_key_value().is_none_or(|(number, digest)| other.writes.get(number) == Some(digest))
+    }
+}
+
+/// The checkpoint that has got furthest. After a forced recovery there are two histories, and the one that
+/// the log has lost is wanted, since the cluster still serves the other.
+fn best_of(checkpoints: &[Checkpoint]) -> Option<&Checkpoint> {
+    let is_lost =
+        |it: &Checkpoint| it.is_kept && !checkpoints.iter().any(|live| !live.is_kept && it.leads_to(live));
+    checkpoints.iter().max_by_key(|it| (is_lost(it), it.last_write()))
+}
+
+struct StoredPart {
+    name: Digest,
+    /// The last write in the best checkpoint that made exactly these changes.
+    number: Option<Snapshot>,
+    changes: Vec<Change>,
+}
+
+/// The names of those of a node's parts that the best checkpoint holds. The node's own ends at `own`.
+///
+/// A client may repeat an earlier write exactly, such as a delete. So a part that looks like a saved write
+/// counts as a new one if it was stored after the part of `own`. Patches are salted, and so are never repeated.
+fn saved_among(parts: &[StoredPart], own: Snapshot) -> impl Iterator<Item = Digest> {
+    let end = parts.iter().position(|part| part.number == Some(own));
+    let is_saved = move |(place, part): &(usize, &StoredPart)| {
+        let has_patch = || part.changes.iter().any(|change| change.patch().is_some());
+        part.number.is_some_and(|number| number > own || Some(*place) <= end || has_patch())
+    };
+    parts.iter().enumerate().filter(is_saved).map(|(_, part)| part.name)
+}
+
+/// The changes that come after the best checkpoint.
+#[derive(Default)]
+struct Unsaved {
+    changes: BTreeMap<DocId, Vec<Change>>,
+    purged: BTreeSet<DocId>,
+}
+
+impl Unsaved {
+    /// A saved change counts too if it follows an unsaved one, which then was probably never committed.
+    /// One that `is_purged` only makes its id unconfirmed.
+    fn add(&mut self, change: Change, is_saved: bool, is_purged: bool) {
+        match change {
+            Change::Purge(id) if is_saved => _ = self.changes.remove(&id),
+            Change::Purge(id) => _ = self.purged.insert(id),
+            _ if is_saved && !self.changes.contains_key(change.id()) => {}
+            _ => self.changes.entry(change.id().clone()).or_default().extend((!is_purged).then_some(change)),
+        }
+    }
+}
+
+fn changed(document: Option<Document>, change: &Change) -> Option<Document> {
+    match change {
+        Change::Upsert(new) => Some(new.clone()),
+        Change::Patch(patch) => document.map(|mut document| {
+            patch.edit.apply(&mut document.attributes);
+            document
+        }),
+        Change::Delete(_) | Change::Purge(_) | Change::Erased { .. } | Change::ErasedPatch { .. } => None,
+    }
+}
+
+fn digest_of(changes: &[Change]) -> Digest {
+    Digest::of_set(changes.iter().map(Change::digest))
+}
+
+/// Merges the orders in which several nodes stored their parts. Each may have missed some. Where they
+/// disagree, the first node's order wins.
+fn merged(mut orders: Vec<VecDeque<Digest>>) -> Vec<Digest> {
+    let mut left: Vec<BTreeSet<Digest>> =
+        orders.iter().map(|order| order.iter().copied().collect()).collect();
+    let mut all = Vec::new();
+    loop {
+        let mut heads = orders.iter().filter_map(|order| order.front().copied());
+        let Some(first) = heads.clone().next() else { return all };
+        let waits = |name: &Digest| {
+            orders.iter().zip(&left).any(|(order, left)| left.contains(name) && order.front() != Some(name))
+        };
+        let next = heads.find(|name| !waits(name)).unwrap_or(first);
+        all.push(next);
+        for (order, left) in orders.iter_mut().zip(&mut left) {
+            left.remove(&next);
+            while order.pop_front_if(|name| !left.contains(name)).is_some() {}
+        }
+    }
+}

@@ -1,0 +1,127 @@
+"""The runbook's steps that get documents out of the nodes when the log has lost their writes."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import numpy as np
+
+from support import SCHEMA, Cluster, corpus, eventually
+
+ATTRIBUTES = SCHEMA["attributes"] | {"tags": "keywords", "sent": "date", "subject": "text"}
+
+
+def create(cluster):
+    settings = {"dimensions": 8, "metric": "dot", "attributes": ATTRIBUTES}
+    return cluster.client().create_collection("cases", shards=2, **settings)
+
+
+def review(cluster, cases):
+    """Makes writes that reach a checkpoint, and then some that stay in parts."""
+    records, vectors = corpus(100)
+    for record in records[:20]:
+        record["text"] = "secret"
+    cases.upload(records, vectors)
+    cases.write(delete=["D00020"], patch=[{"id": "D00021", "add": {"tags": ["hot"]}}])
+    # A purge has every shard saved at once.
+    cluster.run("purge", "cases", *(record["id"] for record in records[:20]), "--yes")
+    eventually("the erasure", lambda: not cases.describe().get("erasing"))
+    cases.write([{"id": "late", "text": "price", "sent": "2001-03-14", "subject": "a; b"}], delete=["D00022"])
+    cases.write(patch=[{"id": it, "add": {"tags": ["seen"]}} for it in ("D00021", "late")])
+    cases.write([{"id": "D00000", "text": "redacted", "vector": np.ones(8)}])
+    return contents(cases)
+
+
+def contents(collection):
+    documents = [collection.document(hit.id) for hit in collection.ranking()]
+    return [(it, None if it.vector is None else it.vector.tobytes()) for it in documents]
+
+
+def files(folders):
+    return {path: path.read_bytes() for it in folders for path in Path(it).rglob("*") if path.is_file()}
+
+
+def salvage(cluster, *indices):
+    """Returns the file of documents, and the flags that were proposed for their collection."""
+    folders = [cluster.nodes[index]["data"] for index in indices]
+    before = files(folders)
+    said = cluster.run("salvage", *folders, "-o", "salvaged")
+    assert files(folders) == before
+    assert not any(b"secret" in content for content in files(["salvaged"]).values())
+    [doubts] = Path("salvaged").glob("*.doubts.jsonl")
+    unconfirmed = {json.loads(line)["id"] for line in doubts.read_text().splitlines()}
+    assert unconfirmed <= {"late", "D00000", "D00021", "D00022"}
+    [flags] = [line.split("NAME ")[1] for line in said.splitlines() if "collection create" in line]
+    return str(doubts).replace(".doubts", ""), flags.replace("'", "").split()
+
+
+def load(cluster, documents, flags):
+    cluster.run("collection", "create", "salvaged", "--metric=dot", *flags)
+    cluster.run("import", "salvaged", documents)
+    return cluster.client().collection("salvaged")
+
+
+def force(cluster):
+    for url in cluster.urls:
+        cluster.spawn("cluster", "force-recovery", "--accept-data-loss", "--url", url).communicate()
+    eventually("a leader", lambda: cluster.spawn("collection", "list").wait() == 0)
+
+
+def test_documents_come_out_of_a_single_node_whose_log_has_lost_its_end(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        cases = create(cluster)
+        data = cluster.nodes[0]["data"]
+        length = os.path.getsize(data + "/log/journal")
+        expected = review(cluster, cases)
+        assert "another process uses" in cluster.refuse("salvage", data, "-o", "salvaged")
+        cluster.stop(0)
+        os.truncate(data + "/log/journal", length)
+        cluster.start(0)
+        eventually("the refusal", lambda: "none has all the changes" in cluster.run("status"))
+        cluster.stop(0)
+        salvaged = salvage(cluster, 0)
+        cluster.start(0)
+        eventually("the refusal", lambda: "none has all the changes" in cluster.run("status"))
+        force(cluster)
+        assert contents(load(cluster, *salvaged)) == expected
+
+
+def test_documents_come_out_after_a_forced_recovery_from_logs_that_went_back(own_cluster):
+    cases = create(own_cluster)
+    for index, node in enumerate(own_cluster.nodes):
+        own_cluster.stop(index)
+        shutil.copytree(node["data"] + "/log", f"log{index}")
+        own_cluster.start(index)
+        own_cluster.wait_until_ready()
+    expected = review(own_cluster, cases)
+    for index in range(3):
+        own_cluster.stop(index)
+    for index, node in enumerate(own_cluster.nodes):
+        shutil.rmtree(node["data"] + "/log")
+        shutil.move(f"log{index}", node["data"] + "/log")
+        own_cluster.start(index)
+    eventually("the refusal", lambda: "none has all the changes" in own_cluster.run("status"))
+    force(own_cluster)
+    for node in own_cluster.nodes:
+        eventually("the report", lambda log=Path(node["log"]): "doesn't explain" in log.read_text())
+    for index in range(3):
+        own_cluster.stop(index)
+    salvaged = salvage(own_cluster, 0, 1, 2)
+    for index in range(3):
+        own_cluster.start(index)
+    assert contents(load(own_cluster, *salvaged)) == expected
+
+
+def test_documents_come_out_of_the_other_node_when_the_only_voter_is_replaced(tmp_path):
+    with Cluster(tmp_path / "old", nodes=2) as old:
+        expected = review(old, create(old))
+        old.stop(0)
+        old.wipe(0)
+        shutil.rmtree(old.folder / "n1/marks")
+        old.start(0)
+        eventually("the refusal", lambda: "none has all the changes" in old.run("status"))
+        old.stop(1)
+        salvaged = salvage(old, 1)
+    with Cluster(tmp_path / "new", nodes=1) as new:
+        assert contents(load(new, *salvaged)) == expected
