@@ -15,5 +15,5 @@ openraft collects all that it will apply.
 **Test.** `a_log_that_is_already_too_large_is_read_within_the_limit` and
 `a_journal_that_is_rewritten_in_pieces_is_whole_only_with_all_of_them`.
 
-**Cost.** Such a start decodes each command more than once, and keeps the old journal's disk space until its first snapshot.
+**Cost.** Such a start decodes each command more than once.
 A journal of version 0.1 is still decoded whole.
