@@ -138,6 +138,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A11: A forced recovery discarded the best log](bug-a11-distant-survivor.md)
 - [A12: Removed nodes kept their votes](bug-a12-removed-voters.md)
 - [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
+- [A: A disk from more than 64 starts ago kept purged content](bug-a-disk-of-many-starts-ago.md)
+- [A: Documents that only the replicas still had could not be got out](bug-a-documents-only-in-replicas.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
 - [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
@@ -146,9 +148,11 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
+- [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
+- [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
 - [A: A resumed copy blamed its peer for zeros on its own disk](bug-a-zeros-in-a-half-copy.md)
 - [B1: a resumed import wiped tags](bug-b1-resume-wipes-tags.md)
