@@ -18,10 +18,4 @@ itself before it sends anything, so clients still get their 409.
 
 **A neighbour.** A leader that lacks disk or memory, or whose voters lag, refuses before the log, so no ticket was recorded, and a
 repeated call could take effect. The leader now remembers which tickets it let in and which it turned away
-(`a_refusal_before_the_log_is_final`). Where that is not enough, the sender says `outcome_unknown`: through a relay, for a write
-before version 4, and for whatever destroys data (`a_drop_that_is_turned_away_before_the_log_has_an_unknown_outcome`).
-
-**Still open.** That memory ends with the leader's process, and a leader with a full disk can't store it
-(`a_refusal_before_the_log_outlasts_a_restart_of_the_leader`, expected to fail). Two cures were weighed and not built. Doubting every such
-refusal would end `disk_full` and `memory_full` by name on all nodes but the leader. Turning away calls whose sender has not yet
-seen the leader's reign would delay the first commits after every election.
+(`a_refusal_before_the_log_is_final`). That memory ends with the leader's process, which left [a gap](bug-a8-refusal-outlasts-a-restart.md) in release 0.3.

@@ -13,13 +13,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot, Version};
-use tideline_state::{ClusterState, Command, Outcome, Refusal};
+use tideline_state::{ClusterState, Command, Outcome, Refusal, Ticket};
 use tideline_transport::NoReply;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::liveness::{CUT_OFF_AFTER, Leader};
-use crate::message::{LeaderError, LeaderReply, LeaderRequest, LogRequest};
+use crate::message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use crate::{Log, catch_up};
 
 /// No attempt begins later than this after the request was made. It is long enough for an election.
@@ -39,6 +39,8 @@ pub type ReadWaiter = oneshot::Sender<Result<Arc<ClusterState>>>;
 /// A request to the leader, shared by its attempts on all routes.
 struct PendingRequest {
     request: LeaderRequest,
+    /// The ticket of a commit's first command.
+    ticket: Option<Ticket>,
     ends_at: Instant,
     /// How many attempts may have put something in the log. While this is zero, a failure is known to have
     /// had no effect.
@@ -62,17 +64,14 @@ impl Log {
             self.require_version_for(command).await?;
         }
         let count = commands.len();
-        let (commands, awaited) = if self.cluster_state().version() >= Version::V4 {
-            let (commands, awaited) = self.tickets.issue(&self.context, commands);
-            (commands, Some(awaited))
-        } else {
-            (commands, None)
-        };
+        let awaited = self.tickets.issue(&self.context, count);
+        let log_knows_tickets = self.cluster_state().version() >= Version::V4;
+        let commands = if log_knows_tickets { awaited.wrap(commands) } else { commands };
         let commands: Vec<_> = commands.into_iter().map(Arc::new).collect();
-        let pending = PendingRequest::new(LeaderRequest::Commit(commands.clone()));
+        let pending = PendingRequest::new(LeaderRequest::Commit(commands.clone()), Some(awaited.first));
         let outcomes = self.run_pending(&pending).await?;
         assert_eq!(outcomes.len(), count, "each command has an outcome");
-        if awaited.is_some() {
+        if log_knows_tickets {
             return Ok(outcomes);
         }
         let has_other_tries = pending.unsure.into_inner() > 0;
@@ -113,14 +112,16 @@ impl Log {
             }
             LeaderRequest::Commit(_) => {
                 let leader = self.leader().ok_or(LeaderError::NotLeading)?;
-                self.attempt(leader, leader, request, RETRY_WINDOW).await?
+                self.attempt(leader, leader, request, None, RETRY_WINDOW).await?
             }
         };
         Ok((outcome, self.context.tail.update_from(position)))
     }
 
     pub(crate) async fn run(&self, request: LeaderRequest) -> Result<Vec<Outcome>> {
-        self.run_pending(&PendingRequest::new(request)).await
+        let is_commit = matches!(request, LeaderRequest::Commit(_));
+        let awaited = is_commit.then(|| self.tickets.issue(&self.context, 1));
+        self.run_pending(&PendingRequest::new(request, awaited.as_ref().map(|it| it.first))).await
     }
 
     /// Takes a request to the leader, and starts again whenever a new leader becomes known.
@@ -189,11 +190,14 @@ impl Log {
             if pending.is_read() || self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some() {
                 let tried = Instant::now();
                 pending.unsure.fetch_add(1, Relaxed);
-                let reply = self.attempt(route, leader, pending.request.clone(), limit).await;
+                let binding = self.binding(route, pending);
+                let reply = self.attempt(route, leader, pending.request.clone(), binding, limit).await;
                 let is_unsure = match &reply {
                     Err(LeaderError::Refused(_)) if route == self.context.me => false,
-                    // A relay may take another copy of the request to another leader.
-                    Err(LeaderError::Refused(error)) => route != leader || !pending.trusts(error),
+                    // A copy without a binding may still find room, and a node at an impasse records no ticket.
+                    Err(LeaderError::Refused(error)) => {
+                        binding.is_none() || error.code == ErrorCode::NoQuorum
+                    }
                     reply => matches!(reply, Err(LeaderError::Unsure)),
                 };
                 pending.unsure.fetch_sub(usize::from(!is_unsure), Relaxed);
@@ -210,21 +214,34 @@ impl Log {
         None
     }
 
+    /// The binding for a commit that goes straight to a leader whose process this node knows. A commit doesn't
+    /// wait for that, since it would be late after every election.
+    fn binding(&self, route: NodeId, pending: &PendingRequest) -> Option<Binding> {
+        let ticket = pending.ticket.filter(|_| route != self.context.me)?;
+        Some(Binding { ticket, process: self.context.liveness.process_of_leader(route)? })
+    }
+
     /// Makes one attempt. It succeeds only once this node has also caught up with the state that the reply came from.
     async fn attempt(
         &self,
         route: NodeId,
         leader: NodeId,
         request: LeaderRequest,
+        binding: Option<Binding>,
         limit: Duration,
     ) -> Result<Vec<Outcome>, LeaderError> {
         let position = self.context.tail.position();
-        let (outcome, update) = match route {
-            _ if route == self.context.me => {
-                timeout(limit, self.serve(request, position)).await.unwrap_or(Err(LeaderError::Unsure))?
+        let (outcome, update) = match binding {
+            _ if route == self.context.me => timeout(limit, self.serve(request, None, position))
+                .await
+                .unwrap_or(Err(LeaderError::Unsure))?,
+            Some(binding) => {
+                self.send(route, LogRequest::LeadOnce { binding, request, position }, limit).await?
             }
-            _ if route == leader => self.send(route, LogRequest::Lead { request, position }, limit).await?,
-            _ => self.send(route, LogRequest::Relay { request, position }, limit).await?,
+            None if route == leader => {
+                self.send(route, LogRequest::Lead { request, position }, limit).await?
+            }
+            None => self.send(route, LogRequest::Relay { request, position }, limit).await?,
         };
         let head = update.head();
         let has_caught_up = catch_up::accept(&self.context, route, update, limit).await;
@@ -303,24 +320,8 @@ fn doubted(refusal: Refusal, command: &Command, has_other_tries: bool) -> Refusa
 }
 
 impl PendingRequest {
-    fn new(request: LeaderRequest) -> Self {
-        Self { request, ends_at: Instant::now() + RETRY_WINDOW, unsure: AtomicUsize::new(0) }
-    }
-
-    /// Whether this refusal, which another node has given before the log, can be taken for final.
-    ///
-    /// A leader remembers that it had no room for a ticket, but only until it restarts. That is not enough for a
-    /// command that destroys something, or allows that.
-    fn trusts(&self, refusal: &Error) -> bool {
-        use Command::{Commit, DropCollection, Purge, ReleaseHold, RemoveNode};
-        let LeaderRequest::Commit(commands) = &self.request else { return true };
-        let is_doubtful = |command: &Arc<Command>| {
-            let is_write_without_ticket = matches!(**command, Commit(_));
-            let command = command.without_ticket();
-            is_write_without_ticket
-                || matches!(command, DropCollection(_) | Purge(_) | ReleaseHold { .. } | RemoveNode(_))
-        };
-        refusal.code != ErrorCode::NoQuorum && !commands.iter().any(is_doubtful)
+    fn new(request: LeaderRequest, ticket: Option<Ticket>) -> Self {
+        Self { request, ticket, ends_at: Instant::now() + RETRY_WINDOW, unsure: AtomicUsize::new(0) }
     }
 
     fn is_read(&self) -> bool {

@@ -55,7 +55,7 @@ pub use config::{Config, Settings};
 
 use context::Context;
 use liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};
-use message::{LeaderError, LeaderReply, LeaderRequest, LogRequest};
+use message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
 
 /// No request is worked on for longer than this, so that requests whose senders have given up can't pile up.
@@ -196,7 +196,11 @@ impl Log {
                     Some(encode(&self.context.tail.update_from(position)))
                 }
                 LogRequest::Lead { request, position } => {
-                    Some(encode(&(self.serve(request, position).await, self.context.liveness.leader())))
+                    Some(encode(&(self.serve(request, None, position).await, self.context.liveness.leader())))
+                }
+                LogRequest::LeadOnce { binding, request, position } => {
+                    let reply = self.serve(request, Some(binding), position).await;
+                    Some(encode(&(reply, self.context.liveness.leader())))
                 }
                 LogRequest::Relay { request, position } => {
                     Some(encode(&(self.relay(request, position).await, self.context.liveness.leader())))
@@ -225,11 +229,16 @@ impl Log {
 
     /// Carries out a request if this node is the leader, and adds the commands that the asker lacks after
     /// `position`.
-    async fn serve(&self, request: LeaderRequest, position: Snapshot) -> LeaderReply {
+    async fn serve(
+        &self,
+        request: LeaderRequest,
+        binding: Option<Binding>,
+        position: Snapshot,
+    ) -> LeaderReply {
         if self.context.impasse().is_some() {
             return Err(LeaderError::Refused(self.no_quorum()));
         }
-        let outcome = self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request).await?;
+        let outcome = self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request, binding).await?;
         Ok((outcome, self.context.tail.update_from(position)))
     }
 

@@ -49,7 +49,16 @@ pub struct Announcement {
     pub missing: BTreeMap<NodeId, Health>,
     #[serde(default)]
     pub objection: Option<Objection>,
+    /// The leader's process. A program of release 0.3 or earlier names none, and leaves it out when it passes
+    /// the announcement on.
+    #[serde(default)]
+    pub process: Option<ProcessId>,
 }
+
+/// A number that a node draws at each start. A term can't tell its starts apart, since a node on an old disk may
+/// lead in one term twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessId(pub u64);
 
 impl Announcement {
     pub fn health(&self, node: NodeId) -> Health {
@@ -94,6 +103,13 @@ impl Liveness {
     /// The latest announcement, if it arrived less than `age` ago.
     pub fn recent_announcement(&self, age: Duration) -> Option<Arc<Announcement>> {
         self.announced_at.lock().filter(|at| at.elapsed() < age).and_then(|_| self.announcement())
+    }
+
+    /// The process that leads on `node`, unless this node has heard of a later election than it has announced.
+    pub fn process_of_leader(&self, node: NodeId) -> Option<ProcessId> {
+        let announcement = self.announcement()?;
+        let (leader, _) = announcement.edition;
+        announcement.process.filter(|_| leader.node == node && Some(leader) == self.leader())
     }
 
     pub fn seems_alive(&self, node: NodeId) -> bool {

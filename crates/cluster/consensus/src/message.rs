@@ -10,9 +10,9 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Error, NodeId, Snapshot};
 use tideline_routing::ForwardedCall;
-use tideline_state::{ClusterId, Command, IdempotencyHash, Outcome};
+use tideline_state::{ClusterId, Command, IdempotencyHash, Outcome, Ticket};
 
-use crate::liveness::{Announcement, Edition};
+use crate::liveness::{Announcement, Edition, ProcessId};
 use crate::recovery::{RecoveryRequest, VoterReport};
 use crate::store::marks::Objection;
 use crate::tail::LogUpdate;
@@ -34,6 +34,9 @@ pub enum LogRequest {
         request: LeaderRequest,
         position: Snapshot,
     },
+    /// Like `Lead`, for one process only. It is a variant of its own so that an earlier program, to which the
+    /// leader may go back, drops it.
+    LeadOnce { binding: Binding, request: LeaderRequest, position: Snapshot },
     /// Tells the receiver which members the sender's log names, and their addresses. The reply is `()`.
     Meet(Membership),
     /// One round of a voter's recovery. The reply is a [`RecoveryReply`].
@@ -56,6 +59,15 @@ pub enum LogRequest {
     Object(Option<ClusterId>, Objection),
     /// Tells a node of another cluster that the sender knows it as one of its own voters. The reply is `()`.
     Claim,
+}
+
+/// Makes a leader's refusal final. The leader remembers which tickets it has turned away until it restarts, and
+/// no later process takes a copy that names this one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Binding {
+    pub process: ProcessId,
+    /// The ticket of the request's first command. Before version 4 the commands carry none themselves.
+    pub ticket: Ticket,
 }
 
 /// Asks a voter that has reached `position` for a page of a collection's idempotency keys.

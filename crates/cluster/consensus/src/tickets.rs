@@ -24,28 +24,35 @@ struct Numbers {
 /// Keeps the tickets of one request valid until it is dropped.
 pub struct Awaited<'a> {
     tickets: &'a Tickets,
-    first: u64,
+    pub first: Ticket,
 }
 
 impl Tickets {
-    /// Wraps each command with a new ticket.
-    pub fn issue(&self, context: &Context, commands: Vec<Command>) -> (Vec<Command>, Awaited<'_>) {
+    /// Issues a new ticket for each of `count` commands.
+    pub fn issue(&self, context: &Context, count: usize) -> Awaited<'_> {
         let mut numbers = self.numbers.lock();
         let session = *numbers.session.get_or_insert_with(|| context.env.random());
-        let first = numbers.next;
-        numbers.next += commands.len().max(1) as u64;
-        numbers.awaited.insert(first);
+        let number = numbers.next;
+        numbers.next += count.max(1) as u64;
+        numbers.awaited.insert(number);
         let oldest = *numbers.awaited.first().expect("one was just added");
-        let wrap = |(number, command)| {
-            let ticket = Ticket { sender: context.me, session, number, oldest };
-            Command::Once { ticket, command: Box::new(command) }
+        Awaited { tickets: self, first: Ticket { sender: context.me, session, number, oldest } }
+    }
+}
+
+impl Awaited<'_> {
+    /// Wraps each command with its ticket.
+    pub fn wrap(&self, commands: Vec<Command>) -> Vec<Command> {
+        let wrap = |(number, command)| Command::Once {
+            ticket: Ticket { number, ..self.first },
+            command: Box::new(command),
         };
-        ((first..).zip(commands).map(wrap).collect(), Awaited { tickets: self, first })
+        (self.first.number..).zip(commands).map(wrap).collect()
     }
 }
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
-        self.tickets.numbers.lock().awaited.remove(&self.first);
+        self.tickets.numbers.lock().awaited.remove(&self.first.number);
     }
 }

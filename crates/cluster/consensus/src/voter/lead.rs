@@ -10,14 +10,14 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
-use tideline_state::{Command, Health, Outcome, Refusal, Reign};
+use tideline_state::{Command, Health, Outcome, Refusal, Reign, Ticket};
 use tokio::time::{Instant, sleep};
 
 use super::{HEARTBEAT_MS, Voter, metrics};
 use crate::context::Context;
 use crate::controller;
 use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER, Edition, Leader};
-use crate::message::{LeaderError, LeaderRequest};
+use crate::message::{Binding, LeaderError, LeaderRequest};
 use crate::state_machine::Raft;
 use crate::types::Proposal;
 
@@ -25,10 +25,20 @@ use crate::types::Proposal;
 const MAX_UNCOMMITTED: u64 = 8192;
 
 impl Voter {
-    pub async fn serve(&self, request: LeaderRequest) -> Result<Vec<Outcome>, LeaderError> {
+    pub async fn serve(
+        &self,
+        request: LeaderRequest,
+        binding: Option<Binding>,
+    ) -> Result<Vec<Outcome>, LeaderError> {
+        if binding.is_some_and(|binding| binding.process != self.process) {
+            return Err(LeaderError::NotLeading);
+        }
         let raft = self.raft().filter(Raft::is_leader).ok_or(LeaderError::NotLeading)?;
         match request {
-            LeaderRequest::Commit(commands) => self.propose(&raft, commands).await,
+            LeaderRequest::Commit(commands) => {
+                self.admit(&raft, &commands, binding.map(|binding| binding.ticket)).await?;
+                self.propose(&raft, commands).await
+            }
             LeaderRequest::Read => {
                 self.confirmations.share(confirm(&raft)).await.then(Vec::new).ok_or(LeaderError::NotLeading)
             }
@@ -58,10 +68,16 @@ impl Voter {
 
     /// Decides whether the commands go into the log. The network may repeat a request, so once a copy has been
     /// turned away none is let in, and once a copy has been let in no refusal is final.
-    async fn admit(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<(), LeaderError> {
+    async fn admit(
+        &self,
+        raft: &Raft,
+        commands: &[Arc<Command>],
+        ticket: Option<Ticket>,
+    ) -> Result<(), LeaderError> {
         let room = self.require_room(raft, commands).await;
-        let Some(Command::Once { ticket, .. }) = commands.first().map(Arc::as_ref) else {
-            return room.map_err(LeaderError::Refused);
+        let ticket = match (commands.first().map(Arc::as_ref), &ticket) {
+            (Some(Command::Once { ticket, .. }), _) | (_, Some(ticket)) => ticket,
+            _ => return room.map_err(LeaderError::Refused),
         };
         let admissions = &mut self.state.lock().admissions;
         match admissions.recall(ticket) {
@@ -78,7 +94,6 @@ impl Voter {
 
     /// Appends the commands to the log, and waits for their outcomes.
     async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
-        self.admit(raft, &commands).await?;
         // A leader that has just started must first apply its log, to know the cluster's version.
         if self.context.tail.position() == Snapshot(0) && !confirm(raft).await {
             return Err(LeaderError::NotLeading);
@@ -168,7 +183,9 @@ impl Voter {
         let judged = nodes.map(|node| (node, liveness.judge(node, listened, config.settings.dead_after)));
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
         let objection = tail.objection();
-        liveness.accept_announcement(Arc::new(Announcement { edition, membership, missing, objection }));
+        let announcement =
+            Announcement { edition, membership, missing, objection, process: Some(self.process) };
+        liveness.accept_announcement(Arc::new(announcement));
     }
 
     /// Hands the lead to another voter, because this one's disk is failing.

@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::confirmations::Confirmations;
 use crate::context::Context;
-use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER, Leader};
+use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER, Leader, ProcessId};
 use crate::message::RaftRequest;
 use crate::recovery::{RecoveryTarget, Tip};
 use crate::state_machine::{Raft, StateMachine};
@@ -49,6 +49,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(60);
 
 /// A node's store, and its instance of Raft while it runs one.
 pub struct Voter {
+    process: ProcessId,
     context: Arc<Context>,
     store: Store,
     state: Mutex<State>,
@@ -98,6 +99,7 @@ impl Voter {
     pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
         let store = Store::open(&context.env, context.config.bootstrap_disk.clone()).await?;
         let voter = Arc::new(Self {
+            process: ProcessId(context.env.random()),
             context,
             store,
             state: Default::default(),

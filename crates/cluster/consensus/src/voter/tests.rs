@@ -77,6 +77,7 @@ async fn the_bootstrap_state_is_written_before_raft_starts_and_follows_the_membe
     let membership = Arc::new(Membership::new(Some(log_id(5)), Default::default()));
     let edition = (Leader { term: 1, node: NodeId(2) }, 0);
     voter.context.liveness.accept_announcement(Arc::new(Announcement {
+        process: None,
         objection: None,
         edition,
         membership,

@@ -34,6 +34,8 @@ struct NetworkState {
     calls: Vec<(NodeId, NodeId)>,
     /// The requests of the calls since this was set, each with its sender and receiver.
     recorded: Option<Vec<(NodeId, NodeId, Bytes)>>,
+    /// A field that is left out of all replies, as an earlier program would leave it out.
+    hidden_field: Option<&'static str>,
 }
 
 struct TestNetwork {
@@ -57,6 +59,16 @@ impl TestNetwork {
         if let Some(per_byte) = per_byte {
             sleep(per_byte * bytes as u32).await;
         }
+    }
+
+    /// Renames the hidden field, so that the receiver skips it.
+    fn hide_field(&self, reply: Bytes) -> Bytes {
+        let Some(field) = self.network_state.lock().hidden_field else { return reply };
+        let mut reply = reply.to_vec();
+        if let Some(place) = reply.windows(field.len()).position(|bytes| bytes == field.as_bytes()) {
+            reply[place] = b'_';
+        }
+        reply.into()
     }
 
     fn latency(&self, from: NodeId) -> Duration {
@@ -83,6 +95,7 @@ impl Network for TestNetwork {
             let reply = tokio::spawn(async move { log.handle(from, request).await }).await.unwrap();
             sleep(self.latency(to)).await;
             self.carry(self.me, reply.as_ref().map_or(0, Bytes::len)).await;
+            let reply = reply.map(|reply| self.hide_field(reply));
             reply.filter(|_| self.reach(to).is_some_and(|(now, _)| now == start))
         };
         timeout(limit, exchange).await.ok().flatten().ok_or(NoReply::Lost)
@@ -179,6 +192,10 @@ impl Cluster {
 
     pub fn slow_down(&self, node: u32, bytes_per_second: u32) {
         self.network_state.lock().slow_links.insert(NodeId(node), Duration::from_secs(1) / bytes_per_second);
+    }
+
+    pub fn hide_field(&self, field: &'static str) {
+        self.network_state.lock().hidden_field = Some(field);
     }
 
     pub fn record_calls(&self) {

@@ -86,15 +86,32 @@ async fn a_refusal_before_the_log_is_final() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_drop_that_is_turned_away_before_the_log_has_an_unknown_outcome() {
+async fn a_drop_that_is_turned_away_before_the_log_never_takes_effect() {
     for version in [Version::V3, Version::V4] {
-        assert_eq!(repeat_after_a_full_disk(version, true, true).await, (ErrorCode::OutcomeUnknown, true));
+        for restarts in [false, true] {
+            assert_eq!(repeat_after_a_full_disk(version, true, restarts).await, (ErrorCode::DiskFull, false));
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the refused command took effect")]
 async fn a_refusal_before_the_log_outlasts_a_restart_of_the_leader() {
-    let (refusal, has_changed) = repeat_after_a_full_disk(Version::V4, false, true).await;
-    assert!(refusal == ErrorCode::OutcomeUnknown || !has_changed, "the refused command took effect");
+    for version in [Version::V4, Version::V3] {
+        let (refusal, has_changed) = repeat_after_a_full_disk(version, false, true).await;
+        assert!(!has_changed, "the refused command took effect");
+        assert_eq!(refusal, ErrorCode::DiskFull);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_by_a_leader_that_names_no_process_is_an_unknown_outcome() {
+    let cluster = Cluster::ready(1, 2, 0).await;
+    cluster.raise_version(Version::V4).await;
+    cluster.hide_field("process");
+    sleep(Duration::from_secs(2)).await;
+    cluster.create(2, "old").await.unwrap();
+    cluster.disks[&1].set_fault(DiskFault::Full);
+    cluster.create(1, "doubtful").await.unwrap_err();
+    assert_eq!(cluster.create(1, "new").await.unwrap_err().code, ErrorCode::DiskFull);
+    assert_eq!(cluster.create(2, "new").await.unwrap_err().code, ErrorCode::OutcomeUnknown);
 }
