@@ -6,6 +6,7 @@
 //!
 //! Reads use Raft's ReadIndex protocol (Ongaro's dissertation, section 6.4).
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -124,16 +125,23 @@ impl Log {
         self.run_pending(&PendingRequest::new(request, awaited.as_ref().map(|it| it.first))).await
     }
 
-    /// Takes a request to the leader, and starts again whenever a new leader becomes known.
+    /// Takes a request to the leader, and starts again whenever a new leader becomes known. The attempts that
+    /// are under way then go on, since a voter that relays one has often reached the new leader already.
     async fn run_pending(&self, pending: &PendingRequest) -> Result<Vec<Outcome>> {
         self.require_a_log()?;
         let mut leaders = self.context.liveness.leader.subscribe();
+        let mut earlier_races = FuturesUnordered::new();
         let error = loop {
-            let leader = *leaders.borrow_and_update();
+            let mut race = Box::pin(self.race(*leaders.borrow_and_update(), pending));
+            let mut successes = earlier_races.by_ref().filter(|ending| ready(matches!(ending, Some(Ok(_)))));
             let ending = tokio::select! {
                 biased;
-                ending = self.race(leader, pending) => ending,
-                _ = leaders.changed() => None,
+                ending = &mut race => ending,
+                Some(success) = successes.next() => success,
+                _ = leaders.changed() => {
+                    earlier_races.push(race);
+                    None
+                }
             };
             match ending {
                 Some(Ok(outcome)) => return Ok(outcome),
@@ -157,7 +165,7 @@ impl Log {
                 if index > 0 {
                     timeout_at(pending.ends_at, sleep(head_start * index)).await.ok()?;
                 }
-                let ending = self.keep_attempting(route, leader.node, pending).await?;
+                let ending = self.keep_attempting(route, leader, pending).await?;
                 // A refusal overtakes a try that is stuck in the leader's log, which says nothing about the routes.
                 if index > 0 && ending.is_ok() {
                     self.routes.prefer(route, leader, &pending.request);
@@ -176,22 +184,22 @@ impl Log {
         None
     }
 
-    /// Retries one route until it brings an outcome or a refusal, or the request's time is up.
+    /// Retries one route until it brings an outcome or a refusal, the leader changes, or the request's time is up.
     async fn keep_attempting(
         &self,
         route: NodeId,
-        leader: NodeId,
+        leader: Leader,
         pending: &PendingRequest,
     ) -> Option<Result<Vec<Outcome>>> {
         let mut limit = if pending.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
-        while Instant::now() < pending.ends_at {
+        while Instant::now() < pending.ends_at && self.context.liveness.leader() == Some(leader) {
             // A node that is cut off sends no commits. They would probably be lost, and the client would get
             // `outcome_unknown` instead of a plain refusal.
             if pending.is_read() || self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some() {
                 let tried = Instant::now();
                 pending.unsure.fetch_add(1, Relaxed);
                 let binding = self.binding(route, pending);
-                let reply = self.attempt(route, leader, pending.request.clone(), binding, limit).await;
+                let reply = self.attempt(route, leader.node, pending.request.clone(), binding, limit).await;
                 let is_unsure = match &reply {
                     Err(LeaderError::Refused(_)) if route == self.context.me => false,
                     // A copy without a binding may still find room, and a node at an impasse records no ticket.
