@@ -29,7 +29,7 @@ const MAX_ROUNDS: usize = 4;
 /// How often a write's preconditions are checked at most. They have to be checked again if another write came
 /// in between.
 const MAX_CHECKS: u64 = 16;
-/// A call to store parts that fails early is made once more, after this long.
+/// A call to store parts that fails before its time is up is made once more, after this long.
 const STORE_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// Checks a write's preconditions against a cluster state that is no older than the request. If they must
@@ -301,11 +301,13 @@ impl Replication {
         for (node, (stores, replies)) in by_node {
             let this = self.clone();
             tokio::spawn(async move {
-                let began = Instant::now();
+                let ends_at =
+                    Instant::now() + this.settings.timeout_for(stores.iter().map(Store::bytes).sum());
                 let mut stored = this.store_on(node, stores.clone(), all_bytes).await;
-                // An early failure may be only a broken connection, and a write may still need this node.
+                // It may be only the connection that has failed, and a write may still need this node. After a cut
+                // has healed, it takes seconds to find a connection dead.
                 let has_no_reply = stored.as_ref().is_err_and(|it| it.code == ErrorCode::ShardUnavailable);
-                if has_no_reply && began.elapsed() < this.settings.call_timeout / 2 {
+                if has_no_reply && Instant::now() < ends_at {
                     tokio::time::sleep(STORE_AGAIN_AFTER).await;
                     if replies.iter().any(|reply: &oneshot::Sender<_>| !reply.is_closed()) {
                         stored = this.store_on(node, stores, all_bytes).await;

@@ -44,12 +44,24 @@ struct NetworkState {
     calls: Mutex<BTreeMap<(u32, Service), u64>>,
     /// For a sender and a receiver, how many more calls to `Service::Replication` arrive but lose their reply.
     replies_to_lose: Mutex<BTreeMap<(u32, u32), u64>>,
+    /// How long the caller takes to notice that a reply is lost.
+    loss_delay: Mutex<Duration>,
 }
 
 struct TestNetwork {
     me: u32,
     network_state: Arc<NetworkState>,
     is_dead: Arc<AtomicBool>,
+}
+
+impl TestNetwork {
+    /// Uses up one of the losses, and returns how long it takes to notice.
+    fn loses_reply_of(&self, to: NodeId) -> Option<Duration> {
+        let mut replies_to_lose = self.network_state.replies_to_lose.lock();
+        let left = replies_to_lose.get_mut(&(self.me, to.0))?;
+        *left = left.checked_sub(1)?;
+        Some(*self.network_state.loss_delay.lock())
+    }
 }
 
 #[async_trait]
@@ -93,9 +105,9 @@ impl Network for TestNetwork {
             (!peer.is_dead.load(Relaxed)).then_some(reply.into())
         });
         if service == Service::Replication
-            && let Some(left @ 1..) = self.network_state.replies_to_lose.lock().get_mut(&(self.me, to.0))
+            && let Some(delay) = self.loses_reply_of(to)
         {
-            *left -= 1;
+            sleep(delay.min(limit)).await;
             return Err(NoReply::Lost);
         }
         timeout(limit, delivery).await.ok().and_then(|reply| reply.unwrap()).ok_or(NoReply::Lost)
@@ -214,6 +226,10 @@ impl Cluster {
 
     pub fn lose_replies(&self, from: u32, to: u32, count: u64) {
         self.network_state.replies_to_lose.lock().insert((from, to), count);
+    }
+
+    pub fn notice_losses_after(&self, delay: Duration) {
+        *self.network_state.loss_delay.lock() = delay;
     }
 
     pub fn calls(&self, from: u32, service: Service) -> u64 {

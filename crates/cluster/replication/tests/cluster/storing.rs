@@ -28,6 +28,17 @@ async fn one_broken_connection_gets_no_write_refused() {
     assert_eq!(cluster.try_write(sample(1), None).await.unwrap_err().code, ErrorCode::ShardUnavailable);
 }
 
+/// After a cut has healed, a connection stays stuck for seconds, until its ping has gone unanswered.
+#[tokio::test(start_paused = true)]
+async fn a_connection_that_is_found_dead_late_gets_no_write_refused() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(3);
+    cluster.notice_losses_after(Settings::small().call_timeout * 4 / 5);
+    cluster.lose_replies(SPARE, 2, 1);
+    cluster.write(1).await;
+    cluster.check().await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn files_have_sparse_lengths_only_once_every_node_can_read_them() {
     for newest in [Version::V3, Version::V4] {
