@@ -1,0 +1,11 @@
+# E: A node that answered no peer after an early restart, not reproduced
+
+**How it showed.** Once, behind a test's proxy, a node answered no peer for 120 s after an early restart. Neither the logs nor the proxy were kept.
+
+**What the code allows.** Two limits are 120 s: the keepalive of accepted connections, and the longest that the log works on one request. Neither holds a lock or a place that another call needs.
+A caller gives up a connection after 3 s without a handshake, or after 7 s of silence. The test's own wait may also have been 120 s, and then the node need never have come back.
+
+**What we tried.** We put three nodes behind proxies, killed one within six seconds of their first start, and started it again up to four seconds later. Most proxies left connections half open: they
+passed on no close, and accepted connections for a node that was down. In 40 runs of `bcd56c1` and 38 of 0.3.0, every node was ready, took a write and answered a search within 7.4 s of the restart.
+
+**Nothing was changed.** A proxy that stops accepting once the node behind it has refused a connection would look just like this, but that is a guess.
