@@ -71,15 +71,13 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
                 assert f"Still to be upgraded to version 4: {waiting}\n" in cluster.run(
                     "status", "--url", cluster.urls[index]
                 )
+                upgraded = cluster.client(cluster.urls[index]).collection("cases")
+                refusal = f"needs cluster version 4: first upgrade or remove {waiting}"
+                with pytest.raises(tideline.Conflict, match=refusal):
+                    upgraded.search(filter={"like": {"custodian": "c＊"}})
 
             # Until the last node is upgraded, nothing that the others do closes the way back.
             cases.patch(filter={"eq": {"custodian": "c0"}}, set={"privileged": True})
-            with pytest.raises(
-                tideline.Conflict, match="needs cluster version 4: first upgrade or remove n3"
-            ):
-                cluster.client(cluster.urls[0]).collection("cases").search(
-                    filter={"like": {"custodian": "c＊"}}
-                )
             spread.raise_replicas(1)
             with pytest.raises(tideline.InvalidRequest):
                 spread.raise_replicas(4)
