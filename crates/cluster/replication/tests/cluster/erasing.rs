@@ -28,6 +28,7 @@ async fn a_node_that_lost_its_replicas_while_it_was_down_is_erasing_until_it_has
     cluster.try_write(upsert(0), None).await.unwrap();
     cluster.await_collection_of_parts().await;
     let disk = cluster.kill(3);
+    cluster.open_spare().await;
     for (shard, state) in cluster.collection("cases").shards_with_refs() {
         let placed_at = state.placed_at;
         cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(3), to: NodeId(SPARE) }).await;

@@ -257,6 +257,11 @@ impl Cluster {
         self.node(VOTER).log.commit(command).await.unwrap().unwrap()
     }
 
+    /// Lets the spare node take replicas. While it is draining, the leader cancels any move to it within a second.
+    pub async fn open_spare(&self) {
+        self.commit(Command::DrainNode { node: NodeId(SPARE), draining: false }).await;
+    }
+
     pub async fn create(&self, name: &str, shards: u32, replicas: u32) {
         let shards = Some(shards);
         let replicas = Some(replicas);

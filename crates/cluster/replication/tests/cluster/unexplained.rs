@@ -63,6 +63,7 @@ async fn a_replica_that_moved_in_a_lost_stretch_of_the_log_is_kept() {
     let old_log = cluster.node(VOTER).disk.copy();
     let placed_at = cluster.collection("cases").shards[0].placed_at;
     let shard = cluster.shard(0);
+    cluster.open_spare().await;
     cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
     until("the move ends", || cluster.collection("cases").shards[0].moving.is_none()).await;
     sleep(Duration::from_secs(5)).await;

@@ -165,6 +165,7 @@ async fn a_failing_disk_refuses_writes_by_name_and_loses_nothing() {
 async fn a_replica_moves_under_writes_and_leaves_nothing_behind() {
     let mut cluster = Cluster::new().await;
     cluster.write(10).await;
+    cluster.open_spare().await;
     for (shard, state) in cluster.collection("cases").shards_with_refs() {
         let placed_at = state.placed_at;
         cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
