@@ -133,6 +133,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A6: A replaced lone voter founded an empty cluster](bug-a6-lone-voter.md)
 - [A7: A log that had lost its end passed for a torn write](bug-a7-log-cut-short.md)
 - [A8: A refused purge or drop could still be carried out](bug-a8-refusal-is-final.md)
+- [A8: A write that was refused for lack of room could take effect after the leader's restart](bug-a8-refusal-outlasts-a-restart.md)
 - [A9: Writes to a lost shard were acknowledged](bug-a9-writes-to-a-lost-shard.md)
 - [A10: A disk that was found after a forced recovery forked the cluster](bug-a10-found-disk.md)
 - [A11: A forced recovery discarded the best log](bug-a11-distant-survivor.md)
@@ -152,6 +153,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
+- [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
 - [A: A resumed copy blamed its peer for zeros on its own disk](bug-a-zeros-in-a-half-copy.md)
@@ -284,15 +286,19 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
 - [E: building a patched column could not pause](bug-e-patched-column-cannot-pause.md)
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
+- [E: News of a leader threw away reads that were nearly done](bug-e-reads-start-again-after-an-election.md)
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
 - [E: patches stay on the heap, and a restart ignores a lowered limit](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
+- [E: A node that answered no peer after an early restart, not reproduced](bug-e-silent-after-an-early-restart.md)
 - [E: whether a sort was `too_large` depended on the layout](bug-e-sort-too-large.md)
 - [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
 - [E: one broken connection gets a write refused](bug-e-store-after-a-broken-connection.md)
+- [E: Writes were refused for seconds after a cut had healed](bug-e-store-after-a-healed-cut.md)
 - [E: a huge text of very short words takes more memory than is reserved](bug-e-tokens-of-a-huge-text.md)
+- [E: 143 writes that failed as `shard_unavailable`, not reproduced](bug-e-unexplained-shard-unavailable.md)
 - [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
