@@ -14,4 +14,3 @@ Searching every snapshot would have needed no route, but a search for each write
 **Cost.** A new route, but no new message between nodes, so it needs no new version of the cluster. If anything has been written since its snapshot, an export makes one request for each 1,000
 documents, and some searches for each write that replaced or deleted one. It no longer reads the texts twice. A node of 0.3.0 lacks the route, so such an export is refused there.
 For a key with a filter or scopes the node fetches each document that was replaced, so on a busy machine an export of 25,000 such took 60 s, and 0.8 s with another key.
-Such a key learns which writes made earlier, hidden versions of a document that it can see.

@@ -116,3 +116,63 @@ def test_a_key_is_told_no_versions_of_a_document_that_is_hidden_or_purged(cluste
     assert versions(reader, ids="a" * 1001).status_code == versions(reader, since=2**62).status_code == 400
     for grant in [{"scopes": ["acme"]}, {"filter": {"eq": {"matter": "acme"}}}]:
         assert list(versions(new_key(cluster, **grant)).json()["versions"]) == ["c"]
+
+
+def ask_versions(cluster, cases, key, ids):
+    headers = {"Authorization": f"Bearer {key.removeprefix('--key=')}"}
+    url = f"{cluster.urls[0]}/v1/collections/{cases.name}/versions"
+    return cluster.http.post(url, json={"ids": ids, "since": 0}, headers=headers)
+
+
+@pytest.mark.parametrize("grant", [{"scopes": ["acme"]}, {"filter": {"eq": {"matter": "acme"}}}])
+def test_a_key_learns_nothing_of_an_ids_hidden_past_by_writing_it(cluster, cases, grant):
+    ids = ["hidden", "purged", "unused"]
+    cases.write([{"id": "hidden", "matter": "vault"}, {"id": "purged", "matter": "vault"}])
+    cases.write(delete=["hidden"])
+    cluster.run("purge", cases.name, "purged", "--yes")
+    key = new_key(cluster, **grant)
+    own = cluster.client(key=key.removeprefix("--key=")).collection(cases.name)
+    own.write([{"id": id, "matter": "acme"} for id in ids])
+    assert ask_versions(cluster, cases, key, ids).json()["versions"] == {}
+    own.write(delete=ids)
+    hidden, purged, unused = ask_versions(cluster, cases, key, ids).json()["versions"].values()
+    assert hidden == purged == unused and len(unused) == 1
+
+
+@pytest.mark.parametrize("removal", ["hidden", "purged"])
+def test_an_export_says_so_if_a_document_is_replaced_out_of_its_keys_sight_at_its_end(
+    cluster, cases, removal
+):
+    key = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
+    is_changed = []
+
+    # The check of later marks begins by reading the schema again.
+    def replace(path, _, answer):
+        if path.endswith("/search"):
+            is_changed.append(False)
+        elif path.endswith(cases.name) and is_changed and not any(is_changed):
+            is_changed.append(True)
+            change(cases, MARK)
+            if removal == "purged":
+                cluster.run("purge", cases.name, "a", "--yes")
+            change(cases, upsert("redacted"))
+        return answer
+
+    headers = {"Authorization": f"Bearer {key.removeprefix('--key=')}"}
+    with (
+        httpx.Client(headers=headers, verify=cluster.trust, trust_env=False, timeout=TIMEOUT_S) as http,
+        Proxy(SimpleNamespace(http=http, urls=cluster.urls), replace) as proxy,
+    ):
+        assert "can't be told" in refusal(cluster, cases, "--url", proxy.url)
+
+
+def test_an_answer_has_a_bounded_number_of_versions_and_an_export_asks_in_parts(cluster, cases):
+    ids = [f"n{number}" for number in range(900)]
+    records = [{"id": id, "text": "advice", "matter": "acme"} for id in ids]
+    cases.write(records)
+    flags = change(cases, *[{"upsert": records}] * 11)
+    assert ask_versions(cluster, cases, new_key(cluster, role="read"), ids).status_code == 413
+    assert ask_versions(cluster, cases, new_key(cluster, scopes=["vault"]), ids).json()["versions"] == {}
+    cluster.run("export", cases.name, *flags, "-o", "all.jsonl")
+    change(cases, {"patch": [{"id": "n7", "set": {"privileged": True}}]}, {"upsert": records})
+    assert "n7 has come under" in refusal(cluster, cases, *flags)

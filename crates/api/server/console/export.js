@@ -115,6 +115,8 @@ async function refuseDeleted({ collection, request: { scope, snapshot } }, hits,
     const gone = ids.find((id) => Object.hasOwn(versions, id) || !left.has(id));
     if (gone) throw new Error(`Nothing was exported, because ${gone} has gone or been replaced since, and may have been marked first. Search again, or use “tideline export”.`);
   }
+  // A version that is hidden from the key or purged is not listed, but it makes the node refuse the snapshot.
+  await post(collection, "search", { scope, snapshot, k: 1 }, signal);
 }
 
 const warning = (text, buttons) => element("div", { className: "warning", role: "alert" }, text, element("div", { className: "row" }, ...buttons));

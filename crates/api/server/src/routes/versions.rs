@@ -14,13 +14,18 @@ use super::Shared;
 use crate::App;
 use crate::auth::Caller;
 use crate::extract::Path;
-use crate::reply::{HandlerResult, json, with_audited_snapshot};
+use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
+
+/// The most versions in one answer. For a key with a filter or scopes each takes a fetch.
+const MAX_VERSIONS: usize = 10_000;
+/// About how long one version is in JSON.
+const VERSION_BYTES: usize = 50;
 
 /// List the versions of documents
 ///
 /// Names those of the documents that have been deleted or replaced since a snapshot, and the snapshots that
 /// show each version. A patch makes no new version. A key with a filter or scopes is told nothing of a
-/// document that is hidden from it, was so when it was deleted, or has been purged.
+/// version that is hidden from it, was so when it ended, or has been purged, nor of the versions before that.
 #[utoipa::path(post, path = "/v1/collections/{name}/versions", operation_id = "versions",
     params(("name" = String, Path)), request_body = VersionsRequest,
     responses((status = 200, body = VersionsResponse)))]
@@ -41,18 +46,39 @@ pub async fn list(
     if since > snapshot.max(app.node.log.cluster_state().position()) {
         return Err(Error::invalid(format!("since: snapshot {since} doesn't exist yet")).into());
     }
-    let mut versions = BTreeMap::new();
+    let bytes = stretches.iter().map(|it| size_of_val(&it[..])).sum();
+    let _held = app.node.env.memory.room_for_searches().hold(bytes)?;
+    let (mut versions, mut count) = (BTreeMap::new(), 0);
     for (id, stretches) in ids.into_iter().zip(stretches) {
-        let ranges = stretches.into_iter().map(SnapshotRange::from);
-        let ranges = Vec::from_iter(ranges.filter(|range| range.last.is_none_or(|last| last >= since)));
-        if let Some(newest) = ranges.last()
-            && ranges[0].last.is_some()
-            && may_see(&app, &caller, &name, &id, newest.last.unwrap_or(snapshot)).await?
-        {
+        let has_ended = |range: &SnapshotRange| range.last.is_some();
+        let newest_first = stretches.into_iter().rev().map(SnapshotRange::from);
+        let asked = newest_first.take_while(|range| range.last.is_none_or(|last| last >= since));
+        if !asked.clone().any(|range| has_ended(&range)) {
+            continue;
+        }
+        // A key could write an id itself to learn of its past, so a hidden version hides those before it. They
+        // don't count towards the limit either, which would give them away.
+        let mut ranges = Vec::new();
+        for range in asked {
+            if !may_see(&app, &caller, &name, &id, range.last.unwrap_or(snapshot)).await? {
+                break;
+            }
+            ranges.push(range);
+            if count + ranges.len() > MAX_VERSIONS && has_ended(&range) {
+                let cause = format!("these ids have over {MAX_VERSIONS} versions; ask for fewer");
+                return Err(Error::new(ErrorCode::TooLarge, cause).into());
+            }
+        }
+        if ranges.iter().any(has_ended) {
+            count += ranges.len();
+            ranges.reverse();
             versions.insert(id, ranges);
         }
     }
-    Ok(with_audited_snapshot(name, snapshot, json(&VersionsResponse { snapshot, versions })))
+    let bytes = count * VERSION_BYTES + versions.keys().map(|id| id.as_str().len()).sum::<usize>();
+    let response =
+        app.responses.send(bytes, move || to_json(&VersionsResponse { snapshot, versions })).await?;
+    Ok(with_audited_snapshot(name, snapshot, response))
 }
 
 async fn may_see(app: &App, caller: &Caller, name: &str, id: &DocId, snapshot: Snapshot) -> Result<bool> {

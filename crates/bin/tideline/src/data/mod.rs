@@ -103,7 +103,8 @@ impl Remote {
         since: Snapshot,
     ) -> tideline_client::Result<Option<BTreeMap<DocId, Vec<SnapshotRange>>>> {
         let mut versions = BTreeMap::new();
-        for ids in ids.chunks(VersionsRequest::MAX_IDS) {
+        let mut groups = Vec::from_iter(ids.chunks(VersionsRequest::MAX_IDS));
+        while let Some(ids) = groups.pop() {
             let request = &VersionsRequest { ids: ids.to_vec(), since };
             match self
                 .nodes
@@ -111,6 +112,9 @@ impl Remote {
                 .await
             {
                 Err(failure) if failure.code() == Some(ErrorCode::NotFound) => return Ok(None),
+                Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && ids.len() > 1 => {
+                    groups.extend(ids.chunks(ids.len().div_ceil(2)));
+                }
                 answer => versions.extend(answer?.versions),
             }
         }

@@ -84,6 +84,11 @@ async fn last_sightings(remote: &Remote, exported: &Exported, newest: Snapshot) 
     let versions = remote.versions(&ids, exported.snapshot).await?;
     let versions = versions.context("the node's program is too old to list the versions of documents")?;
     let key = remote.key().await?;
+    if key.filter.is_some() || key.scopes.is_some() {
+        // The node doesn't list a hidden or purged version, but either closes the export's snapshot to this key.
+        let (scope, snapshot) = (exported.scope.clone(), Some(exported.snapshot));
+        remote.search(&SearchRequest { k: Some(1), scope, snapshot, ..Default::default() }).await?;
+    }
     // A document may have moved to another scope. A key that is confined to scopes can ask only those.
     let other_scopes = key.scopes.map_or(vec![None], |scopes| scopes.into_iter().map(Some).collect());
     let scopes = [vec![exported.scope.clone()], other_scopes].concat();
