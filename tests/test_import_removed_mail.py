@@ -6,10 +6,11 @@ import pytest
 
 from test_import_again import SECOND, messages, new_key
 from test_import_keeps_tags import mail, texts  # noqa: F401
-from test_import_loses_nothing import ENVELOPE, HEADERS
+from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
 from test_load_files import rejects
 
 LAY = "--set=custodian=lay"
+UNMARKED = {"not": {"eq": {"privileged": True}}}
 
 
 @pytest.fixture
@@ -35,13 +36,47 @@ def test_deleted_mail_stays_out_although_none_of_its_file_is_left(
     assert gone in texts(cases)
 
 
-def test_a_key_with_a_filter_brings_back_no_mail_that_was_hidden_and_deleted(cluster, cases):
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key may not be told of that mail")
+
+
+@pytest.mark.parametrize("flags", [["--repeat"], pytest.param([], marks=UNTOLD)], ids=["repeat", "custodian"])
+def test_a_key_with_a_filter_brings_back_no_mail_that_was_hidden_and_deleted(cluster, cases, flags):
     cluster.run("import", cases.name, "lay", "--create", LAY)
     [gone] = texts(cases)
     cases.write(patch=[{"id": gone, "set": {"privileged": True}}])
     cases.write(delete=[gone])
     key = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
-    assert "can't tell" in cluster.refuse("import", cases.name, "lay", LAY, key) and not texts(cases)
+    assert "can't tell" in cluster.refuse("import", cases.name, "lay", LAY, *flags, key) and not texts(cases)
+
+
+@UNTOLD
+def test_a_key_with_a_filter_brings_back_no_purged_mail_that_it_gives_as_new(cluster, cases):
+    cluster.run("import", cases.name, "lay", "--create")
+    cluster.run("purge", cases.name, *texts(cases), "--yes")
+    cluster.spawn("import", cases.name, "lay", new_key(cluster, filter=UNMARKED)).communicate()
+    assert not texts(cases)
+
+
+def test_a_key_with_a_filter_adds_a_new_custodian_and_leaves_out_what_it_saw_deleted(cluster, cases):
+    cluster.run("import", cases.name, "skilling", "--create", "--set=custodian=skilling")
+    [other] = texts(cases)
+    command = ["import", cases.name, "lay", LAY, new_key(cluster, filter=UNMARKED)]
+    cluster.run(*command)
+    [gone] = texts(cases).keys() - {other}
+    cases.write(delete=[gone])
+    assert "deleted or purged" in cluster.refuse(*command)
+
+
+def test_a_key_with_a_filter_brings_mail_back_from_a_snapshot_that_is_closed_to_it(cluster, cases):
+    cluster.run("import", cases.name, "skilling", "--create")
+    [other] = texts(cases)
+    cluster.run("import", cases.name, "lay")
+    [gone] = texts(cases).keys() - {other}
+    cases.write(delete=[gone])
+    cases.write(patch=[{"id": other, "set": {"privileged": True}}])
+    key = new_key(cluster, filter=UNMARKED)
+    cluster.run("import", cases.name, "lay", "--repeat", "--bring-back=deleted", key)
+    assert gone in texts(cases)
 
 
 def import_as_one_document(cluster, cases, content):
@@ -65,6 +100,26 @@ def test_a_mailbox_that_was_removed_as_one_document_stays_out(cluster, cases, re
     assert not texts(cases) and len(rejects()) == count
     cluster.run(*command, "--bring-back", removal)
     assert len(texts(cases)) == count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its old bytes lead to the deleted id")
+def test_a_mailbox_that_was_deleted_as_one_document_stays_out_after_it_has_grown(cluster, cases):
+    cases.write(delete=[import_as_one_document(cluster, cases, messages(range(3)))])
+    Path("box/new/U.S. v. Lay").write_bytes(messages(range(4)))
+    cluster.spawn("import", cases.name, "box", LAY, "--repeat", "--rejects=rejects.jsonl").communicate()
+    assert not any("Number 0" in it for it in texts(cases).values())
+
+
+@pytest.mark.parametrize("file", ["in.mbox", "in.eml"])
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_an_envelope_pasted_into_a_part_cuts_off_no_attachment(cluster, cases, file, is_joined):
+    body = b"\nThe raw header is: " + ENVELOPE + b"Received: by x\n\nWho sent it?"
+    message = ENVELOPE + HEADERS + multipart(b"mixed", body, attached(b"text/plain", b"Shred"))
+    Path(file).write_bytes(message.rstrip() + ENVELOPE + SECOND if is_joined else message)
+    cluster.run("import", cases.name, file, "--create")
+    [attachment] = texts(cases, filter={"eq": {"is_attachment": True}}).values()
+    assert attachment.strip() == "Shred" and len(texts(cases)) == 2 + is_joined
+    assert texts(cases, text="raw").keys() == texts(cases, text="who").keys()
 
 
 @pytest.mark.parametrize("file", ["in.mbox", "U.S. v. Lay"])

@@ -111,6 +111,7 @@ impl Mailbox {
             }
             bytes.extend(text);
         }
+        drop_joints_within_parts(&bytes, &mut joints);
         Ok(Some(Message {
             number,
             id_length: id_length.unwrap_or(bytes.len()),
@@ -222,6 +223,16 @@ pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
         }
     }
     Ok(true)
+}
+
+/// An envelope before the line that closes the message's parts has been pasted into one of those. A split there
+/// would cut the later attachments off.
+fn drop_joints_within_parts(bytes: &[u8], joints: &mut Vec<Range<usize>>) {
+    let Some(first) = joints.first() else { return };
+    let Some(end) = mime::Part::parse(&bytes[..first.start]).missing_end() else { return };
+    let end = format!("\n{end}");
+    let place = bytes.windows(end.len()).position(|it| it == end.as_bytes());
+    joints.retain(|joint| place.is_none_or(|place| joint.start > place));
 }
 
 fn is_sender_alone(line: &[u8]) -> bool {

@@ -13,7 +13,7 @@ use tideline_files::{MAIL_ID_PREFIX, MailOrigin, Reader};
 use tideline_model::{DocId, Document, Score};
 
 use super::batches::Record;
-use super::removed_mail::{Removal, has_purges, removed};
+use super::removed_mail::{Novelty, Removal, has_purges, removed};
 use super::totals::Totals;
 use super::{Arguments, LOOKUPS_AT_ONCE};
 use crate::data::Remote;
@@ -35,7 +35,12 @@ pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> 
     let names_custodian = arguments.set.iter().any(|(name, _)| name.to_lowercase().contains("custodian"));
     let may_repeat = is_resumed || arguments.repeat || names_custodian;
     let may_be_held = arguments.repeat || (has_mail && may_repeat);
-    let known = KnownMail::new(arguments, !arguments.repeat && !names_custodian, may_be_held);
+    let novelty = match (arguments.repeat, names_custodian) {
+        (true, _) => Novelty::Repeat,
+        (false, true) => Novelty::Unknown,
+        (false, false) => Novelty::GivenAsNew,
+    };
+    let known = KnownMail::new(arguments, novelty, may_be_held);
     let must_be_new = has_mail && !may_repeat;
     if sources.len() > 1 || must_be_new {
         let mut places = BTreeMap::new();
@@ -121,9 +126,7 @@ pub struct KnownMail {
     constants: Vec<String>,
     /// Whether the collection may have some of this mail now. If not, it may still have had some.
     may_be_held: bool,
-    /// Whether the flags allow only mail that the collection lacks. A resume of such an import is as new as its
-    /// first run was.
-    is_given_as_new: bool,
+    novelty: Novelty,
     brings_back: Vec<Removal>,
     /// The last family of which the collection has an attachment that differs from the one read.
     doubtful_family: String,
@@ -132,11 +135,11 @@ pub struct KnownMail {
 }
 
 impl KnownMail {
-    fn new(arguments: &Arguments, is_given_as_new: bool, may_be_held: bool) -> Self {
+    fn new(arguments: &Arguments, novelty: Novelty, may_be_held: bool) -> Self {
         Self {
             constants: arguments.set.iter().map(|(name, _)| name.clone()).collect(),
             may_be_held,
-            is_given_as_new,
+            novelty,
             brings_back: arguments.bring_back.clone(),
             doubtful_family: String::new(),
             doubtful_host: None,
@@ -153,10 +156,13 @@ impl KnownMail {
     ) -> Result<Vec<Record>> {
         let lookups = stream::iter(records).map(|record| self.look_up(remote, record));
         let found: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        if self.novelty == Novelty::Unknown && found.iter().any(|(_, held)| held.is_some()) {
+            self.novelty = Novelty::Repeat;
+        }
         let missing = found.iter().filter(|(_, held)| held.is_none());
         let origins = missing.filter_map(|(record, _)| record.mail_origin.as_ref());
         let ids = origins.flat_map(ids_with_family).collect();
-        let removed = removed(remote, ids, &self.brings_back, self.is_given_as_new).await?;
+        let removed = removed(remote, ids, &self.brings_back, self.novelty).await?;
         let mut new = Vec::new();
         for (record, held) in found {
             let id = &record.document.id;
@@ -210,7 +216,7 @@ impl KnownMail {
     ) -> Result<bool> {
         let is_first = origin.former_source.is_some() && family_of(&origin.ids[0]) == origin.ids[0].as_str();
         let is_unexplained = is_first && !ids_with_family(origin).any(|id| removed.contains(&id));
-        let is_wanted = self.is_given_as_new || self.brings_back.contains(&Removal::Purged);
+        let is_wanted = self.novelty == Novelty::GivenAsNew || self.brings_back.contains(&Removal::Purged);
         Ok(is_unexplained && !is_wanted && has_purges(remote).await?)
     }
 

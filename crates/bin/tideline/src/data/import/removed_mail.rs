@@ -14,24 +14,36 @@ pub enum Removal {
     Purged,
 }
 
+/// What is known of whether the collection has had the mail before.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Novelty {
+    /// The flags allow only mail that the collection lacks. A resume of such an import is as new as its first run was.
+    GivenAsNew,
+    /// It has a custodian, and none of it has been found so far.
+    Unknown,
+    /// The user has said that it is the same mail again, or some of it has been found.
+    Repeat,
+}
+
 /// For each id that has had a document, ranges of the snapshots that showed it.
 type Lifetimes = BTreeMap<DocId, Vec<SnapshotRange>>;
 
 /// Those of the ids that had a document once, and have none now, unless they are to be brought back. It fails if
-/// the key may not be told of them all, unless the mail is given as new.
+/// the key may not be told of them all, and there is reason to think that there are some.
 pub async fn removed(
     remote: &Remote,
     ids: BTreeSet<DocId>,
     brings_back: &[Removal],
-    is_given_as_new: bool,
+    novelty: Novelty,
 ) -> Result<BTreeSet<DocId>> {
     let ids = Vec::from_iter(ids);
     let lifetimes = match remote.versions(&ids, Snapshot(0)).await? {
         None => previewed(remote, &ids).await?,
         versions => versions,
     };
-    if !ids.is_empty() && !is_given_as_new && (lifetimes.is_none() || is_confined(remote).await?) {
-        refuse_in_doubt(remote, brings_back).await?;
+    let may_be_old = !ids.is_empty() && novelty != Novelty::GivenAsNew;
+    if may_be_old && (lifetimes.is_none() || is_confined(remote).await?) {
+        refuse_in_doubt(remote, brings_back, novelty).await?;
     }
     let mut removed = BTreeSet::new();
     for (id, ranges) in lifetimes.unwrap_or_default() {
@@ -75,10 +87,12 @@ pub async fn has_purges(remote: &Remote) -> Result<bool> {
     Ok(collection.await?.last_purge.0 > 0)
 }
 
-async fn refuse_in_doubt(remote: &Remote, brings_back: &[Removal]) -> Result<()> {
+/// A key that had to give `--bring-back deleted` for every new custodian would also bring back what it is told of.
+async fn refuse_in_doubt(remote: &Remote, brings_back: &[Removal], novelty: Novelty) -> Result<()> {
     let has_purges = has_purges(remote).await?;
+    let doubts = [(Removal::Deleted, novelty == Novelty::Repeat), (Removal::Purged, has_purges)];
     ensure!(
-        brings_back.contains(&Removal::Deleted) && (!has_purges || brings_back.contains(&Removal::Purged)),
+        doubts.iter().all(|(removal, is_likely)| !is_likely || brings_back.contains(removal)),
         "this key can't tell whether mail that {} lacks was removed from it; \
          use an admin key, or give --bring-back {} to add it in any case",
         remote.name,
@@ -91,6 +105,8 @@ async fn refuse_in_doubt(remote: &Remote, brings_back: &[Removal]) -> Result<()>
 async fn removal(remote: &Remote, id: &DocId, snapshot: Snapshot) -> Result<Removal> {
     match remote.document(id, Some(snapshot)).await {
         Err(failure) if failure.code() == Some(ErrorCode::SnapshotPurged) => Ok(Removal::Purged),
+        // The snapshot may be closed to a key with a filter or scopes, which is never told of purged mail.
+        Err(failure) if failure.code() == Some(ErrorCode::Forbidden) => Ok(Removal::Deleted),
         found => Ok(found.map(|_| Removal::Deleted)?),
     }
 }
