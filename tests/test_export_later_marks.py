@@ -1,15 +1,17 @@
 """An export of an older snapshot, whose documents have been deleted, replaced or moved since."""
 
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
 import httpx
 import pytest
 
-from support import TIMEOUT_S, Proxy
+from support import TIMEOUT_S, Proxy, eventually
 from test_import_again import new_key
 from test_review import exported
+from test_strangers_and_audit import CASES, Node
 
 MARK = {"patch": [{"id": "a", "set": {"privileged": True}}]}
 UNMARK = {"patch": [{"id": "a", "set": {"privileged": False}}]}
@@ -176,3 +178,14 @@ def test_an_answer_has_a_bounded_number_of_versions_and_an_export_asks_in_parts(
     cluster.run("export", cases.name, *flags, "-o", "all.jsonl")
     change(cases, {"patch": [{"id": "n7", "set": {"privileged": True}}]}, {"upsert": records})
     assert "n7 has come under" in refusal(cluster, cases, *flags)
+
+
+def test_many_requests_for_countless_versions_keep_a_node_within_its_memory_limit(tmp_path):
+    ids = [f"n{number}" for number in range(1000)]
+    with Node(tmp_path, "--memory-limit", "256MiB", threads=32) as node, ThreadPoolExecutor(100) as pool:
+        for _ in range(250):
+            write = {"upsert": [{"id": id} for id in ids]}
+            eventually("room", lambda write=write: node.ask(node.key, f"POST {CASES}/write", write)[0] == 200)
+        request = [node.key, f"POST {CASES}/versions", {"ids": ids, "since": 0}]
+        statuses = set(pool.map(lambda _: node.ask(*request)[0], range(300)))
+        assert node.peak_mib() < 256 and statuses <= {413, 429}

@@ -30,7 +30,7 @@ needs_mounts = pytest.mark.skipif(
 class Node:
     """One `tideline serve` with keys. With `disk_mib`, the folder `disk` is a disk of that size."""
 
-    def __init__(self, folder, *flags, disk_mib=None, data=None):
+    def __init__(self, folder, *flags, disk_mib=None, data=None, threads=2):
         key = subprocess.check_output([PROGRAM, "key", "root", folder / "root.key"], text=True)
         self.root, self.log = (folder / "root.key").read_text().strip(), folder / "node.log"
         (disk := folder / "disk").mkdir()
@@ -42,7 +42,7 @@ class Node:
             "--listen",
             "127.0.0.1:0",
             "--threads",
-            "2",
+            str(threads),
         ]
         command += ["--root-key-hash", key.strip(), *flags]
         if disk_mib:

@@ -20,6 +20,9 @@ use crate::Searcher;
 use crate::choice::Strategy;
 use crate::trace::Trace;
 
+/// Lists of versions take at most about this many times the bytes of their message.
+const LIFETIMES_GROWTH: usize = 8;
+
 /// The first try may leave the statistics to one node. After that they are summed here, and as they
 /// are a function of the snapshot, only a bug or damage makes them fail.
 const STATISTICS_TRIES: u32 = 4;
@@ -281,6 +284,10 @@ impl<'a> Coordinator<'a> {
         let (answers, held) =
             timed(phase, self.searcher.rounds.run(self.trace, &self.room, Gather::new(plan), strategy))
                 .await?;
+        if let Task::Lifetimes = task {
+            let bytes: usize = answers.values().map(|bytes| bytes.len()).sum();
+            self.keep(self.room.hold(bytes * LIFETIMES_GROWTH)?);
+        }
         let garbled = |shard| {
             Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
                 .at([shard])

@@ -18,6 +18,8 @@ use crate::coordinator::{Coordinator, Salvage, Winners};
 /// A salvage first asks each shard for this many times its even share of the hits, and some more.
 const SHARE_FACTOR: u32 = 2;
 const SPARE_HITS: u32 = 64;
+/// The memory that a shard needs for each change to an id while it lists the id's versions.
+pub(crate) const LISTED_CHANGE_BYTES: usize = 64;
 
 /// When a collection had any of some documents.
 #[derive(Debug, Default)]

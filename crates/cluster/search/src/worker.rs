@@ -306,9 +306,13 @@ impl LeafTask {
                 encode(&worker.statistics_within(&view, text, filter, Pacer::within(&self.room)).await?)
             }
             Task::Lifetimes => {
-                let ids = part.ids.clone();
-                let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
-                encode(&worker.env.compute(0, lifetimes).await)
+                let (ids, room) = (part.ids.clone(), self.room.clone());
+                let lifetimes = move || {
+                    let changes: usize = ids.iter().map(|id| view.supersessions(id)).sum();
+                    let _held = room.hold(changes * past::LISTED_CHANGE_BYTES)?;
+                    Ok::<_, Error>(encode(&Vec::from_iter(ids.iter().map(|id| view.lifetimes(id)))))
+                };
+                worker.env.compute(0, lifetimes).await?
             }
             Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids)),
             Task::Presence(None) => {

@@ -282,6 +282,11 @@ impl View {
         Ok(held)
     }
 
+    /// How many changes have begun or ended a version of `id`, also beyond the view's snapshot.
+    pub fn supersessions(&self, id: &DocId) -> usize {
+        purge::supersessions(&self.0.segments, id.as_str()).count()
+    }
+
     /// The ranges of snapshots, up to the view's, that showed some version of `id`. Each range
     /// begins at the version's own number, and ends before the number of the next change if there
     /// is one.
