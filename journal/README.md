@@ -175,13 +175,16 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B16: mail dates were misread](bug-b16-mail-dates.md)
 - [B17: `like` took fullwidth `＊` and `？` for wildcards](bug-b17-fullwidth-wildcards.md)
 - [B18: one message exhausted the memory](bug-b18-mail-exhausts-memory.md)
+- [B: `--bring-back` failed for a key with a filter](bug-b-bring-back-from-a-closed-snapshot.md)
 - [B: a byte order mark hid the first header](bug-b-byte-order-mark.md)
 - [B: files whose lines end in CR alone were one line](bug-b-carriage-returns.md)
 - [B: a tag with countless attributes stalled the import](bug-b-countless-attributes.md)
 - [B: a header with countless parameters stalled the import](bug-b-countless-parameters.md)
 - [B: A marked document that was deleted during the check was exported](bug-b-deleted-during-the-check.md)
 - [B: A key that is no admin's added deleted mail again](bug-b-deleted-mail-and-write-keys.md)
+- [B: A mailbox that was deleted as one document comes back once it has changed](bug-b-deleted-mailbox-has-changed.md)
 - [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
+- [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
@@ -192,6 +195,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: A document that was marked and moved to another scope was exported](bug-b-marked-and-moved.md)
 - [B: A text that was marked and then replaced was exported](bug-b-marked-and-replaced.md)
 - [B: Python's `upload` dropped a named index](bug-b-named-index.md)
+- [B: A key with a filter could not import a new custodian](bug-b-new-custodian-refused.md)
 - [B: a missing blank line hid the first paragraph](bug-b-no-blank-line.md)
 - [B: Removed mail came back if none of it was left](bug-b-no-mail-left.md)
 - [B: An export's receipts held values of an omitted attribute](bug-b-omitted-attribute-in-receipts.md)
@@ -200,6 +204,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: Parquet files were read unchecked](bug-b-parquet-unchecked.md)
 - [B: a private header was taken for the start of the body](bug-b-private-header.md)
 - [B: `--rejects` truncated any file](bug-b-rejects-truncates.md)
+- [B: A key with a filter or scopes adds removed mail again](bug-b-removed-mail-and-confined-keys.md)
 - [B: A mailbox that was purged as one document came back](bug-b-removed-mailbox-comes-back.md)
 - [B: a repeat doubled an attachment](bug-b-renumbered-attachment.md)
 - [B: a repeat brought back deleted and purged mail](bug-b-repeat-brings-mail-back.md)
@@ -253,6 +258,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
 - [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
 - [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
+- [D: A key learned an id's hidden past by writing it](bug-d-versions-of-a-hidden-past.md)
 - [E1: deletes put every node into a crash loop](bug-e1-deletes-fill-memory.md)
 - [E2: the Raft log ignores the memory limit](bug-e2-log-outgrows-memory.md)
 - [E3: many `text` attributes make every checkpoint run out of memory](bug-e3-text-attribute-lengths.md)
@@ -277,6 +283,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E22: a pool of clients starved its own searches](bug-e22-pool-starves-its-searches.md)
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
+- [E: A list of versions had no bound](bug-e-countless-versions.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
 - [E: A healthy replica copied its whole shard after a purge](bug-e-healthy-replica-copies.md)
 - [E: one user's deep searches got other users refused](bug-e-heavy-user-gets-others-refused.md)
@@ -300,6 +307,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a huge text of very short words takes more memory than is reserved](bug-e-tokens-of-a-huge-text.md)
 - [E: 143 writes that failed as `shard_unavailable`, not reproduced](bug-e-unexplained-shard-unavailable.md)
 - [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
+- [E: Requests for versions took a node past its memory limit](bug-e-versions-fill-memory.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
