@@ -9,16 +9,22 @@ that was taken after the rotation. The guide said that this can't happen.
 `verify` refuses a receipt or a seal that a retired key made for a later snapshot. It also refuses a retired key's seal that gives
 a collection another chain than the one that it had at that snapshot.
 
-**What is left.** A thief can claim a snapshot from before the collection's last write, or a collection that is gone or never was.
-Such an archive differs from an honest old backup only in its documents, and the list can't tell them apart: a hash chain can be
-followed forwards only with the later writes, which an old backup lacks. Refusing every retired key's seal would end all old archives.
-The verdict therefore says when the seal's key is retired, and that a new backup settles the matter.
+That left an invented backup that claimed a snapshot from before the collection's last write, or a collection that is gone. A write
+between the rotation and the listing also took the chain out of the list, and a key that came with an archive could forge in the same way.
 
-No cure is possible for a collection that has been dropped, or for a theft that nobody has noticed. For a collection that still
-exists one is possible, and has not been built: the cluster knows its chain at every snapshot, so `verify` could ask it, or the list
-could hold a chain for every write. Also, the list knows only the last rotation, so a later one widens what an earlier key may claim.
+**The second fix.** The shards know the chain after every write, so the list now has a digest of each, up to the last rotation or the end
+of a restored archive (`api/src/known_history.rs`). A retired key's seal must end at one of them, since an invented purge could take a hit away.
+It must have the collection's settings, which no chain covers. A retired key's receipt must have the chain of its snapshot, or it could pass
+an old answer off as a later one. Where the list has no history, `verify` refuses.
 
-**Test.** `a_retired_key_vouches_only_for_what_it_could_have_signed`. For what is left, and expected to fail:
-`a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old`.
+**What can't be cured.** A list from before the rotation shows the stolen key as one in use. A list from 0.3.0 or earlier has nothing by
+which to tell an invented old backup from an honest one, and those must go on verifying, so the verdict is then `VERIFIED ONLY IF`, with exit
+code 0. The state knows only the last rotation, so after a second one a thief can put a false name and time on a *true* answer for a snapshot
+between the two, as for any earlier one. The verdict has always said that those are the key's word.
 
-**Cost.** The list has two new fields. After a forced recovery, a backup of the lost writes may need a list from before the next rotation.
+**Tests.** `a_retired_key_vouches_only_for_what_it_could_have_signed`, `a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old`,
+`later_writes_and_rotations_let_a_retired_key_invent_nothing`, `a_key_that_came_with_an_archive_invents_no_older_one` and
+`the_list_confirms_every_old_write_of_a_cluster`.
+
+**Cost.** The list has three new fields, grows by about 50 bytes for each old write, and asks every shard. Its digests would confirm a guess at
+a whole write. An honest backup that a retired key sealed, of writes that the cluster no longer has, needs a list from when it had them.

@@ -18,6 +18,7 @@ mod findings;
 mod history;
 mod json;
 mod key;
+mod known_history;
 mod patch;
 mod receipt;
 mod report;
@@ -51,6 +52,7 @@ pub use history::{
 };
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
+pub use known_history::KnownHistory;
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use receipt::{Receipt, RerunRequest, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Result, Snapshot};
 use utoipa::ToSchema;
 
-use crate::{Receipt, Seal};
+use crate::known_history::{is_among, name_digest};
+use crate::{KnownHistory, Receipt, Seal};
 
 /// The public keys that sign this cluster's receipts, or that once did.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -20,6 +21,9 @@ pub struct SignerList {
     /// The nodes that have no key in use yet, because they are down. A later list will have theirs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited: Vec<String>,
+    /// The past of each collection for which a retired key may have signed. Lists up to 0.3.0 lack this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub histories: Option<Vec<KnownHistory>>,
 }
 
 /// A public key that receipts can be verified with.
@@ -60,10 +64,6 @@ impl HistoryEnd {
     }
 }
 
-fn name_digest(collection: &str) -> String {
-    Digest::of_fields(["tideline collection", collection].map(str::as_bytes)).to_string()
-}
-
 impl SignerList {
     /// Fails unless the receipt's key could sign for its collection and snapshot.
     pub fn check_receipt(&self, receipt: &Receipt) -> Result<()> {
@@ -82,6 +82,29 @@ impl SignerList {
             return Err(untrusted("archive", &seal.signer, "it sealed writes that the cluster doesn't have"));
         }
         Ok(signer)
+    }
+
+    /// Fails unless the cluster confirms all that rests on a retired key alone, since that may have been
+    /// stolen. Returns false if something does, and the list is from a version that could not confirm it.
+    pub fn check_history(&self, receipt: &Receipt, seal: &Seal) -> Result<bool> {
+        let is_retired = |key: &str| self.signers.iter().any(|signer| signer.key == key && signer.retired);
+        let doubts_seal = is_retired(&seal.signer);
+        let is_sealed = receipt.snapshot <= seal.through && !is_among(receipt.snapshot, &seal.lost);
+        let doubts_receipt = is_retired(&receipt.signer) && (doubts_seal || !is_sealed);
+        let Some(histories) = &self.histories else { return Ok(!doubts_seal && !doubts_receipt) };
+        let history = histories.iter().find(|history| history.is_of(&seal.collection)).ok_or(
+            "it is no longer in use, and the list has no such collection from its time. \
+             Ask for a new backup, or use a list from when the key was in use",
+        );
+        if doubts_seal {
+            let confirmed = history.and_then(|history| history.confirm_seal(seal));
+            confirmed.map_err(|reason| untrusted("archive", &seal.signer, reason))?;
+        }
+        if doubts_receipt {
+            let confirmed = history.and_then(|history| history.confirm_receipt(receipt));
+            confirmed.map_err(|reason| untrusted("receipt", &receipt.signer, reason))?;
+        }
+        Ok(true)
     }
 
     fn signer(&self, what: &str, key: &str, collection: &str, at: Snapshot) -> Result<&SignerBody> {

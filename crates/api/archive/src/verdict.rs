@@ -22,8 +22,10 @@ pub struct Verdict {
 pub(crate) enum KeyTrust {
     Unchecked,
     Listed,
-    /// Both are listed, but the archive's is no longer in use.
+    /// Both are listed, but the archive's is no longer in use, and the list confirms what it sealed.
     RetiredSeal,
+    /// Something rests on a retired key, and the list is from a version that could not confirm it.
+    Unconfirmed,
 }
 
 /// The answer that the receipt was issued for, as recomputed from the archive.
@@ -41,7 +43,11 @@ impl KeyTrust {
             Self::Listed => "Both keys are in the list of the cluster's keys that was supplied for this check.",
             Self::RetiredSeal => {
                 "Both keys are in the list of the cluster's keys that was supplied for this check, but the archive's
-  key is no longer in use. Whoever has it could have made up an old archive. A new backup rules that out."
+  key is no longer in use. The list confirms that the cluster had these writes and settings."
+            }
+            Self::Unconfirmed => {
+                "Both keys are in the list of the cluster's keys that was supplied for this check, but one is no
+  longer in use. Whoever has it could have made up an old archive. A new list or backup rules that out."
             }
         }
     }
@@ -50,6 +56,10 @@ impl KeyTrust {
 impl Display for Verdict {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self.counts.purged {
+            _ if matches!(self.keys, KeyTrust::Unconfirmed) => writeln!(
+                f,
+                "VERIFIED ONLY IF a retired key was not stolen. The list of keys is too old to tell: ask for a new one."
+            )?,
             0 => writeln!(f, "VERIFIED: this search, of these documents, has exactly the result below.")?,
             _ => writeln!(f, "VERIFIED, apart from documents that have since been purged (see 4).")?,
         }

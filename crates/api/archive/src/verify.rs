@@ -10,7 +10,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use tideline_api::{HitBody, Receipt, SignerList};
+use tideline_api::{HitBody, Receipt, Seal, SignerList};
 use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
 use tideline_reference::{
     Analyzed, HitCollector, HitFamilies, RelatedCollector, ReportCounter, StatisticsCollector,
@@ -46,10 +46,7 @@ pub async fn verify(
         seal.signers.contains(&receipt.signer),
         "the archive does not know the receipt's key, which may be newer"
     );
-    let keys = trusted.map_or(Ok(KeyTrust::Unchecked), |list| {
-        list.check_receipt(receipt)?;
-        list.check_seal(seal).map(|key| if key.retired { KeyTrust::RetiredSeal } else { KeyTrust::Listed })
-    })?;
+    let keys = trusted.map_or(Ok(KeyTrust::Unchecked), |list| trust_in(list, receipt, seal))?;
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
     let corpus = SnapshotReader { archive, manifest: &manifest, receipt, scope: None, readings };
@@ -65,6 +62,16 @@ pub async fn verify(
     let seal = manifest.seal.clone();
     let location = archive.location.clone();
     Ok(Verdict { receipt, seal, location, counts, outcome, keys, had_hits: hits.is_some() })
+}
+
+fn trust_in(list: &SignerList, receipt: &Receipt, seal: &Seal) -> Result<KeyTrust> {
+    list.check_receipt(receipt)?;
+    let is_retired = list.check_seal(seal)?.retired;
+    Ok(match list.check_history(receipt, seal)? {
+        false => KeyTrust::Unconfirmed,
+        true if is_retired => KeyTrust::RetiredSeal,
+        true => KeyTrust::Listed,
+    })
 }
 
 impl SnapshotReader<'_> {

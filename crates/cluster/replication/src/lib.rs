@@ -18,6 +18,7 @@
 //! followed                 which log these come from, so that no other can have them deleted (`unexplained`)
 //! ```
 
+mod chains;
 mod exports;
 mod group;
 mod history;

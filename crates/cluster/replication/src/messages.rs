@@ -34,6 +34,18 @@ pub(crate) enum Request {
     History(HistoryRange),
     /// The reply is a `Result<Vec<DocId>>`. This needs cluster version 4.
     Purges(PurgeQuestion),
+    /// The reply is a `Result<Vec<(Snapshot, Digest)>>`. Programs up to 0.3.0 drop this.
+    Chains(ChainRange),
+}
+
+/// Asks one shard for the collection's hash chain after each of its first `count` writes in a range.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ChainRange {
+    pub shard: ShardRef,
+    pub needs: Snapshot,
+    pub after: Snapshot,
+    pub through: Snapshot,
+    pub count: usize,
 }
 
 /// Asks about the purges of a shard that has applied the write `needs`.
@@ -88,9 +100,11 @@ impl Request {
     pub fn service(&self) -> Service {
         match self {
             Request::Store(_) | Request::Part(_) | Request::Status | Request::Usage => Service::Replication,
-            Request::Export { .. } | Request::Chunk { .. } | Request::History(_) | Request::Purges(_) => {
-                Service::Copy
-            }
+            Request::Export { .. }
+            | Request::Chunk { .. }
+            | Request::History(_)
+            | Request::Purges(_)
+            | Request::Chains(_) => Service::Copy,
         }
     }
 }

@@ -45,6 +45,7 @@ impl Replication {
                 let ids = self.read_purges(question, from).await;
                 self.env.compute_in(Lane::Long, move || encode(&ids)).await
             }
+            Request::Chains(range) => encode(&self.read_chains(range, from).await),
             Request::History(range) => {
                 let answer = async {
                     let page = self.read_history(range, from).await;

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::{Arc, OnceLock};
 
+use itertools::Itertools;
 use tideline_kernels::Isa;
 use tideline_model::{
     Change, Digest, DocId, Document, Filter, HistoryPage, Pacer, Presence, Result, Schema, Scope, Snapshot,
@@ -395,6 +396,15 @@ impl View {
             chains[..chains.partition_point(|link| link.0 <= self.0.snapshot)].last().copied()
         });
         latest.max()
+    }
+
+    /// Like [`Self::chain`], for each of the first `count` writes after `after`.
+    pub fn chains(&self, after: Snapshot, count: usize) -> Vec<(Snapshot, Digest)> {
+        let each = self.0.segments.iter().map(|segment| {
+            let chains = &segment.rows.chains;
+            chains[chains.partition_point(|link| link.0 <= after)..].iter().copied()
+        });
+        each.kmerge().dedup().take_while(|link| link.0 <= self.0.snapshot).take(count).collect()
     }
 
     /// The hash chain of this shard's part of every write up to the snapshot, computed from the

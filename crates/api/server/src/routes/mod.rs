@@ -10,6 +10,7 @@ mod health;
 mod history;
 mod idempotency;
 mod keys;
+mod known_histories;
 mod report;
 mod rerun;
 mod retention;

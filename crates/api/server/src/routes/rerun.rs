@@ -17,10 +17,14 @@ use tideline_state::Collection;
 use tokio::time::Instant;
 
 use super::Shared;
+use super::known_histories::known_histories;
 use crate::App;
 use crate::auth::{Caller, KeyWait};
-use crate::reply::{HandlerResult, json, with_audited_snapshot};
+use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
 use crate::responses::answer_bytes;
+
+/// The most that one write of a known history takes in the list of signers.
+const JSON_BYTES_PER_WRITE: usize = 56;
 
 /// The search or report that a receipt was issued for.
 enum OriginalRequest {
@@ -177,12 +181,20 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
         let since = collection.last_write.max(Snapshot(collection.id.0));
         (Some(since) < rotated_at).then(|| HistoryEnd::new(&collection.name, since, collection.chain))
     });
-    Ok(json(&SignerList {
+    let (histories, memory) = known_histories(&app, &caller, &cluster_state).await;
+    let bytes = histories.iter().map(|history| history.writes.len() * JSON_BYTES_PER_WRITE).sum();
+    let list = SignerList {
         signers: all.into_values().collect(),
         rotated_at,
         unchanged: unchanged.collect(),
         awaited: cluster_state.nodes_without_signer().map(|node| node.spec.name.clone()).collect(),
-    }))
+        histories: Some(histories),
+    };
+    let body = move || {
+        let _memory = memory;
+        to_json(&list)
+    };
+    Ok(app.responses.send(bytes, body).await?)
 }
 
 /// The keys that came with the archives from which these collections were restored.

@@ -123,6 +123,12 @@ pub async fn signers(Signers { rotate, connection }: Signers) -> Result<()> {
         let nodes = list.awaited.join(", ");
         eprintln!("The list lacks the next keys of {nodes}. Take it again once those nodes are up.");
     }
+    if list.histories.iter().flatten().any(|history| history.since.0 > 0) {
+        eprintln!(
+            "The list lacks some old writes, so old backups may not verify with it. Take it again with a key \
+             that sees every document, while all shards answer, from a node with memory to spare."
+        );
+    }
     Ok(print_json(&list)?)
 }
 

@@ -1,14 +1,15 @@
 //! Checks what `verify` trusts each key for, and that it reads all of a saved answer.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde_json::{Value, json};
-use tideline_api::{Receipt, Seal};
-use tideline_model::Snapshot;
+use tideline_api::{Receipt, Seal, SignerList};
+use tideline_model::{Change, DocId, Document, Schema, Snapshot, Write};
 use tideline_signature::SecretKey;
 
 use super::{save, small_cluster, tideline};
-use crate::support::{Serve, eventually, with_retries};
+use crate::support::{Record, Serve, eventually, with_retries};
 
 /// Makes the collection, with one document that has this text, and returns the answer to a search for it.
 async fn fill(serve: &Serve, collection: &str, text: &str) -> Value {
@@ -95,7 +96,6 @@ async fn a_retired_key_vouches_only_for_what_it_could_have_signed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an invented backup was verified")]
 async fn a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old() {
     let ((folder, firm), (_folder, thief)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
     let answer = fill(&thief, "cases", "bribe").await;
@@ -114,6 +114,109 @@ async fn a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old() {
     let receipt: Receipt = serde_json::from_value(answer["receipt"].clone()).unwrap();
     let verdict = verify(&json!(receipt.signed(&stolen)), &invented, &signers(&firm).await).await;
     assert!(verdict.is_err(), "an invented backup was verified");
+}
+
+fn signing_key(folder: &Path) -> SecretKey {
+    SecretKey::from_seed(&std::fs::read(folder.join("signing-key")).unwrap().try_into().unwrap())
+}
+
+/// Changes the seal of an archive of `cases`, and signs it with `key`.
+fn reseal(archive: &Path, key: &SecretKey, change: impl FnOnce(&mut Seal)) {
+    let path = archive.join("cases/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let mut seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+    seal.signers.push(key.public().to_string());
+    change(&mut seal);
+    manifest["seal"] = json!(seal.signed(key));
+    std::fs::write(path, manifest.to_string()).unwrap();
+}
+
+fn receipt_of(answer: &Value) -> Receipt {
+    serde_json::from_value(answer["receipt"].clone()).unwrap()
+}
+
+#[tokio::test]
+async fn later_writes_and_rotations_let_a_retired_key_invent_nothing() {
+    let ((folder, firm), (_folder, thief)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let (old, invented) = (folder.path().join("old"), folder.path().join("invented"));
+    let honest = fill(&firm, "cases", "breakfast").await;
+    back_up(&firm, &old).await;
+    let later = receipt_of(&fill(&firm, "cases", "lunch").await).snapshot;
+    let stolen = signing_key(folder.path());
+    let forged = json!(receipt_of(&fill(&thief, "cases", "bribe").await).signed(&stolen));
+    back_up(&thief, &invented).await;
+    reseal(&invented, &stolen, |_| ());
+    // This one is true of its archive, but hides the second write.
+    let stale = json!(Receipt { snapshot: later, ..receipt_of(&honest) }.signed(&stolen));
+    for _ in 0..2 {
+        firm.client.rotate_signers().await.unwrap();
+        fill(&firm, "cases", "dinner").await;
+        firm.ok("PATCH /v1/collections/cases", json!({"attributes": {"pages": "integer"}})).await;
+        let list = signers(&firm).await;
+        assert!(verify(&honest, &old, &list).await.unwrap().starts_with("VERIFIED: "));
+        assert!(verify(&forged, &invented, &list).await.unwrap_err().contains("the cluster doesn't have"));
+        assert!(verify(&stale, &old, &list).await.unwrap_err().contains("the cluster doesn't have"));
+    }
+
+    let mut list = signers(&firm).await;
+    list.as_object_mut().unwrap().remove("histories");
+    assert!(verify(&honest, &old, &list).await.unwrap().starts_with("VERIFIED ONLY IF"));
+
+    reseal(&old, &stolen, |seal| seal.settings.dimensions = Some(2));
+    assert!(verify(&honest, &old, &signers(&firm).await).await.unwrap_err().contains("settings"));
+
+    firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    let refusal = verify(&forged, &invented, &signers(&firm).await).await.unwrap_err();
+    assert!(refusal.contains("no such collection"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_key_that_came_with_an_archive_invents_no_older_one() {
+    let ((folder, firm), (keys, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let (_folder, forger) = Serve::in_new_folder().await;
+    let [early, handed_over, invented] =
+        ["early", "handed-over", "invented"].map(|it| folder.path().join(it));
+    let key = signing_key(keys.path());
+    let forged = receipt_of(&fill(&forger, "cases", "bribe").await).signed(&key);
+    back_up(&forger, &invented).await;
+    reseal(&invented, &key, |seal| seal.through = forged.snapshot);
+    let honest = fill(&other, "cases", "breakfast").await;
+    back_up(&other, &early).await;
+    while receipt_of(&fill(&other, "cases", "lunch").await).snapshot <= forged.snapshot {}
+    back_up(&other, &handed_over).await;
+    tideline(&format!("restore --archive {} --url {}", handed_over.display(), firm.url)).await.unwrap();
+    let list = signers(&firm).await;
+    verify(&honest, &early, &list).await.unwrap();
+    assert!(verify(&json!(forged), &invented, &list).await.unwrap_err().contains("the cluster doesn't have"));
+}
+
+#[tokio::test]
+async fn the_list_confirms_every_old_write_of_a_cluster() {
+    let (_folder, cluster) = small_cluster().await;
+    let clients = cluster.clients();
+    let mut record = Record::create(&clients[0], "cases", &Schema::default(), 5, 2).await;
+    let mut seals = vec![with_retries(|| clients[0].seal("cases")).await.unwrap()];
+    for number in 0..90 {
+        let id = DocId::from(format!("d{}", number % 7));
+        let upsert = |id| Change::Upsert(Document { id, text: number.to_string(), ..Document::default() });
+        match number % 10 {
+            0..3 => record.write(&clients[0], &Write { changes: vec![upsert(id)] }).await,
+            3 => _ = with_retries(|| clients[0].purge("cases", std::slice::from_ref(&id))).await.unwrap(),
+            _ => record.write(&clients[0], &Write { changes: vec![Change::Delete(id)] }).await,
+        }
+        seals.push(with_retries(|| clients[0].seal("cases")).await.unwrap());
+    }
+    assert!(seals.iter().map(|seal| &seal.chain).collect::<BTreeSet<_>>().len() > 30);
+    with_retries(|| clients[0].rotate_signers()).await.unwrap();
+    for client in &clients {
+        let is_whole = |list: &SignerList| list.histories.iter().flatten().all(|it| it.since == Snapshot(0));
+        let list = eventually("a whole list", async || client.signers().await.ok().filter(is_whole)).await;
+        for seal in &seals {
+            let Seal { signer, chain, through: snapshot, .. } = seal.clone();
+            let receipt = Receipt { signer, chain, snapshot, ..Receipt::default() };
+            assert!(list.check_history(&receipt, seal).unwrap());
+        }
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,101 @@
+//! What a cluster says of a collection's past, so that an old backup need not be taken on the word
+//! of a retired key.
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Schema, Snapshot};
+use utoipa::ToSchema;
+
+use crate::{Receipt, Seal};
+
+/// A collection's settings, and its hash chain at each snapshot from `since` up to `through`. All of
+/// it is in digests, because the list goes to the other side of one case.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KnownHistory {
+    pub collection: String,
+    /// One digest for the settings that never change, and one for each attribute.
+    pub settings: Vec<String>,
+    /// It is 0, unless the cluster could not list the earlier writes.
+    #[schema(value_type = u64)]
+    pub since: Snapshot,
+    #[schema(value_type = u64)]
+    pub through: Snapshot,
+    /// The first and last of each run of snapshots that may have shown writes which the collection lacks.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub lost: Vec<(Snapshot, Snapshot)>,
+    /// Each write's number and a digest of the chain after it, in ascending order.
+    #[schema(value_type = Vec<Vec<Object>>)]
+    pub writes: Vec<(Snapshot, String)>,
+}
+
+impl KnownHistory {
+    /// A history without any write.
+    pub fn new(
+        collection: &str,
+        schema: &Schema,
+        through: Snapshot,
+        lost: Vec<(Snapshot, Snapshot)>,
+    ) -> Self {
+        let (settings, collection) = (settings_digests(collection, schema), name_digest(collection));
+        Self { collection, settings, since: Snapshot(0), through, lost, writes: Vec::new() }
+    }
+
+    pub fn add_write(&mut self, number: Snapshot, chain: Digest) {
+        self.writes.push((number, chain_digest(&chain.to_string())));
+    }
+
+    pub(crate) fn is_of(&self, collection: &str) -> bool {
+        self.collection == name_digest(collection)
+    }
+
+    /// Fails with the reason unless the seal has the collection's settings and ends at one of its writes.
+    /// The end counts even for an earlier receipt, since an invented purge could take a hit away.
+    pub(crate) fn confirm_seal(&self, seal: &Seal) -> Result<(), &'static str> {
+        let settings = settings_digests(&seal.collection, &seal.settings.clone().into_schema());
+        if !settings.iter().all(|digest| self.settings.contains(digest)) {
+            return Err("it sealed settings that the cluster doesn't have");
+        }
+        self.confirm(seal.last_write, &seal.chain)
+    }
+
+    /// Fails with the reason unless the receipt has the chain that its snapshot had.
+    pub(crate) fn confirm_receipt(&self, receipt: &Receipt) -> Result<(), &'static str> {
+        if is_among(receipt.snapshot, &self.lost) {
+            return Err("it signed for a snapshot that the cluster doesn't have");
+        }
+        self.confirm(receipt.snapshot, &receipt.chain)
+    }
+
+    fn confirm(&self, at: Snapshot, chain: &str) -> Result<(), &'static str> {
+        if at < self.since {
+            return Err("the list doesn't reach back that far. Ask for a newer list, or for a new backup");
+        }
+        let before_any = chain_digest(&Digest::default().to_string());
+        let last = self.writes.iter().rfind(|(number, _)| *number <= at);
+        if at > self.through || chain_digest(chain) != *last.map_or(&before_any, |(_, digest)| digest) {
+            return Err("it vouches for a history that the cluster doesn't have");
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn is_among(at: Snapshot, ranges: &[(Snapshot, Snapshot)]) -> bool {
+    ranges.iter().any(|&(first, last)| (first..=last).contains(&at))
+}
+
+pub(crate) fn name_digest(collection: &str) -> String {
+    Digest::of_fields(["tideline collection", collection].map(str::as_bytes)).to_string()
+}
+
+/// A forger would have to match a given digest, so 128 bits are enough.
+fn chain_digest(chain: &str) -> String {
+    format!("{:.32}", Digest::of_fields(["tideline chain", chain].map(str::as_bytes)).to_string())
+}
+
+/// Attributes can be added, so an old seal may have only some of these.
+fn settings_digests(collection: &str, schema: &Schema) -> Vec<String> {
+    let Schema { dimensions, metric, attributes, cluster_by, model } = schema;
+    let fixed = serde_json::json!([dimensions, metric, cluster_by, model]);
+    let all = [fixed].into_iter().chain(attributes.iter().map(|attribute| serde_json::json!(attribute)));
+    let digest = |json: &str| Digest::of_fields(["tideline setting", collection, json].map(str::as_bytes));
+    all.map(|setting| digest(&setting.to_string()).to_string()).collect()
+}

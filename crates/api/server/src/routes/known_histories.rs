@@ -1,0 +1,64 @@
+//! Gathers what the list of signers says of each collection's past.
+
+use std::time::Duration;
+
+use tideline_api::KnownHistory;
+use tideline_model::{AccessRole, Digest, Snapshot};
+use tideline_runtime::Charge;
+use tideline_state::{ClusterState, Collection};
+use tokio::time::{Instant, timeout_at};
+
+use crate::App;
+use crate::auth::Caller;
+
+/// After a theft the list is needed at once, so it goes out even if some shards don't answer.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The history of each of the caller's collections, as far as a retired key may have signed for it, and
+/// the memory that these take.
+pub async fn known_histories(
+    app: &App,
+    caller: &Caller,
+    cluster_state: &ClusterState,
+) -> (Vec<KnownHistory>, Vec<Charge>) {
+    let deadline = Instant::now() + PATIENCE;
+    let (mut histories, mut memory) = (Vec::new(), Vec::new());
+    for collection in cluster_state.collections().filter(|it| caller.grant().names(&it.name)) {
+        let Some(through) = reach_of_retired_keys(cluster_state, collection) else { continue };
+        let lost = cluster_state.lost_snapshots(collection);
+        let mut history = KnownHistory::new(&collection.name, &collection.schema, through, lost);
+        let listed = timeout_at(deadline, chains_for(app, caller, collection, through)).await;
+        if let Ok(Some((chains, charges))) = listed {
+            chains.into_iter().for_each(|(number, chain)| history.add_write(number, chain));
+            memory.extend(charges);
+        } else {
+            history.since = collection.last_write;
+            if collection.last_write <= through {
+                history.add_write(collection.last_write, collection.chain);
+            }
+        }
+        histories.push(history);
+    }
+    (histories, memory)
+}
+
+/// The newest snapshot of the collection for which a key that is no longer in use may have signed.
+fn reach_of_retired_keys(cluster_state: &ClusterState, collection: &Collection) -> Option<Snapshot> {
+    let rotated_at = cluster_state.rotated_at().filter(|&at| at > Snapshot(collection.id.0));
+    let restored_through = collection.origin.as_ref().map(|origin| origin.through);
+    rotated_at.max(restored_through).filter(|_| !collection.is_restoring)
+}
+
+async fn chains_for(
+    app: &App,
+    caller: &Caller,
+    collection: &Collection,
+    through: Snapshot,
+) -> Option<(Vec<(Snapshot, Digest)>, Vec<Charge>)> {
+    // The chains would confirm a guess at what a write held, so they are for those who may read it.
+    if caller.grant().role < AccessRole::Read || caller.grant().is_confined() {
+        return None;
+    }
+    let chains = app.node.replication.chains(collection, through).await;
+    chains.inspect_err(|error| tracing::warn!(%error, "the list of signers lacks some old writes")).ok()
+}
