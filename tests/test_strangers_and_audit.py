@@ -30,9 +30,10 @@ needs_mounts = pytest.mark.skipif(
 class Node:
     """One `tideline serve` with keys. With `disk_mib`, the folder `disk` is a disk of that size."""
 
-    def __init__(self, folder, *flags, disk_mib=None, data=None, threads=2):
+    def __init__(self, folder, *flags, disk_mib=None, data=None, threads=2, documents=True):
         key = subprocess.check_output([PROGRAM, "key", "root", folder / "root.key"], text=True)
         self.root, self.log = (folder / "root.key").read_text().strip(), folder / "node.log"
+        self.has_documents = documents
         (disk := folder / "disk").mkdir()
         command = [
             PROGRAM,
@@ -57,7 +58,8 @@ class Node:
     def __enter__(self):
         eventually("the node", lambda: self.ask("", "GET /readyz")[0] == 200)
         assert self.ask(self.root, f"PUT {CASES}", {"shards": 1})[0] == 200
-        assert self.ask(self.root, f"POST {CASES}/write", {"upsert": [{"id": "ABC-1"}]})[0] == 200
+        if self.has_documents:
+            assert self.ask(self.root, f"POST {CASES}/write", {"upsert": [{"id": "ABC-1"}]})[0] == 200
         self.key = json.loads(self.ask(self.root, "PUT /v1/keys/ada", {"role": "write"})[1])["secret"]
         return self
 
@@ -267,6 +269,19 @@ def test_the_audit_log_leaves_room_to_revoke_and_drop(tmp_path):
         for request in ["DELETE /v1/keys/ada", f"DELETE {CASES}"]:
             assert node.ask(node.root, request, x_request_id="repair")[0] == 200
         assert len(node.lines("repair")) == 4
+
+
+@needs_mounts
+def test_the_audit_log_leaves_room_for_the_raft_log_on_a_small_disk(tmp_path):
+    """The disk is too small for documents, but a voter needs none."""
+    with Node(tmp_path, disk_mib=8, documents=False) as node:
+        node.fill_disk(leaving=6 * MIB + MIB // 2)
+        for _ in range(3000):
+            if node.ask(node.key, f"GET /v1/whoami?{'x' * 4000}")[0] == 507:
+                break
+        assert node.free_bytes() > 5 * MIB
+        assert node.metric("tideline_audit_room_bytes") < MIB
+        assert node.ask(node.root, "DELETE /v1/keys/ada")[0] == 200
 
 
 @needs_mounts

@@ -9,8 +9,8 @@ use tideline_model::Digest;
 use tideline_server::{AllowedHosts, AuditLog, HttpOptions, Listener};
 
 /// Binds `listen` and applies the access settings. If those name no folder for the audit log, it
-/// goes in `home`.
-pub async fn open(listen: &str, access: Access, home: &Path) -> Result<HttpOptions> {
+/// goes in `home`. `stores` are the folders of the node's data and marks.
+pub async fn open(listen: &str, access: Access, home: &Path, stores: &[&Path]) -> Result<HttpOptions> {
     let root_key_hash = hash("root_key_hash", access.root_key_hash)?;
     let monitor_key_hash = hash("monitor_key_hash", access.monitor_key_hash)?;
     let has_keys = root_key_hash.is_some();
@@ -37,7 +37,8 @@ pub async fn open(listen: &str, access: Access, home: &Path) -> Result<HttpOptio
     }
 
     let audit = access.audit.or_else(|| has_keys.then(|| home.join("audit")));
-    let audit = audit.map(|at| AuditLog::open(&at).with_context(|| format!("can't open {}", at.display())));
+    let audit =
+        audit.map(|at| AuditLog::open(&at, stores).with_context(|| format!("can't open {}", at.display())));
     let allowed_hosts = AllowedHosts { own: vec![listen.to_owned()], configured: access.allowed_hosts };
     Ok(HttpOptions { listener, allowed_hosts, root_key_hash, monitor_key_hash, audit: audit.transpose()? })
 }

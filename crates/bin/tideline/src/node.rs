@@ -47,7 +47,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
     let env = tuning.env(&file.data)?;
     let bootstrap_disk = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
-    let mut http = http::open(&file.listen, file.access.clone(), home).await?;
+    let mut http = http::open(&file.listen, file.access.clone(), home, &[&file.data, &file.marks]).await?;
     http.allowed_hosts.own.push(file.node.url.clone());
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
     let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;

@@ -37,7 +37,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
     block_on(Some(tuning.threads()), async {
         let stop = stop_signal()?;
         let models = models.open(Vec::new())?;
-        let http = http::open(&listen, access, &data).await?;
+        let http = http::open(&listen, access, &data, &[&data]).await?;
         let id = NodeId(1);
         let name = "n1".to_owned();
         let url = http.listener.url()?;

@@ -9,7 +9,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -22,16 +22,15 @@ pub(super) const FILE_BYTES: u64 = 64 << 20;
 /// The room that is kept for the root key's lines, of which it holds some thousands.
 pub(super) const SET_ASIDE_BYTES: u64 = 1 << 20;
 const STEP_BYTES: u64 = 128 << 10;
-/// Writes leave this much of a node's disk free. A disk that is no larger can't hold a node's data,
-/// so the log may fill it.
+/// Writes leave this much of a node's disk free. The log may fill a disk that is no larger, if the
+/// node keeps nothing else there.
 const RESERVE_BYTES: u64 = 128 << 20;
-/// The log leaves this much of any other disk to the Raft log and to checkpoints. It is less than
-/// the reserve, so that searches go on for a while on a disk that is full of documents.
-const FLOOR_BYTES: u64 = RESERVE_BYTES / 4 * 3;
 const SYNC_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct AuditFiles {
     folder: PathBuf,
+    /// Whether the node's data or marks are on the same disk.
+    shares_disk: bool,
     file_bytes: u64,
     /// The file being appended to. It is `None` after a failed write, which may have left half a
     /// line, so that the next line starts a new file.
@@ -64,23 +63,34 @@ pub(super) struct Space {
 }
 
 impl Space {
-    pub fn in_folder(folder: &Path) -> io::Result<Self> {
+    pub fn in_folder(folder: &Path, shares_disk: bool) -> io::Result<Self> {
         let disk = statvfs(folder)?;
-        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        let may_hold_data = disk.f_blocks.saturating_mul(disk.f_frsize) > RESERVE_BYTES;
-        let spare_bytes = free_bytes.saturating_sub(if may_hold_data { FLOOR_BYTES } else { 0 });
+        let [free_bytes, all_bytes] =
+            [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
+        let may_hold_data = shares_disk || all_bytes > RESERVE_BYTES;
+        // This is left to the Raft log and to checkpoints. It is less than the reserve, so that
+        // searches go on for a while on a disk that is full of documents.
+        let floor_bytes = if may_hold_data { all_bytes.min(RESERVE_BYTES) / 4 * 3 } else { 0 };
+        let spare_bytes = free_bytes.saturating_sub(floor_bytes);
         Ok(Self { free_bytes, spare_bytes })
     }
 }
 
 impl AuditFiles {
-    pub fn open(folder: &Path, file_bytes: u64) -> io::Result<Self> {
+    /// `others` are the folders in which the node keeps everything else.
+    pub fn open(folder: &Path, others: &[&Path], file_bytes: u64) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         sync_last_files(folder);
-        let mut files = Self { folder: folder.to_owned(), file_bytes, newest: None, allocated_bytes: 0 };
+        let shares_disk = others.iter().any(|other| device_of(other) == device_of(folder));
+        let folder = folder.to_owned();
+        let mut files = Self { folder, shares_disk, file_bytes, newest: None, allocated_bytes: 0 };
         // A node must be able to start on a failing disk. The first line will try again.
         files.make_room(0).ok();
         Ok(files)
+    }
+
+    pub fn shares_disk(&self) -> bool {
+        self.shares_disk
     }
 
     /// Tries to have room for `bytes` beside what is set aside. Returns all the room that there is.
@@ -99,7 +109,7 @@ impl AuditFiles {
     /// A node that starts on a full disk still sets room aside, or it could not be repaired. It
     /// leaves most of what is free even then.
     fn may_grow(&self) -> io::Result<bool> {
-        let space = Space::in_folder(&self.folder)?;
+        let space = Space::in_folder(&self.folder, self.shares_disk)?;
         let grown_bytes = self.allocated_bytes + STEP_BYTES;
         let is_set_aside = grown_bytes <= SET_ASIDE_BYTES && space.free_bytes >= 2 * grown_bytes;
         Ok(is_set_aside || space.spare_bytes >= STEP_BYTES)
@@ -119,7 +129,10 @@ impl AuditFiles {
 
     /// A file that is long enough is left only if the next can have as much room as it has.
     fn newest(&mut self) -> io::Result<Arc<OpenFile>> {
-        let has_disk = || Space::in_folder(&self.folder).is_ok_and(|space| space.spare_bytes >= FILE_BYTES);
+        let has_disk = || {
+            Space::in_folder(&self.folder, self.shares_disk)
+                .is_ok_and(|space| space.spare_bytes >= FILE_BYTES)
+        };
         let is_done = |open: &OpenFile| {
             open.has_failed.load(SeqCst) || (open.bytes.load(SeqCst) >= self.file_bytes && has_disk())
         };
@@ -206,6 +219,11 @@ fn free_unused_blocks(path: &Path) -> io::Result<()> {
     file.set_len(file.metadata()?.len())
 }
 
+/// The disk that holds a folder, or that will once the folder is made.
+fn device_of(folder: &Path) -> Option<u64> {
+    std::path::absolute(folder).ok()?.ancestors().find_map(|it| Some(fs::metadata(it).ok()?.dev()))
+}
+
 fn file_path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("audit-{number:06}.jsonl"))
 }
@@ -247,7 +265,7 @@ mod tests {
     async fn a_full_file_and_a_restart_each_begin_a_new_file() {
         let folder = tempfile::tempdir().unwrap();
         for lines in [&["a\n", "b\n", "c\n"][..], &["d\n"]] {
-            let mut files = AuditFiles::open(folder.path(), 4).unwrap();
+            let mut files = AuditFiles::open(folder.path(), &[], 4).unwrap();
             for line in lines {
                 files.make_room(2).unwrap();
                 files.append(line.as_bytes()).unwrap();

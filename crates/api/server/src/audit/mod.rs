@@ -115,14 +115,17 @@ struct WaitingLine {
 /// A handle on the thread that writes the log. That thread writes all waiting lines at once.
 pub struct AuditLog {
     folder: PathBuf,
+    shares_disk: bool,
     lines: mpsc::UnboundedSender<WaitingLine>,
     permits: Arc<Semaphore>,
     records: AtomicU64,
 }
 
 impl AuditLog {
-    pub fn open(folder: &Path) -> io::Result<Self> {
-        let files = AuditFiles::open(folder, FILE_BYTES)?;
+    /// `others` are the folders of the node's data and marks, for which the log must leave room.
+    pub fn open(folder: &Path, others: &[&Path]) -> io::Result<Self> {
+        let files = AuditFiles::open(folder, others, FILE_BYTES)?;
+        let shares_disk = files.shares_disk();
         let mut writer = Writer { files, promised: BTreeMap::new() };
         let (lines, mut waiting) = mpsc::unbounded_channel();
         let runtime = tokio::runtime::Handle::current();
@@ -134,7 +137,7 @@ impl AuditLog {
             }
         })?;
         let permits = Arc::new(Semaphore::new(OPEN_RECORDS));
-        Ok(Self { folder: folder.to_owned(), lines, permits, records: AtomicU64::new(0) })
+        Ok(Self { folder: folder.to_owned(), shares_disk, lines, permits, records: AtomicU64::new(0) })
     }
 
     /// Syncs the lines written so far. Call it before the process ends.
@@ -145,7 +148,7 @@ impl AuditLog {
 
     /// How much more the log may grow before ordinary requests are refused.
     pub(crate) fn room_bytes(&self) -> io::Result<u64> {
-        Ok(files::Space::in_folder(&self.folder)?.spare_bytes)
+        Ok(files::Space::in_folder(&self.folder, self.shares_disk)?.spare_bytes)
     }
 
     /// Opens the record of one request.
@@ -266,7 +269,7 @@ mod tests {
     #[tokio::test]
     async fn a_change_begins_only_once_its_first_line_is_synced() {
         let folder = tempfile::tempdir().unwrap();
-        let log = AuditLog::open(folder.path()).unwrap();
+        let log = AuditLog::open(folder.path(), &[]).unwrap();
         let mut change = log.record(AuditEntry::default(), Priority::Ordinary).await;
         change.begin().await.unwrap();
         let begun_bytes = std::fs::metadata(folder.path().join("audit-000001.jsonl")).unwrap().len();
