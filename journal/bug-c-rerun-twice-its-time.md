@@ -6,7 +6,7 @@
 
 **Fix.** The second attempt gets only the time that the first has left.
 
-**Test.** None: it needs a first attempt that is slow and then meets the purge, and we found no way to stage that without
-depending on the clock.
+**Test.** `a_rerun_that_meets_a_purge_gets_its_time_only_once` checks, in simulated time, the function through which both
+searches and reports make their attempts.
 
 **Cost.** None.

@@ -110,15 +110,14 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
 /// Runs the receipt's search again. If its snapshot has lost documents to a purge, it searches
 /// those that are left. Either way, the answer is returned only if it matches the receipt's digest.
 async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: Options) -> Result<Answer> {
-    let (name, began) = (&receipt.collection, Instant::now());
-    let options = Options { is_rerun: true, ..options };
-    let (answer, mismatch) = match node.searcher.search(name, search.clone(), options.clone()).await {
-        Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
-            let salvage = Salvage { statistics: receipt.statistics.clone().map(Into::into) };
-            (node.searcher.salvage(name, search, rest_of(options, began), &salvage).await?, purged)
-        }
-        answer => (answer?, another_answer()),
-    };
+    let name = &receipt.collection;
+    let salvage = Salvage { statistics: receipt.statistics.clone().map(Into::into) };
+    let (answer, mismatch) = or_salvaged(
+        Options { is_rerun: true, ..options },
+        |options| node.searcher.search(name, search.clone(), options),
+        |options| node.searcher.salvage(name, search.clone(), options, &salvage),
+    )
+    .await?;
     check_chain(receipt, answer.chain)?;
     receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
 }
@@ -131,21 +130,37 @@ async fn findings_again(
     report: &Report,
     options: Options,
 ) -> Result<Findings> {
-    let (name, began) = (&receipt.collection, Instant::now());
-    let (reported, mismatch) = match node.searcher.report(name, report.clone(), options.clone()).await {
-        Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
-            (node.searcher.salvage_report(name, report.clone(), rest_of(options, began)).await?, purged)
-        }
-        reported => (reported?, another_answer()),
-    };
+    let name = &receipt.collection;
+    let (reported, mismatch) = or_salvaged(
+        options,
+        |options| node.searcher.report(name, report.clone(), options),
+        |options| node.searcher.salvage_report(name, report.clone(), options),
+    )
+    .await?;
     check_chain(receipt, reported.chain)?;
     let findings = request.findings(report, reported.figures);
     receipt.is_for_findings(&findings).then_some(findings).ok_or(mismatch)
 }
 
-/// The options of a second attempt, which has only the time that the first has left.
-fn rest_of(options: Options, began: Instant) -> Options {
-    Options { timeout: options.timeout.saturating_sub(began.elapsed()), ..options }
+/// Makes the `first` attempt, and if that meets a purge, `salvage` in the time that is left. With the
+/// result comes the error to give if it isn't the receipt's.
+async fn or_salvaged<T, First, Second>(
+    options: Options,
+    first: impl FnOnce(Options) -> First,
+    salvage: impl FnOnce(Options) -> Second,
+) -> Result<(T, Error)>
+where
+    First: Future<Output = Result<T>>,
+    Second: Future<Output = Result<T>>,
+{
+    let began = Instant::now();
+    match first(options.clone()).await {
+        Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
+            let timeout = options.timeout.saturating_sub(began.elapsed());
+            Ok((salvage(Options { timeout, ..options }).await?, purged))
+        }
+        outcome => Ok((outcome?, another_answer())),
+    }
 }
 
 fn another_answer() -> Error {
@@ -222,4 +237,22 @@ fn inherited_signers<'a>(
 pub async fn rotate_signers(State(app): Shared) -> HandlerResult {
     app.node.rotate_signers().await?;
     Ok(json(&Done {}))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rerun_that_meets_a_purge_gets_its_time_only_once() {
+        let options = Options { timeout: Duration::from_secs(10), ..Options::default() };
+        let first = async |_| {
+            tokio::time::sleep(Duration::from_secs(7)).await;
+            Err(Error::new(ErrorCode::SnapshotPurged, "purged"))
+        };
+        let (left, _) = or_salvaged(options, first, async |options| Ok(options.timeout)).await.unwrap();
+        assert_eq!(left, Duration::from_secs(3));
+    }
 }
