@@ -121,6 +121,10 @@ async fn a_voter_that_its_keys_have_filled_takes_none_from_an_archive() {
     let full = env.memory.charge(LIMIT_BYTES);
     assert_eq!(restore().await.map_err(|error| error.code), Err(ErrorCode::MemoryFull));
     drop(full);
+    // The keys must stop while there is still room for the archive's documents.
+    let nearly_full = env.memory.charge(LIMIT_BYTES / 10 * 7 - env.memory.used_bytes());
+    assert_eq!(restore().await.map_err(|error| error.code), Err(ErrorCode::MemoryFull));
+    drop(nearly_full);
     restore().await.unwrap().unwrap();
 }
 

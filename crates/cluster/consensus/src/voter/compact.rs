@@ -31,14 +31,17 @@ impl Voter {
     /// be forgotten early, so writes must wait until some expire. Purges and look-ups of keys go on.
     pub(super) async fn require_room_for_keys(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<()> {
         let memory = &self.context.env.memory;
-        let Err(full) = memory.reserve(0, Purpose::Maintenance) else { return Ok(()) };
-        let adds_key = |it: &Arc<Command>| match it.without_ticket() {
-            Command::Commit(commit) => commit.expires > Snapshot(0),
-            other => matches!(other, Command::RestoreKeys { .. }),
-        };
-        if !commands.iter().any(adds_key) {
+        let any = |is: fn(&Command) -> bool| commands.iter().any(|it| is(it.without_ticket()));
+        let room = if any(|it| matches!(it, Command::RestoreKeys { .. })) {
+            // Not even a drop frees keys. If an archive's took all the room for documents, then its own
+            // restore and every other write would be refused for a day.
+            memory.reserve(memory.limit_bytes() / LIMIT_PER_KEY_BYTE, Purpose::Growth)
+        } else if any(|it| matches!(it, Command::Commit(commit) if commit.expires > Snapshot(0))) {
+            memory.reserve(0, Purpose::Maintenance)
+        } else {
             return Ok(());
-        }
+        };
+        let Some(full) = room.err() else { return Ok(()) };
         let key_bytes = raft.with_state_machine(|it| Box::pin(async { it.key_bytes() })).await;
         if key_bytes.is_ok_and(|bytes| bytes > memory.limit_bytes() / LIMIT_PER_KEY_BYTE) {
             let node = &self.context.config.me.name;
