@@ -15,7 +15,13 @@ are now no larger than the files.
 
 **Cost.** A disk takes up to about 2 GiB less, and each write measures its free space once more.
 
-**What is open.** A collection with smaller files, the audit log or another program can still take the room. Counting the
-files of all collections would give up the promise that other writes go on while an erasure waits, which
-`an_erasure_waits_for_room_and_leaves_the_reserve_alone` checks.
-`writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_needs` is expected to fail.
+**A second fix.** A collection with smaller files could still take the room, so a write now counts the largest file of all. Only if an erasure
+is waiting, for room that is gone whatever is refused, do other collections go on, as `an_erasure_waits_for_room_and_leaves_the_reserve_alone` demands.
+With less than 8 GiB free, each write looks at all of the node's replicas.
+The test is `writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_needs`. See also [small erasures](bug-c-small-erasure.md) and
+[merges](bug-c-merge-outgrows-the-room.md).
+
+**What is open.** A node can refuse to store a write, but must follow it if a majority has taken it. So a disk that fills before its peers' do
+still loses the room. Letting that replica fall behind is no cure, since the purge then waits behind the writes that it lacks, and failing the write
+would let one full disk stop the cluster. Copies of shards, the audit log and other programs can take the room too.
+`a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs` is expected to fail.

@@ -1,4 +1,4 @@
-# C: purged content stayed in a resent part, and stays in a basis (partly open)
+# C: purged content stayed in a resent part
 
 **How it showed.** A small write that was sent again after the purge of its document, or a patch that the purge got
 refused, lay in the log of parts for up to three minutes.
@@ -20,8 +20,4 @@ stored again now keeps its grace, unless a purge came after it
 (`a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_parts`). When it was stored is reckoned from its
 expiry, so after a second expiry a part that is then abandoned may have the grace although a purge followed.
 
-**What is open.** A shard's basis stays as it was fitted, on a sample that may have held the purged vectors. No request
-can read it. Nothing records which vectors a basis was fitted on, and all of a node's shards share it, so each purge
-would have to fit again and rewrite the whole collection. Copies also carry a basis to nodes that never held the purged
-shard, so those would have to take part and count in `erasing`. That was not built.
-`a_purge_leaves_no_basis_that_was_fitted_on_its_vectors` is expected to fail.
+Purged vectors also stayed in a shard's basis, which has [an entry of its own](bug-c-basis-after-a-purge.md).

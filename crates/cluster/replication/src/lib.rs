@@ -47,11 +47,11 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tideline_consensus::Log;
-use tideline_index::{Bases, View};
+use tideline_index::View;
 use tideline_model::{CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::Env;
 use tideline_state::{Collection, IdBits, Incarnation, ShardRef};
@@ -104,8 +104,6 @@ pub struct Replication {
     sending: PeerLimits,
     work_limits: WorkLimits,
     space: SpaceReservations,
-    /// The bases that rotate each collection's vectors, which its open replicas share.
-    bases: Mutex<BTreeMap<CollectionId, Weak<Bases>>>,
     merges: AtomicU64,
 }
 
@@ -148,7 +146,6 @@ impl Replication {
             exports: Exports::new(settings.copy_bytes_per_second),
             joining,
             replica_table: watch::Sender::default(),
-            bases: Mutex::default(),
             retired: Mutex::default(),
             has_retired: Notify::new(),
             unexplained: watch::Sender::default(),
@@ -318,14 +315,6 @@ impl Replication {
 
     fn replicas(&self) -> Vec<Arc<Replica>> {
         self.replica_table.borrow().replicas.values().cloned().collect()
-    }
-
-    fn bases_of(&self, collection: CollectionId) -> Arc<Bases> {
-        let mut all = self.bases.lock();
-        all.retain(|_, bases| bases.strong_count() > 0);
-        let bases = all.get(&collection).and_then(Weak::upgrade).unwrap_or_default();
-        all.insert(collection, Arc::downgrade(&bases));
-        bases
     }
 
     fn parts(&self) -> &PartStore {

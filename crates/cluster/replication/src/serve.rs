@@ -3,6 +3,7 @@
 //! A replica that is still rejoining supplies what it has, just like one that serves. Otherwise the replicas
 //! of a cluster whose nodes had all restarted would wait for each other for ever.
 
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,10 +19,13 @@ use crate::Replication;
 use crate::indexing::{DecodedPart, Source};
 use crate::messages::{Request, Store, Supply};
 use crate::parts::{Lease, Part};
-use crate::space::require_free_space;
+use crate::space::{free_bytes, require_bytes, require_free_space};
 
 /// How long a write waits for replicas that lag before it is refused. A burst or a late thread is over by then.
 const LAG_PATIENCE: Duration = Duration::from_millis(250);
+/// No file is nearly this large. With so much free, a write need not look at the files of other
+/// collections, of which a node may have tens of thousands.
+const AMPLE_BYTES: u64 = 8 << 30;
 
 impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
@@ -105,21 +109,39 @@ impl Replication {
         self.env.blocking(move || require_free_space(&*disk, bytes)).await
     }
 
-    /// Checks that the collection's largest file could still be rewritten after taking `bytes` more. Otherwise
-    /// its own writes could fill the disk so far that a purge would never be erased.
+    /// Checks that the node's largest file could still be rewritten after taking `bytes` more for the
+    /// collection. Otherwise writes could fill the disk so far that a purge would never be erased.
     async fn require_room_to_erase(&self, collection: CollectionId, bytes: u64) -> Result<()> {
+        let disk = self.env.disk.clone();
+        let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await?;
         let [first, last] = [0, u32::MAX].map(|shard| ShardRef { collection, shard: ShardId(shard) });
+        let own_bytes = self.bytes_to_rewrite(first..=last) + bytes;
+        require_bytes(free_bytes, self.space.room_to_keep(own_bytes))?;
+        if free_bytes >= self.space.room_to_keep(own_bytes + AMPLE_BYTES) {
+            return Ok(());
+        }
+        let any_bytes = self.bytes_to_rewrite(..);
+        // If something else has taken the room already, refusing would stop all collections and erase nothing.
+        if !self.space.could_erase(any_bytes, free_bytes) && self.is_erasing().await {
+            return Ok(());
+        }
+        require_bytes(free_bytes, self.space.room_to_keep(any_bytes + bytes))
+    }
+
+    /// The size of the largest file of these replicas, and of all that they have yet to save.
+    fn bytes_to_rewrite(&self, shards: impl RangeBounds<ShardRef>) -> u64 {
         let (mut largest_bytes, mut unsaved_bytes) = (0, 0);
-        for index in self.replica_table.borrow().replicas.range(first..=last).filter_map(|it| it.1.index()) {
+        for index in self.replica_table.borrow().replicas.range(shards).filter_map(|it| it.1.index()) {
             largest_bytes = index.largest_file_bytes().max(largest_bytes);
             unsaved_bytes += index.unsaved_bytes();
         }
-        // An erasure leaves up to a quarter of the reserve more free. As much again is for deletes, purges and the log.
-        let (reserve_bytes, file_bytes) =
-            (self.settings.reserve_bytes, largest_bytes + unsaved_bytes + bytes);
-        let bytes = reserve_bytes + 2 * file_bytes.min(reserve_bytes / 4) + file_bytes;
-        let disk = self.env.disk.clone();
-        self.env.blocking(move || require_free_space(&*disk, bytes)).await
+        largest_bytes + unsaved_bytes
+    }
+
+    /// Whether this node has yet to erase a purge, even one that has only just been acknowledged.
+    async fn is_erasing(&self) -> bool {
+        let Ok(cluster_state) = self.log.read_index().await else { return false };
+        cluster_state.collections().any(|collection| collection.erasing().contains(&self.me()))
     }
 
     async fn await_incarnation(&self) -> Result<Incarnation> {

@@ -32,17 +32,36 @@ impl SpaceReservations {
         }
     }
 
-    /// Reserves both disk space and memory, or fails with `disk_full` or `memory_full`.
+    /// Reserves both disk space and memory, or fails with `disk_full` or `memory_full`. A job that needs no
+    /// more disk only has to find the margin free, or two that both fit could keep ending each other.
     pub fn reserve(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
         let memory = self.memory.reserve(needs.memory_bytes, Purpose::Maintenance)?;
+        if needs.disk_bytes == 0 {
+            require_free_space(&*self.disk, self.margin_bytes)?;
+            return Ok([self.reserved.charge(0), memory]);
+        }
         Ok([self.reserve_disk(needs.disk_bytes)?, memory])
     }
 
-    /// Like [`Self::reserve`], but the margin beyond the reserve is no larger than the job. Otherwise a disk with
-    /// little more than the reserve could take a small collection, and never erase anything from it.
+    /// Like [`Self::reserve`], but a small erasure may use the checkpoints' half of the reserve, since it gives
+    /// back what it takes. On a full disk, the purge itself could otherwise take all the room that it needs.
     pub fn reserve_to_erase(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
-        let margin_bytes = self.margin_bytes.min(self.reserve_bytes + needs.disk_bytes);
-        Self { margin_bytes, ..self.clone() }.reserve(needs)
+        Self { margin_bytes: self.margin_to_erase(needs.disk_bytes), ..self.clone() }.reserve(needs)
+    }
+
+    fn margin_to_erase(&self, file_bytes: u64) -> u64 {
+        if file_bytes <= self.reserve_bytes / 4 { self.reserve_bytes / 2 } else { self.margin_bytes }
+    }
+
+    /// Whether a file could be erased once the running jobs have given back all that they took.
+    pub fn could_erase(&self, file_bytes: u64, free_bytes: u64) -> bool {
+        free_bytes.saturating_add(self.reserved.bytes()) >= self.margin_to_erase(file_bytes) + file_bytes
+    }
+
+    /// What writes must leave free, so that a file of this size can be erased. Beyond what that needs, at
+    /// least a quarter of the reserve is for deletes, purges and the log.
+    pub fn room_to_keep(&self, file_bytes: u64) -> u64 {
+        self.reserve_bytes + 2 * file_bytes.min(self.reserve_bytes / 4) + file_bytes
     }
 
     /// Reserves disk space, or fails with `disk_full`.
@@ -71,7 +90,11 @@ pub(crate) fn free_bytes(disk: &dyn Disk) -> Result<u64> {
 
 /// Fails with `disk_full` unless `bytes` are free.
 pub(crate) fn require_free_space(disk: &dyn Disk, bytes: u64) -> Result<()> {
-    match free_bytes(disk)? {
+    require_bytes(free_bytes(disk)?, bytes)
+}
+
+pub(crate) fn require_bytes(free_bytes: u64, bytes: u64) -> Result<()> {
+    match free_bytes {
         free if free >= bytes => Ok(()),
         free => {
             let message = format!("{free} bytes of disk are free, and with the reserve {bytes} are needed");

@@ -52,6 +52,6 @@ pub use report::{TermCounter, TermHits};
 pub use segment::{CommittedWrite, PreparedWrite, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
-pub use shard::{Bases, RemovalBytes, ShardStore};
+pub use shard::{RemovalBytes, ShardStore};
 pub use sorted::SortedPage;
 pub use view::{SegmentView, View};

@@ -38,6 +38,10 @@ impl Head {
         }
     }
 
+    pub fn has_basis(start: &[u8]) -> bool {
+        Self::length(start) > LINE_BYTES
+    }
+
     pub fn read(bytes: &[u8], dimensions: u32) -> Result<Self> {
         if bytes.len() != Self::length(bytes) {
             return Err(Error::corrupt("codes: the head is cut short"));

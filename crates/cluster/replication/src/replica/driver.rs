@@ -166,12 +166,11 @@ impl ReplicaDriver {
         let folder = self.replica.folder();
         let schema = (*goal.schema).clone();
         let settings = self.node.settings.index;
-        let bases = self.node.bases_of(self.replica.shard_ref.collection);
         let open = move || {
             if files == Files::Unchecked {
                 Index::check_files(disk.clone(), &folder)?;
             }
-            Ok::<_, Error>(Arc::new(Index::open(disk, &folder, schema, settings)?.sharing(bases)))
+            Ok::<_, Error>(Arc::new(Index::open(disk, &folder, schema, settings)?))
         };
         match self.node.run_limited(&self.node.work_limits.checking, 0, open).await {
             Ok(index) => {

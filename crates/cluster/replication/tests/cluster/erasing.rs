@@ -49,7 +49,6 @@ async fn writes_leave_the_room_that_an_erasure_needs() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waited in vain until all have erased")]
 async fn writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_needs() {
     purge_after_filling_the_disks("other").await;
 }
@@ -62,6 +61,40 @@ async fn a_disk_with_little_more_than_the_reserve_takes_and_erases_a_small_colle
     }
     cluster.try_write(upsert(0), None).await.unwrap();
     cluster.await_collection_of_parts().await;
+    cluster.try_write(purge(0), None).await.unwrap();
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_does_not_take_the_room_of_its_own_small_erasure() {
+    let mut cluster = Cluster::with(Settings { reserve_bytes: 10_000_000, ..Settings::small() }, 3).await;
+    for disk in [1, 2, 3].map(|node| cluster.node(node).disk.clone()) {
+        disk.set_capacity(Some(disk.used_bytes() + 10_100_000));
+    }
+    cluster.try_write(upsert(0), None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    cluster
+        .try_write(Write { changes: (0..2000).flat_map(|id| purge(id).changes).collect() }, None)
+        .await
+        .unwrap();
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "waited in vain until all have erased")]
+async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs() {
+    let index = tideline_index::Settings::default();
+    let mut cluster = Cluster::with(Settings { index, reserve_bytes: 100_000, ..Settings::small() }, 3).await;
+    cluster.create("other", 16, 3).await;
+    let changes = (0..100).flat_map(|id| upsert(id).changes).collect();
+    cluster.try_write(Write { changes }, None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    let disk = cluster.node(3).disk.clone();
+    disk.set_capacity(Some(2 * disk.used_bytes() + 200_000));
+    for id in 100..180 {
+        cluster.node(SPARE).replication.write("other", upsert(id), None).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+    }
     cluster.try_write(purge(0), None).await.unwrap();
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
 }

@@ -16,13 +16,13 @@ use tideline_kernels::Isa;
 use tideline_model::{Digest, Error, ErrorCode, Result, Schema, Snapshot};
 use tideline_postings::{DROPPED, Layout};
 use tideline_runtime::give_way;
-use tideline_vectors::{Basis, Builder};
+use tideline_vectors::Builder;
 
 use super::column::Column;
 use super::content::Blobs;
 use super::file::{Section, Sink};
 use super::patch_rows::PatchRows;
-use super::{Rows, Segment, Source, Tombstone, Vectors};
+use super::{FittedBasis, Rows, Segment, Source, Tombstone, Vectors};
 
 /// The plan for one new segment: which changes of its inputs it takes, and in what order.
 pub(crate) struct Merge<'a> {
@@ -33,7 +33,7 @@ pub(crate) struct Merge<'a> {
     documents: usize,
     /// The upserts and patches whose content is dropped, each with the tombstone that replaces it.
     erased: BTreeMap<Source, Tombstone>,
-    basis: Option<Arc<Basis>>,
+    basis: Option<FittedBasis>,
     layout: Layout,
     closed: &'a AtomicBool,
 }
@@ -80,7 +80,7 @@ impl<'a> Merge<'a> {
     }
 
     /// Makes the merge rotate the vectors by this basis before it compresses them.
-    pub fn rotating(self, basis: Option<Arc<Basis>>) -> Self {
+    pub fn rotating(self, basis: Option<FittedBasis>) -> Self {
         Self { basis, ..self }
     }
 
@@ -160,6 +160,7 @@ impl<'a> Merge<'a> {
         rows.patches = PatchRows::new(kept.filter_map(|it| self.inputs[it.input].rows.patch(it.ordinal)));
         rows.chains = self.chains(rows.numbers.clone());
         rows.columns = self.columns();
+        rows.fitted_on = self.basis.as_ref().map(|fitted| fitted.fitted_on.clone());
         rows
     }
 
@@ -220,7 +221,8 @@ impl<'a> Merge<'a> {
         let mut vector = Vec::new();
         let mut codes = Vec::new();
         let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
-        let mut builder = Builder::new(Isa::best(), dimensions, self.basis.clone(), &mut codes);
+        let basis = self.basis.as_ref().map(|fitted| fitted.basis.clone());
+        let mut builder = Builder::new(Isa::best(), dimensions, basis, &mut codes);
         for &Source { input, ordinal } in self.upserts() {
             give_way();
             check_open(self.closed)?;

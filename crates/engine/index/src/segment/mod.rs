@@ -43,11 +43,13 @@ pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
 pub(crate) use clusters::Clusters;
 pub(crate) use column::{Column, keys_of, places_within};
+#[cfg(test)]
+pub(crate) use file::Sink;
 pub(crate) use file::{FileSink, Mapped, MemorySink, intern};
 pub(crate) use members::MembershipBits;
 pub(crate) use merge::{Merge, check_open};
 pub(crate) use rows::{Rows, Tombstone};
-pub(crate) use vectors::Vectors;
+pub(crate) use vectors::{FittedBasis, Vectors, version_hash};
 
 /// A lower bound on the disk space that one token of ordinary text takes.
 const LEAST_TOKEN_BYTES: u64 = 2;

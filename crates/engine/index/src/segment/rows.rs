@@ -52,6 +52,9 @@ pub(crate) struct Rows {
     pub chains: Vec<(Snapshot, Digest)>,
     #[serde(default)]
     pub patches: PatchRows,
+    /// If the codes have a basis, see `FittedBasis::fitted_on`. Versions up to 0.3.0 didn't record this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fitted_on: Option<Arc<[u64]>>,
 }
 
 /// What is stored for a purge, and for a change that a purge has erased.

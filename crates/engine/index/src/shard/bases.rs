@@ -3,19 +3,23 @@
 //!
 //! Each file holds its own copy of its basis, so files are self-contained and replicas need not
 //! agree on one. But a search has to rotate its query once for every distinct basis that it meets.
-//! So all of a node's shards of one collection keep using a basis for as long as it suits new
-//! vectors, and share one copy of it in memory. These choices affect only speed, never an answer.
+//! So a shard keeps using a basis for as long as it suits new vectors. These choices affect only
+//! speed, never an answer.
+//!
+//! A basis is a statistic of its sample, so it goes when a vector of that sample is purged. Shards
+//! therefore don't lend each other a basis: it would get into files that the purge never reaches.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use parking_lot::Mutex;
 use tideline_kernels::Isa;
-use tideline_model::{Digest, Result};
+use tideline_model::{Digest, Result, Snapshot};
 use tideline_vectors::Basis;
 
-use crate::segment::{Segment, Source, Vectors, intern};
+use crate::purge::{changes_to, purges_after};
+use crate::segment::{FittedBasis, Segment, Source, Vectors, intern, version_hash};
 use crate::{RewriteCost, ShardStore};
 
 /// How many vectors are sampled to compare bases, and how many to fit a new one.
@@ -37,9 +41,9 @@ const MAX_USEFUL_COST: f32 = 0.6;
 /// The factor by which two costs must differ before that is worth a new fit or a second basis.
 const NOTABLE_RATIO: f32 = 1.25;
 
-/// The bases, and the state of fitting them, that a node's shards of one collection share.
+/// The state of fitting bases, which a shard's checkpoints and merges share.
 #[derive(Default)]
-pub struct Bases {
+pub(super) struct Bases {
     /// Held during a fit, so that other merges wait for its result instead of fitting their own.
     fitting: Mutex<()>,
     shared: Mutex<Shared>,
@@ -49,27 +53,21 @@ pub struct Bases {
 struct Shared {
     /// The basis that was fitted most recently or, if there is none, the first that was chosen
     /// since the node started.
-    latest: Option<Arc<Basis>>,
+    latest: Option<FittedBasis>,
     fits_used: u64,
     vectors_before_next_fit: usize,
 }
 
 struct Candidate {
-    basis: Arc<Basis>,
+    fitted: FittedBasis,
     cost: f32,
 }
 
 impl ShardStore {
-    /// Makes this shard choose its bases together with the other shards that share `bases`. They
-    /// must all belong to one collection.
-    pub fn sharing(self, bases: Arc<Bases>) -> Self {
-        Self { bases, ..self }
-    }
-
     /// The best of the existing bases for these vectors, or `None` if they are better left
     /// unrotated.
-    pub(super) fn known_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
-        Ok(self.best_known(vectors)?.map(|best| best.basis))
+    pub(super) fn known_basis(&self, vectors: &Vectors) -> Result<Option<FittedBasis>> {
+        Ok(self.best_known(vectors)?.map(|best| best.fitted))
     }
 
     /// Like [`Self::known_basis`], but fits a new basis if no existing one suits the vectors. A fit
@@ -81,7 +79,7 @@ impl ShardStore {
         &self,
         vectors: &Vectors,
         reserve: impl FnOnce(RewriteCost) -> Result<Option<R>>,
-    ) -> Result<Option<Arc<Basis>>> {
+    ) -> Result<Option<FittedBasis>> {
         let least = self.settings.min_vectors_for_basis;
         let in_shard: usize = self.state().segments.iter().map(|segment| segment.vector_count()).sum();
         let is_large = |dimensions: &usize| {
@@ -94,11 +92,11 @@ impl ShardStore {
         let _fitting = self.bases.fitting.lock();
         let best = self.best_known(vectors)?;
         if best.as_ref().is_some_and(Candidate::suits) || self.bases.postpones_fit() {
-            return Ok(best.map(|best| best.basis));
+            return Ok(best.map(|best| best.fitted));
         }
         let memory_bytes = Basis::memory_to_fit(dimensions, vectors.len().min(FIT_VECTORS)) as u64;
         let Some(_reservation) = reserve(RewriteCost { disk_bytes: 0, memory_bytes })? else {
-            return Ok(best.map(|best| best.basis));
+            return Ok(best.map(|best| best.fitted));
         };
         let fresh = Basis::fit(Isa::best(), dimensions, vectors.sample(FIT_VECTORS)?);
         let cost = fresh.fitted_cost();
@@ -106,32 +104,55 @@ impl ShardStore {
         let mut shared = self.bases.shared.lock();
         if !(is_better && cost <= MAX_USEFUL_COST && fresh.is_sound()) {
             shared.vectors_before_next_fit = WAIT_AFTER_USELESS_FIT * least;
-            return Ok(best.map(|best| best.basis));
+            return Ok(best.map(|best| best.fitted));
         }
         tracing::info!(cost, vectors = vectors.len(), "fitted a basis");
         shared.fits_used += 1;
-        shared.latest = Some(intern(Arc::new(fresh)));
+        let fitted_on = vectors.sampled_versions(FIT_VECTORS);
+        shared.latest = Some(FittedBasis { basis: intern(Arc::new(fresh)), fitted_on });
         Ok(shared.latest.clone())
     }
 
     fn best_known(&self, vectors: &Vectors) -> Result<Option<Candidate>> {
         let Some(dimensions) = self.dimensions_to_rotate() else { return Ok(None) };
         let least = (self.settings.min_vectors_for_basis / ROTATED_FILE_SHARE).max(dimensions);
+        // This is read first, since an erasure raises it only once the bases that it has spoilt are gone.
+        let erased = Snapshot(self.erased_through.load(Acquire));
+        let segments = self.state().segments;
         let mut known = Vec::from_iter(self.bases.shared.lock().latest.clone());
-        known.extend(self.state().segments.iter().filter_map(|segment| segment.basis()));
+        known.extend(segments.iter().filter_map(|segment| segment.fitted_basis()));
         if known.is_empty() || vectors.len() < least {
+            return Ok(None);
+        }
+        let purged = PurgedVersions::after(&segments, erased);
+        known.retain(|fitted| !purged.are_among(&fitted.fitted_on));
+        if known.is_empty() {
             return Ok(None);
         }
         let best = best_of(known, &vectors.sample(TRIAL_VECTORS)?);
         if let Some(best) = &best {
-            self.bases.shared.lock().latest.get_or_insert_with(|| best.basis.clone());
+            self.bases.shared.lock().latest.get_or_insert_with(|| best.fitted.clone());
         }
         Ok(best)
+    }
+
+    /// Finds a file whose basis was fitted on a version that was purged after `erased`, and forgets
+    /// the latest basis if that was.
+    pub(super) fn file_with_purged_basis(&self, erased: Snapshot) -> Option<Arc<Segment>> {
+        self.dimensions_to_rotate()?;
+        let segments = self.state().segments;
+        let purged = PurgedVersions::after(&segments, erased);
+        self.bases.shared.lock().latest.take_if(|latest| purged.are_among(&latest.fitted_on));
+        let is_spoilt =
+            |file: &&Arc<Segment>| file.rows.fitted_on.as_ref().is_some_and(|it| purged.are_among(it));
+        segments.iter().find(is_spoilt).cloned()
     }
 
     /// Finds a file of live documents that has no basis, but would get one if it were rewritten.
     /// Such a file may date from when the shard was small, from a change of embedding model, or
     /// from an older release. Each file is tried only once after each new basis.
+    ///
+    /// A file whose basis has no record of its sample is found too, since no purge could remove that.
     pub(super) fn file_to_rotate<R>(
         &self,
         reserve: impl Fn(RewriteCost) -> Result<R>,
@@ -139,6 +160,9 @@ impl ShardStore {
         let Some(_) = self.dimensions_to_rotate() else { return Ok(None) };
         let round = self.bases.shared.lock().fits_used + 1;
         for segment in self.state().segments.iter() {
+            if segment.has_basis_of_unknown_sample() {
+                return Ok(Some(segment.clone()));
+            }
             let is_unrotated =
                 segment.file.is_some() && !segment.removals.is_history() && segment.basis().is_none();
             if is_unrotated && segment.basis_round.load(Relaxed) != round {
@@ -172,19 +196,104 @@ impl Bases {
     }
 }
 
+/// The [`version_hash`] of each change that some purges cover, in ascending order.
+struct PurgedVersions(Vec<u64>);
+
+impl PurgedVersions {
+    fn after(segments: &[Arc<Segment>], erased: Snapshot) -> Self {
+        let hashes = purges_after(segments, erased).flat_map(|(id, purge)| {
+            let covered = changes_to(segments, id).filter(move |change| change.0 < purge);
+            covered.map(move |(number, ..)| version_hash(id, number))
+        });
+        let mut hashes: Vec<u64> = hashes.collect();
+        hashes.sort_unstable();
+        Self(hashes)
+    }
+
+    fn are_among(&self, sample: &[u64]) -> bool {
+        !self.0.is_empty() && sample.iter().any(|hash| self.0.binary_search(hash).is_ok())
+    }
+}
+
 impl Candidate {
     /// Whether the basis works about as well on these vectors as on those that it was fitted to. If
     /// so, a new fit would gain little.
     fn suits(&self) -> bool {
-        self.cost <= self.basis.fitted_cost() * NOTABLE_RATIO
+        self.cost <= self.fitted.basis.fitted_cost() * NOTABLE_RATIO
     }
 }
 
 /// The cheapest of the bases that are of any use for the `trial` vectors.
-fn best_of(known: Vec<Arc<Basis>>, trial: &[Vec<f32>]) -> Option<Candidate> {
-    let distinct: BTreeMap<Digest, Arc<Basis>> =
-        known.into_iter().map(|basis| (basis.digest(), basis)).collect();
-    let tried = distinct.into_values().map(|basis| Candidate { cost: basis.cost(Isa::best(), trial), basis });
-    let useful = tried.filter(|it| (it.cost <= MAX_USEFUL_COST || it.suits()) && it.basis.is_sound());
+fn best_of(known: Vec<FittedBasis>, trial: &[Vec<f32>]) -> Option<Candidate> {
+    let distinct: BTreeMap<Digest, FittedBasis> =
+        known.into_iter().map(|fitted| (fitted.basis.digest(), fitted)).collect();
+    let tried = distinct
+        .into_values()
+        .map(|fitted| Candidate { cost: fitted.basis.cost(Isa::best(), trial), fitted });
+    let useful = tried.filter(|it| (it.cost <= MAX_USEFUL_COST || it.suits()) && it.fitted.basis.is_sound());
     useful.min_by(|a, b| a.cost.total_cmp(&b.cost))
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_corpus::{Corpus, Shape};
+    use tideline_runtime::MemoryDisk;
+
+    use super::*;
+    use crate::folder::{DRAFT, FileListing};
+    use crate::segment::{FileSink, Merge, Rows, Sink};
+    use crate::{Settings, prepare};
+
+    /// Writes a file as version 0.3.0 did.
+    struct WithoutSample<'a>(FileSink<'a>);
+
+    impl Sink for WithoutSample<'_> {
+        fn write(&mut self, bytes: &[u8]) -> Result<()> {
+            self.0.write(bytes)
+        }
+
+        fn end_section(&mut self) -> Result<()> {
+            self.0.end_section()
+        }
+
+        fn finish(self, mut rows: Rows) -> Result<Segment> {
+            rows.fitted_on = None;
+            self.0.finish(rows)
+        }
+    }
+
+    #[test]
+    fn a_basis_from_before_samples_were_recorded_is_replaced_once() {
+        let shape = Shape::Embedding;
+        let corpus = Corpus::new(tideline_corpus::Settings {
+            seed: 6,
+            documents: 1500,
+            dimensions: 192,
+            words: 1,
+            shape,
+        });
+        let (disk, settings) =
+            (MemoryDisk::default(), Settings { min_vectors_for_basis: 1000, ..Settings::default() });
+        let open = || ShardStore::open(Arc::new(disk.clone()), "shard", corpus.schema(), settings).unwrap();
+        let shard = open();
+        shard.apply(Snapshot(1), prepare(&corpus.schema(), &corpus.write(0..1500).changes)).unwrap();
+        shard.checkpoint().unwrap();
+        assert!(shard.merge_once().unwrap());
+
+        let (inputs, path) = (shard.state().segments, shard.folder.path_of(&format!("old{DRAFT}")));
+        let sources = (0..1500).map(|ordinal| Source { input: 0, ordinal }).collect();
+        let merge =
+            Merge::new(&shard.schema, &inputs, sources, &shard.closed).rotating(inputs[0].fitted_basis());
+        let old = merge.write(WithoutSample(FileSink::create(&shard.folder, &path).unwrap())).unwrap();
+        assert!(old.has_basis_of_unknown_sample());
+        let listed = old.file.as_ref().unwrap().listed;
+        shard
+            .folder
+            .commit(&FileListing { durable: Snapshot(1), files: vec![listed] }, &[(path, listed)])
+            .unwrap();
+
+        let shard = open();
+        assert!(shard.merge_once().unwrap() && !shard.merge_once().unwrap());
+        assert!(shard.state().segments[0].fitted_basis().is_some());
+    }
 }

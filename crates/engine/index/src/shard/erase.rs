@@ -23,6 +23,9 @@ impl ShardStore {
     ///
     /// Content is erased only once its purge is saved. A copy of the files therefore never lacks
     /// content without also holding the purge that explains it.
+    ///
+    /// A basis that was fitted on purged vectors goes too, provided that no merge of this shard runs
+    /// meanwhile. One that began before the purge could still write it to a new file.
     pub fn erase_once(&self) -> Result<()> {
         self.erase_once_within(|_| Ok(()))
     }
@@ -47,8 +50,12 @@ impl ShardStore {
             let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
             return self.rewrite_without(segment, &ordinals);
         }
+        if let Some(segment) = self.file_with_purged_basis(erased) {
+            let _reservation = reserve(RewriteCost::to_rewrite([&segment]))?;
+            return self.rewrite_without(&segment, &[]);
+        }
         self.remove_orphans()?;
-        self.erased_through.fetch_max(state.durable.0, Ordering::Relaxed);
+        self.erased_through.fetch_max(state.durable.0, Ordering::Release);
         Ok(())
     }
 }

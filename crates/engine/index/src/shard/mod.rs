@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use tideline_model::{Error, Result, Schema, Snapshot};
 use tideline_runtime::Disk;
 
-pub use self::bases::Bases;
+use self::bases::Bases;
 pub use self::memory::RemovalBytes;
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
@@ -30,7 +30,7 @@ pub struct ShardStore {
     pub(crate) folder: Folder,
     pub(crate) schema: Arc<Schema>,
     pub(crate) settings: Settings,
-    pub(crate) bases: Arc<Bases>,
+    bases: Bases,
     pub(crate) closed: AtomicBool,
     /// See [`Self::allow_sparse_lengths`].
     pub(crate) writes_sparse_lengths: AtomicBool,
@@ -103,7 +103,7 @@ impl ShardStore {
             folder,
             schema: Arc::new(schema),
             settings,
-            bases: Arc::default(),
+            bases: Bases::default(),
             closed: AtomicBool::new(false),
             writes_sparse_lengths: AtomicBool::new(false),
             drafts: AtomicU64::new(0),

@@ -7,13 +7,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tideline_model::{Result, Snapshot};
+use tideline_model::{ErrorCode, Result, Snapshot};
 use tideline_postings::{DROPPED, DocSet, Layout};
-use tideline_vectors::Basis;
 
 use crate::folder::{DRAFT, PART};
 use crate::policy::{self, Size};
-use crate::segment::{FileSink, MemorySink, Merge, Segment, Source, Vectors, check_open};
+use crate::segment::{FileSink, FittedBasis, MemorySink, Merge, Segment, Source, Vectors, check_open};
 use crate::shard::State;
 use crate::{RewriteCost, ShardStore};
 
@@ -68,7 +67,8 @@ impl ShardStore {
     }
 
     /// Like [`Self::merge_once`], but it first calls `reserve` with the cost, and keeps the result
-    /// until the merge ends. It calls it again if it has to fit a basis.
+    /// until the merge ends. It calls it again if it has to fit a basis, and at the end to ask whether
+    /// any disk is left.
     pub fn merge_once_within<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<bool> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
@@ -106,7 +106,7 @@ impl ShardStore {
         mut claim: RewriteGuard<'_>,
         reserve: impl Fn(RewriteCost) -> Result<R>,
     ) -> Result<()> {
-        let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
+        let reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
         let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
         let whole = claim.with_idle_deletes()?;
@@ -120,11 +120,18 @@ impl ShardStore {
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
             outputs.push(claim.write(&inputs, &whole, part, &[], choose_basis)?);
         }
-        claim.commit(outputs, Snapshot::default())
+        // Writes leave room only for a copy of the files that exist. If they have taken the rest meanwhile,
+        // the larger file could never be erased from.
+        drop(reservation);
+        match reserve(RewriteCost::default()) {
+            Err(error) if error.code == ErrorCode::DiskFull => Err(error),
+            _ => claim.commit(outputs, Snapshot::default()),
+        }
     }
 
-    /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge
-    /// is using the file or has replaced it, and the caller then tries again.
+    /// Rewrites a file without the content of some upserts and patches, and without any basis that was
+    /// fitted on purged vectors. It does nothing if a merge is using the file or has replaced it, and
+    /// the caller then tries again.
     pub(super) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
@@ -217,7 +224,7 @@ impl RewriteGuard<'_> {
         whole: &[Arc<Segment>],
         sources: Vec<Source>,
         purged: &[Source],
-        choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<Arc<Basis>>>,
+        choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<Output> {
         let shard = self.shard;
         let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));

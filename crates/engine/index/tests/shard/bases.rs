@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tideline_corpus::{Corpus, Shape};
-use tideline_index::{Bases, Settings, ShardStore, prepare};
+use tideline_index::{Settings, ShardStore, prepare};
 use tideline_model::{Change, Digest, Error, ErrorCode, Snapshot};
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_vectors::Basis;
@@ -38,6 +38,12 @@ fn save_files(shard: &ShardStore, corpus: &Corpus, files: Range<u64>) {
     for file in files {
         save(shard, &corpus.write(file * FILE_DOCUMENTS..(file + 1) * FILE_DOCUMENTS).changes);
         while shard.merge_once().unwrap() {}
+    }
+}
+
+fn erase(shard: &ShardStore) {
+    while shard.erased_through() < shard.durable() {
+        shard.erase_once().unwrap();
     }
 }
 
@@ -132,15 +138,6 @@ fn vectors_without_strong_directions_stay_whole() {
 }
 
 #[test]
-fn shards_of_a_collection_share_a_basis_even_if_they_are_small() {
-    let shared = Arc::new(Bases::default());
-    let shards = [(); 2].map(|()| open(&MemoryDisk::default(), 4000).unwrap().sharing(shared.clone()));
-    save_files(&shards[0], &corpus(5, Shape::Embedding), 0..3);
-    save_files(&shards[1], &corpus(5, Shape::Embedding), 3..4);
-    assert!(digests(&shards[1])[0].is_some() && digests(&shards[1])[0] == digests(&shards[0])[2]);
-}
-
-#[test]
 fn a_copy_brings_its_basis_along_and_holds_it_once() {
     let source = open(&MemoryDisk::default(), 1000).unwrap();
     let disk = MemoryDisk::default();
@@ -151,16 +148,14 @@ fn a_copy_brings_its_basis_along_and_holds_it_once() {
     let shard = open(&disk, 1000).unwrap();
     scrub(&shard).unwrap();
     save_files(&shard, &corpus(6, Shape::Embedding), 2..3);
-    save(&shard, &[Change::Purge(Corpus::id(7))]);
-    while shard.erased_through() < shard.durable() {
-        shard.erase_once().unwrap();
-    }
+    // The basis was fitted on the first file alone.
+    save(&shard, &[Change::Purge(Corpus::id(FILE_DOCUMENTS + 7))]);
+    erase(&shard);
     let copies = BTreeSet::from_iter(bases(&shard).iter().flatten().map(Arc::as_ptr));
     assert!(fitted.is_some() && digests(&shard) == [fitted; 3] && copies.len() == 1);
 }
 
 #[test]
-#[should_panic(expected = "the basis was fitted on the purged vectors")]
 fn a_purge_leaves_no_basis_that_was_fitted_on_its_vectors() {
     let shard = open(&MemoryDisk::default(), 1000).unwrap();
     save_files(&shard, &corpus(6, Shape::Embedding), 0..1);
@@ -170,6 +165,52 @@ fn a_purge_leaves_no_basis_that_was_fitted_on_its_vectors() {
         shard.erase_once().unwrap();
     }
     assert!(!digests(&shard).contains(&Some(fitted)), "the basis was fitted on the purged vectors");
+}
+
+/// Whether any file holds a basis that begins like this.
+fn is_on_disk(disk: &MemoryDisk, head: &[u8]) -> bool {
+    let holds =
+        |path: &str| disk.read(path).unwrap().unwrap().windows(head.len()).step_by(64).any(|it| it == head);
+    disk.files().iter().any(|(path, _)| holds(path))
+}
+
+/// The first bytes of the basis in the only file that has one.
+fn start_of_basis(disk: &MemoryDisk) -> Vec<u8> {
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.ends_with(".segment")).unwrap();
+    let bytes = disk.read(&path).unwrap().unwrap();
+    let head = 64 * bytes.chunks(64).position(|line| line.starts_with(&[2, 0xff, 0xff, 0xff])).unwrap();
+    bytes[head + 64..][..4096].to_vec()
+}
+
+#[test]
+fn a_purged_basis_leaves_every_file_across_restarts_and_the_next_one_stays() {
+    let (disk, corpus) = (MemoryDisk::default(), corpus(6, Shape::Embedding));
+    let shard = open(&disk, 1000).unwrap();
+    save_files(&shard, &corpus, 0..1);
+    let spoilt = start_of_basis(&disk);
+    save_files(&shard, &corpus, 1..3);
+    // The last file then holds only history, whose codes are not in memory.
+    let last_ids = (2 * FILE_DOCUMENTS..3 * FILE_DOCUMENTS).map(Corpus::id);
+    save(&shard, &Vec::from_iter(last_ids.map(Change::Delete)));
+    save(&shard, &[Change::Purge(Corpus::id(7))]);
+    shard.erase_once().unwrap();
+    drop(shard);
+
+    let shard = open(&disk, 1000).unwrap();
+    assert!(is_on_disk(&disk, &spoilt));
+    save(&shard, &corpus.write(5000..6000).changes);
+    erase(&shard);
+    assert!(!is_on_disk(&disk, &spoilt));
+
+    // The purged document comes back, and may be in the next sample.
+    save_files(&shard, &corpus, 0..1);
+    let refitted = digests(&shard);
+    assert!(refitted.iter().any(Option::is_some));
+    drop(shard);
+    let shard = open(&disk, 1000).unwrap();
+    let files = disk.files();
+    erase(&shard);
+    assert_eq!(disk.files(), files);
 }
 
 #[test]

@@ -10,5 +10,6 @@ mod overlaps;
 mod patches;
 mod purges;
 mod review;
+mod room;
 mod snapshots;
 mod world;
