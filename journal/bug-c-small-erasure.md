@@ -5,6 +5,7 @@
 **Cause.** Beside a small file, writes left only that file's size for deletes, purges and the log. The purge's own checkpoint took more.
 
 **Fix.** An erasure of up to a quarter of the reserve may use the half that checkpoints may, since it gives back what it takes.
+Writes therefore keep no margin beside the reserve and a copy of such a file.
 
 **Test.** `a_purge_does_not_take_the_room_of_its_own_small_erasure`.
 

@@ -23,7 +23,7 @@ pub struct KnownHistory {
     #[schema(value_type = Vec<Vec<u64>>)]
     pub lost: Vec<(Snapshot, Snapshot)>,
     /// Each write's number and a digest of the chain after it, in ascending order.
-    #[schema(value_type = Vec<Vec<Object>>)]
+    #[schema(value_type = Vec<(u64, String)>)]
     pub writes: Vec<(Snapshot, String)>,
 }
 

@@ -61,7 +61,7 @@ impl SpaceReservations {
     /// What writes must leave free, so that a file of this size can be erased. Beyond what that needs, at
     /// least a quarter of the reserve is for deletes, purges and the log.
     pub fn room_to_keep(&self, file_bytes: u64) -> u64 {
-        self.reserve_bytes + 2 * file_bytes.min(self.reserve_bytes / 4) + file_bytes
+        self.reserve_bytes.max(self.margin_to_erase(file_bytes) + self.reserve_bytes / 4) + file_bytes
     }
 
     /// Reserves disk space, or fails with `disk_full`.
