@@ -229,25 +229,30 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C13: no backup ended while purges went on](bug-c13-backup-under-purges.md)
 - [C14: a stolen key got false hits VERIFIED, even after a rotation](bug-c14-stolen-key.md)
 - [C15: a search near 64 MiB got a receipt that could not be rerun](bug-c15-receipt-too-large.md)
+- [C: an archive's idempotency keys could stop all writes for a day](bug-c-archive-keys-stop-writes.md)
+- [C: a basis outlasted the purge of vectors that it was fitted on](bug-c-basis-after-a-purge.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: one seal could make all later backups unrestorable](bug-c-highest-seal.md)
 - [C: the keys of an archive could take a leader past its memory limit](bug-c-keys-of-an-archive-fill-a-leader.md)
 - [C: a large patch was refused for as long as purges went on](bug-c-large-patch-beside-purges.md)
 - [C: a restore of all collections failed on lost+found](bug-c-lost-and-found.md)
+- [C: a merge made a file that the disk had no room to erase from](bug-c-merge-outgrows-the-room.md)
 - [C: an erasure waits for ever on a disk that writes have filled (partly open)](bug-c-no-room-to-erase.md)
 - [C: a purge was abandoned if its client hung up](bug-c-purge-hang-up.md)
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
+- [C: a purge took the room of its own erasure](bug-c-small-erasure.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
-- [C: purged content stayed in a resent part, and stays in a basis (partly open)](bug-c-traces-of-a-purge.md)
+- [C: purged content stayed in a resent part](bug-c-traces-of-a-purge.md)
 - [C: two backups into one archive had no lock](bug-c-two-backups.md)
 - [C: forged content could still be hidden in a saved answer](bug-c-ways-round-verify.md)
 - [D1: Any web page could use a node without keys](bug-d1-web-pages.md)
 - [D2: A key read hidden documents at an earlier snapshot](bug-d2-hidden-at-old-snapshots.md)
 - [D3: a client with no key took a node past its memory limit](bug-d3-strangers-take-memory.md)
 - [D4: the audit log filled the disk to the last byte](bug-d4-audit-log-fills-the-disk.md)
+- [D4: the audit log still filled a small disk that held the Raft log](bug-d4-small-disk.md)
 - [D5: A node without its root key was open while it started](bug-d5-open-while-starting.md)
 - [D6: the root key could switch the audit log off](bug-d6-root-key-escapes-the-audit.md)
 - [D7: requests went unrecorded](bug-d7-unrecorded-requests.md)
