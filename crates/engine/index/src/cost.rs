@@ -9,6 +9,7 @@ use tideline_model::{Change, Document, Schema, Value};
 
 use crate::segment::Segment;
 use crate::segment::patched::logged_bytes;
+use crate::text_cost::memory_for_tokens;
 
 /// The memory for one change's id, digest and entries in the rows, while those are sorted and
 /// built.
@@ -58,7 +59,8 @@ pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
         changes.iter().map(change_bytes).sum::<usize>() + COPIES_OF_CONTENT * edit_bytes(changes);
     let operations = changes.iter().filter_map(Change::patch).flat_map(|patch| patch.edit.operations());
     let patched_bytes: usize = operations.map(|(_, operation)| logged_bytes(operation)).sum();
-    (content_bytes + patched_bytes + BYTES_PER_CHANGE * changes.len()) as u64
+    let token_bytes = memory_for_tokens(changes, COPIES_OF_CONTENT);
+    (content_bytes + token_bytes + patched_bytes + BYTES_PER_CHANGE * changes.len()) as u64
 }
 
 fn memory_for_its_marks(document: &Document) -> usize {

@@ -42,6 +42,7 @@ mod settings;
 mod shard;
 mod sorted;
 mod tally;
+mod text_cost;
 mod values;
 mod view;
 

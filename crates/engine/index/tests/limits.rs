@@ -140,15 +140,74 @@ fn the_attributes_of_documents_count_in_the_memory_to_index_them() {
     assert!(memory_to_prepare(&Schema::default(), &changes) > 50_000 * 64);
 }
 
-/// A node takes about ten times the size of such a text to index it.
 #[test]
-#[should_panic(expected = "its tokens are not counted")]
 fn the_tokens_of_a_huge_text_count_in_the_memory_to_index_it() {
     let _turn = TURN.lock();
     let text = "a ".repeat(2 << 20);
     let least_bytes = 8 * text.len() as u64;
     let changes = [Change::Upsert(Document { id: "a".into(), text, ..Document::default() })];
     assert!(memory_to_prepare(&Schema::default(), &changes) > least_bytes, "its tokens are not counted");
+}
+
+fn with_text(text: String) -> [Change; 1] {
+    [Change::Upsert(Document { id: "a".into(), text, ..Document::default() })]
+}
+
+/// The most that `work` adds to the heap. It is sampled, so a busy machine can only make it seem less.
+fn peak_bytes(work: impl FnOnce() + Send) -> usize {
+    let held = || {
+        let allocated = HEAP.stats().bytes_allocated;
+        allocated.saturating_sub(HEAP.stats().bytes_deallocated)
+    };
+    let before = held();
+    std::thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        let mut peak = before;
+        while !worker.is_finished() {
+            peak = peak.max(held());
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        peak - before
+    })
+}
+
+/// An earlier program may have acknowledged such a text, which can then no longer be refused.
+#[test]
+fn a_huge_text_of_one_word_is_indexed_saved_and_rewritten_in_little_memory() {
+    let _turn = TURN.lock();
+    let changes = with_text("a ".repeat(16 << 20));
+    let disk = MemoryDisk::default();
+    let bytes = peak_bytes(|| {
+        let shard = open(&disk);
+        apply(&shard, &changes);
+        apply(&shard, &bare(1));
+        shard.checkpoint().unwrap();
+        apply(&shard, &[Change::Purge("0".into())]);
+        shard.checkpoint().unwrap();
+        open(&disk).erase_once().unwrap();
+    });
+    // The compressor's buffer is as large as the text, though it is hardly touched.
+    assert!(bytes < 2 * changes[0].document().unwrap().text.len(), "{bytes} bytes");
+}
+
+#[test]
+fn the_distinct_words_of_a_huge_text_count_in_the_memory_to_index_it() {
+    let _turn = TURN.lock();
+    let changes = with_text((0..1 << 20).map(|number| format!("{number:x} ")).collect());
+    let bytes = peak_bytes(|| drop(prepare(&Schema::default(), &changes)));
+    let reserved = memory_to_prepare(&Schema::default(), &changes);
+    assert!(bytes < reserved as usize, "{bytes} bytes against {reserved}");
+}
+
+#[test]
+fn ordinary_text_counts_by_its_size_alone() {
+    let _turn = TURN.lock();
+    let english = (0..400_000).map(|number| format!("of the w{:x} ", number % 40_000)).collect();
+    let chinese = (0..1 << 20).filter_map(|number| char::from_u32(0x4e00 + number % 5000)).collect();
+    for text in [english, chinese] {
+        let most_bytes = 4 * String::len(&text) as u64 + 1000;
+        assert!(memory_to_prepare(&Schema::default(), &with_text(text)) < most_bytes);
+    }
 }
 
 #[test]

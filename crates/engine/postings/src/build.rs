@@ -1,5 +1,5 @@
 //! Builds an inverted index from texts. It numbers the terms, and then groups all tokens by term
-//! with one counting sort.
+//! with one counting sort. That takes much memory, so long texts are sorted in batches: see `runs`.
 
 use foldhash::HashMap;
 use tideline_model::analyzer;
@@ -7,24 +7,40 @@ use tideline_model::analyzer;
 use crate::dictionary::term_key;
 use crate::list::UnpackedPostings;
 use crate::postings::{Layout, Writer, append_attribute};
+use crate::runs::Runs;
+
+/// The most tokens and distinct terms that are sorted at once. Each of the two then takes about 8 MiB.
+const BATCH_TOKENS: usize = 1 << 19;
+const BATCH_TERMS: usize = 1 << 16;
 
 /// Builds the index of some texts. Each text's ordinal is its position among them. Pass `""` for a
 /// document without text.
 pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
-    let mut tokens = Tokens::default();
-    texts.into_iter().for_each(|text| tokens.add(text));
-    let (places, starts) = tokens.places_by_term();
-    let terms = tokens.numbers.iter().map(|(term, &number)| (term_key(term.as_bytes()), term, number));
-    let mut terms: Vec<_> = terms.collect();
-    terms.sort_unstable_by_key(|term| term.0);
+    build_in_batches(texts, BATCH_TOKENS)
+}
 
-    let mut writer = Writer::new(tokens.lengths);
-    let mut unpacked = UnpackedPostings::default();
-    for (_, term, number) in terms {
-        fill(&mut unpacked, &places[starts[number as usize]..starts[number as usize + 1]]);
-        writer.add(term.as_bytes(), &unpacked);
+/// The result is the same for every `batch_tokens`.
+pub(crate) fn build_in_batches<'a>(texts: impl IntoIterator<Item = &'a str>, batch_tokens: usize) -> Vec<u8> {
+    let mut tokens = Tokens::default();
+    let mut runs = Runs::default();
+    let mut lengths = Vec::new();
+    for text in texts {
+        let mut length = 0usize;
+        analyzer::for_each_token(text, |token, _| {
+            if tokens.stream.len() >= batch_tokens || tokens.numbers.len() >= BATCH_TERMS {
+                tokens.drain_into(&mut runs);
+            }
+            tokens.add(token);
+            length += 1;
+        });
+        lengths.push(u32::try_from(length).expect("a text is under 4 GiB"));
     }
-    writer.finish()
+    if runs.is_empty() {
+        return tokens.index(lengths);
+    }
+    tokens.drain_into(&mut runs);
+    drop(tokens);
+    runs.into_writer(lengths).finish()
 }
 
 /// Adds a `text` attribute to an index that [`build`] returned. There must be one value for each
@@ -42,28 +58,55 @@ struct Place {
 #[derive(Default)]
 struct Tokens {
     numbers: HashMap<Box<str>, u32>,
-    /// The term number of every token of every text.
+    /// The term number of every token of the batch.
     stream: Vec<u32>,
-    lengths: Vec<u32>,
 }
 
 impl Tokens {
-    fn add(&mut self, text: &str) {
-        let start = self.stream.len();
-        analyzer::for_each_token(text, |token, _| {
-            let number = self.numbers.get(token).copied().unwrap_or_else(|| {
-                let number = self.numbers.len() as u32;
-                self.numbers.insert(token.into(), number);
-                number
-            });
-            self.stream.push(number);
+    #[inline]
+    fn add(&mut self, token: &str) {
+        let number = self.numbers.get(token).copied().unwrap_or_else(|| {
+            let number = self.numbers.len() as u32;
+            self.numbers.insert(token.into(), number);
+            number
         });
-        self.lengths.push(u32::try_from(self.stream.len() - start).expect("a text is under 4 GiB"));
+        self.stream.push(number);
+    }
+
+    /// The index of texts with these lengths, all of whose tokens are in this batch.
+    fn index(&self, lengths: Vec<u32>) -> Vec<u8> {
+        let mut writer = Writer::new(lengths.clone());
+        let mut unpacked = UnpackedPostings::default();
+        self.for_each_term(&lengths, |term, places| {
+            fill(&mut unpacked, places);
+            writer.add(term, &unpacked);
+        });
+        writer.finish()
+    }
+
+    fn drain_into(&mut self, runs: &mut Runs) {
+        self.for_each_term(&[self.stream.len() as u32], |term, places| {
+            runs.add(term, places.iter().map(|place| place.position));
+        });
+        runs.end_run(self.stream.len());
+        self.numbers.clear();
+        self.stream.clear();
+    }
+
+    /// Visits the terms in ascending order, each with the places where it occurs.
+    fn for_each_term(&self, lengths: &[u32], mut visit: impl FnMut(&[u8], &[Place])) {
+        let (places, starts) = self.places_by_term(lengths);
+        let terms = self.numbers.iter().map(|(term, &number)| (term_key(term.as_bytes()), term, number));
+        let mut terms: Vec<_> = terms.collect();
+        terms.sort_unstable_by_key(|term| term.0);
+        for (_, term, number) in terms {
+            visit(term.as_bytes(), &places[starts[number as usize]..starts[number as usize + 1]]);
+        }
     }
 
     /// Returns `(places, starts)`, such that term `n` occurs at `places[starts[n]..starts[n + 1]]`,
     /// in ascending order.
-    fn places_by_term(&self) -> (Vec<Place>, Vec<usize>) {
+    fn places_by_term(&self, lengths: &[u32]) -> (Vec<Place>, Vec<usize>) {
         let mut starts = vec![0; self.numbers.len() + 1];
         self.stream.iter().for_each(|&number| starts[number as usize + 1] += 1);
         (1..starts.len()).for_each(|number| starts[number] += starts[number - 1]);
@@ -71,7 +114,7 @@ impl Tokens {
         let mut free = starts.clone();
         let mut places = vec![Place::default(); self.stream.len()];
         let mut stream = self.stream.iter();
-        for (ordinal, &length) in (0..).zip(&self.lengths) {
+        for (ordinal, &length) in (0..).zip(lengths) {
             for (position, &number) in (0..length).zip(&mut stream) {
                 places[free[number as usize]] = Place { ordinal, position };
                 free[number as usize] += 1;

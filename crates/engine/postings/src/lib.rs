@@ -24,6 +24,7 @@ mod merge;
 mod packing;
 mod pages;
 mod postings;
+mod runs;
 mod sums;
 mod term;
 mod term_table;

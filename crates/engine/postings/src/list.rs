@@ -20,7 +20,7 @@ use tideline_kernels::{LINE_BYTES, prefetch};
 use crate::DocSet;
 use crate::dictionary::TermEntry;
 use crate::frontier::Frontier;
-use crate::packing::{self, CHUNK};
+use crate::packing::{self, CHUNK, PackedGaps};
 
 pub const BLOCK: usize = CHUNK;
 pub const BLOCKS_PER_GROUP: usize = 16;
@@ -173,6 +173,32 @@ impl<'a> List<'a> {
         }
     }
 
+    /// How many times the term occurs in all.
+    pub fn occurrences(&self) -> usize {
+        let mut values = [0; BLOCK];
+        let in_block = |block: usize| {
+            let values = &mut values[..self.block_size(block)];
+            packing::take_positive(&mut self.unpack_ordinals(block, values), values);
+            occurrences(values)
+        };
+        (0..self.blocks()).map(in_block).sum()
+    }
+
+    /// Like [`Self::unpack_into`], but it leaves the positions packed, and visits each posting.
+    pub fn for_each_posting<'p>(&self, positions: &'p [u8], mut visit: impl FnMut(u32, PackedGaps<'p>)) {
+        let [mut ordinals, mut frequencies] = [[0; BLOCK]; 2];
+        for block in 0..self.blocks() {
+            let size = self.block_size(block);
+            let mut bytes = self.unpack_ordinals(block, &mut ordinals[..size]);
+            packing::take_positive(&mut bytes, &mut frequencies[..size]);
+            let run = &positions[self.positions_of(block).start..];
+            let mut rest = PackedGaps::new(run, occurrences(&frequencies[..size]));
+            for (&ordinal, &frequency) in ordinals.iter().zip(&frequencies[..size]) {
+                visit(ordinal, rest.split_to(frequency as usize));
+            }
+        }
+    }
+
     /// Visits the ordinals of each block that may hold a member of `set`.
     pub fn for_each_block(self, set: &DocSet, mut visit: impl FnMut(&[u32])) {
         let mut block = DecodedBlock::new(self);
@@ -281,5 +307,14 @@ impl UnpackedPostings {
         self.ordinals.clear();
         self.frequencies.clear();
         self.gaps.clear();
+    }
+
+    /// Counts one more occurrence, in the last document or a later one. It leaves the gaps alone.
+    pub fn count(&mut self, ordinal: u32) {
+        if self.ordinals.last() != Some(&ordinal) {
+            self.ordinals.push(ordinal);
+            self.frequencies.push(0);
+        }
+        *self.frequencies.last_mut().expect("it has the document") += 1;
     }
 }

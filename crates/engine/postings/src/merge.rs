@@ -8,11 +8,15 @@ use tideline_model::Result;
 use crate::Postings;
 use crate::dictionary::{Records, TermEntry, TermKey, term_key};
 use crate::list::{List, UnpackedPostings};
+use crate::packing::CHUNK;
 use crate::postings::{Layout, Writer, append_attribute};
 
 /// Sorting one posting by comparison costs about as much as a pass over this many words of a
 /// bitset.
 const WORDS_PER_COMPARED_POSTING: usize = 8;
+/// A term is repetitive if it has this many occurrences in all, and this many for each of its documents.
+const MANY_OCCURRENCES: usize = 1 << 18;
+const REPETITIVE_FREQUENCY: usize = 32;
 
 /// Used instead of a new ordinal for a document that is left out of the merged index.
 pub const DROPPED: u32 = u32::MAX;
@@ -40,7 +44,7 @@ pub fn merge_in_pieces(
 ) -> Result<()> {
     let lengths = merged_lengths(inputs);
     let documents = lengths.len();
-    write(&merge_terms(inputs, lengths, pause)?)?;
+    merge_terms(inputs, lengths, pause)?.into_pieces().into_iter().try_for_each(|piece| write(&piece))?;
     let attributes = inputs.iter().flat_map(|(input, _)| &input.attributes);
     for name in BTreeSet::from_iter(attributes.map(|(name, _)| name)) {
         let having = inputs.iter().filter_map(|&(input, new)| Some((input.attribute(name)?, new)));
@@ -48,13 +52,13 @@ pub fn merge_in_pieces(
         let mut lengths = vec![0; documents];
         kept_lengths(&having).for_each(|(new, length)| lengths[new] = length);
         let mut piece = Vec::new();
-        append_attribute(&mut piece, name, &merge_terms(&having, lengths, pause)?, layout);
+        append_attribute(&mut piece, name, &merge_terms(&having, lengths, pause)?.finish(), layout);
         write(&piece)?;
     }
     Ok(())
 }
 
-fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -> Result<Vec<u8>> {
+fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -> Result<Writer> {
     let mut sorter = Sorter::new(lengths.len());
     let mut writer = Writer::new(lengths);
     let mut inputs: Vec<Input> =
@@ -64,6 +68,10 @@ fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -
     while let Some(key) = inputs.iter().filter_map(|input| Some(input.head.as_ref()?.key)).min() {
         pause();
         gathered.clear();
+        if is_repetitive(&inputs, key) {
+            stream_term(&mut inputs, key, &mut gathered, &mut writer);
+            continue;
+        }
         let term = inputs.iter_mut().filter_map(|input| input.take_if(key, &mut gathered)).last();
         let is_ready = gathered.ordinals.is_sorted() && gathered.ordinals.last() != Some(&DROPPED);
         if !is_ready {
@@ -71,7 +79,39 @@ fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -
         }
         writer.add(term.expect("an input has the key"), if is_ready { &gathered } else { &sorted });
     }
-    Ok(writer.finish())
+    Ok(writer)
+}
+
+/// Whether the term occurs so often, and in so few documents, that its positions are better left packed.
+/// Unpacked they could take a thousand times as much.
+#[inline]
+fn is_repetitive(inputs: &[Input], key: TermKey) -> bool {
+    let heads = inputs.iter().filter_map(|input| Some((input, input.head_if(key)?)));
+    // A chunk of positions takes at least a byte.
+    if heads.clone().map(|(_, head)| head.entry.positions.len() * CHUNK).sum::<usize>() < MANY_OCCURRENCES {
+        return false;
+    }
+    let postings: usize = heads.clone().map(|(_, head)| head.entry.postings).sum();
+    let occurrences: usize = heads.map(|(input, head)| input.list(&head.entry).occurrences()).sum();
+    occurrences >= MANY_OCCURRENCES.max(REPETITIVE_FREQUENCY * postings)
+}
+
+fn stream_term(inputs: &mut [Input], key: TermKey, postings: &mut UnpackedPostings, writer: &mut Writer) {
+    let mut term = &[][..];
+    let mut kept = Vec::new();
+    for (input, head) in inputs.iter().filter_map(|input| Some((input, input.head_if(key)?))) {
+        term = head.term;
+        input.list(&head.entry).for_each_posting(&input.positions, |old, gaps| {
+            kept.extend(
+                Some((input.new_ordinals[old as usize], gaps)).filter(|posting| posting.0 != DROPPED),
+            );
+        });
+    }
+    kept.sort_unstable_by_key(|posting| posting.0);
+    postings.ordinals.extend(kept.iter().map(|posting| posting.0));
+    postings.frequencies.extend(kept.iter().map(|posting| posting.1.count as u32));
+    writer.add_streamed(term, postings, kept.into_iter().flat_map(|posting| posting.1.values()));
+    inputs.iter_mut().filter(|input| input.head_if(key).is_some()).for_each(Input::advance);
 }
 
 fn merged_lengths(inputs: &[(&Postings, &[u32])]) -> Vec<u32> {
@@ -116,15 +156,24 @@ impl<'a> Input<'a> {
         self.head = self.rest.next().map(|(term, entry)| Head { key: term_key(term), term, entry });
     }
 
+    #[inline]
+    fn head_if(&self, key: TermKey) -> Option<&Head<'a>> {
+        self.head.as_ref().filter(|head| head.key == key)
+    }
+
+    #[inline]
+    fn list(&self, entry: &TermEntry) -> List<'_> {
+        List::new(entry, Cow::Borrowed(&self.lists[entry.list.start..]))
+    }
+
     /// If this input's next term has the given key, appends its postings with their new ordinals,
     /// moves on, and returns the term.
     #[inline]
     fn take_if(&mut self, key: TermKey, gathered: &mut UnpackedPostings) -> Option<&'a [u8]> {
-        let Head { term, entry, .. } = self.head.as_ref().filter(|head| head.key == key)?;
+        let Head { term, entry, .. } = self.head_if(key)?;
         let term = *term;
         let start = gathered.ordinals.len();
-        List::new(entry, Cow::Borrowed(&self.lists[entry.list.start..]))
-            .unpack_into(&self.positions, gathered);
+        self.list(entry).unpack_into(&self.positions, gathered);
         gathered.ordinals[start..]
             .iter_mut()
             .for_each(|ordinal| *ordinal = self.new_ordinals[*ordinal as usize]);

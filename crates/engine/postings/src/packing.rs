@@ -52,6 +52,16 @@ pub fn put_run(out: &mut Vec<u8>, values: &[u32]) {
     }
 }
 
+/// Like [`put_run`], for the next `count` of some values that are not all in memory.
+pub fn put_streamed(out: &mut Vec<u8>, values: &mut impl Iterator<Item = u32>, count: usize) {
+    let mut buffer = [0; CHUNK];
+    for start in (0..count).step_by(CHUNK) {
+        let chunk = &mut buffer[..CHUNK.min(count - start)];
+        chunk.fill_with(|| values.next().expect("there are as many values"));
+        put_run(out, chunk);
+    }
+}
+
 /// Decodes one chunk into `values`, whose length says how many it has.
 #[inline]
 pub fn take_chunk(bytes: &mut &[u8], values: &mut [u32]) {
@@ -181,6 +191,46 @@ fn reserve_chunk(out: &mut Vec<u8>, width: u8) -> &mut [u8] {
 fn take_packed<'a>(bytes: &mut &'a [u8]) -> (u8, &'a [u8]) {
     let width = take(bytes, 1)[0];
     (width, take(bytes, BitPacker4x::compressed_block_size(width)))
+}
+
+/// Some consecutive values of a run, which are unpacked a chunk at a time as they are read.
+#[derive(Clone, Copy)]
+pub struct PackedGaps<'a> {
+    /// The run, from the chunk that has the first of the values.
+    bytes: &'a [u8],
+    /// How many of the run's values are in `bytes`, and how many of them come before these.
+    length: usize,
+    skipped: usize,
+    pub count: usize,
+}
+
+impl<'a> PackedGaps<'a> {
+    pub fn new(bytes: &'a [u8], length: usize) -> Self {
+        Self { bytes, length, skipped: 0, count: length }
+    }
+
+    /// Splits the first `count` values off.
+    pub fn split_to(&mut self, count: usize) -> Self {
+        let first = Self { count, ..*self };
+        self.count -= count;
+        self.skipped += count;
+        while self.skipped >= CHUNK {
+            take_packed(&mut self.bytes);
+            self.skipped -= CHUNK;
+            self.length -= CHUNK;
+        }
+        first
+    }
+
+    pub fn values(self) -> impl Iterator<Item = u32> + use<'a> {
+        let Self { mut bytes, length, skipped, count } = self;
+        let chunks = (0..length).step_by(CHUNK).flat_map(move |start| {
+            let mut chunk = [0; CHUNK];
+            take_chunk(&mut bytes, &mut chunk[..CHUNK.min(length - start)]);
+            chunk
+        });
+        chunks.skip(skipped).take(count)
+    }
 }
 
 /// Reads parts of a run of gaps from front to back, and skips the chunks between those parts.

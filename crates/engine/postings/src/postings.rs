@@ -30,6 +30,7 @@ use crate::dictionary::{Dictionary, DictionaryWriter, TermEntry};
 use crate::lengths::{self, Lengths};
 use crate::list::{DecodedBlock, List, UnpackedPostings};
 use crate::list_writer::ListWriter;
+use crate::packing;
 use crate::pages::{PageBuffer, Pages};
 
 const MAGIC: &[u8] = b"TLP2";
@@ -65,22 +66,51 @@ impl Writer {
     /// Adds a term and its postings. Terms must come in ascending order, and one without postings
     /// is left out.
     pub fn add(&mut self, term: &[u8], unpacked: &UnpackedPostings) {
-        if !unpacked.ordinals.is_empty() {
-            self.dictionary.add(term, &self.lists.write(unpacked, &self.lengths));
+        let mut gaps = &unpacked.gaps[..];
+        self.add_with(term, unpacked, |out, count| {
+            packing::put_run(out, gaps.split_off(..count).expect("every occurrence has a gap"));
+        });
+    }
+
+    /// Like [`Self::add`], for a term whose gaps are too many to unpack at once. Those of `postings` are ignored.
+    pub fn add_streamed(
+        &mut self,
+        term: &[u8],
+        postings: &UnpackedPostings,
+        mut gaps: impl Iterator<Item = u32>,
+    ) {
+        self.add_with(term, postings, |out, count| packing::put_streamed(out, &mut gaps, count));
+    }
+
+    #[inline]
+    fn add_with(
+        &mut self,
+        term: &[u8],
+        postings: &UnpackedPostings,
+        put_gaps: impl FnMut(&mut Vec<u8>, usize),
+    ) {
+        if !postings.ordinals.is_empty() {
+            self.dictionary.add(term, &self.lists.write(postings, &self.lengths, put_gaps));
         }
     }
 
     pub fn finish(self) -> Vec<u8> {
+        let pieces = self.into_pieces();
+        let mut out = Vec::with_capacity(pieces.iter().map(Vec::len).sum());
+        pieces.into_iter().for_each(|piece| out.extend(piece));
+        out
+    }
+
+    /// The header and the sections, for a caller that needs no copy of them end to end.
+    pub fn into_pieces(self) -> [Vec<u8>; 1 + SECTIONS] {
         let tokens: u64 = self.lengths.iter().map(|&length| u64::from(length)).sum();
         let lengths = self.lengths.iter().flat_map(|length| length.to_le_bytes()).collect();
-        let sections: [Vec<u8>; SECTIONS] =
-            [lengths, self.dictionary.finish(), self.lists.lists, self.lists.positions];
-        let mut out = Vec::with_capacity(HEADER_BYTES + sections.iter().map(Vec::len).sum::<usize>());
-        out.extend(MAGIC);
-        out.extend(tokens.to_le_bytes());
-        sections.iter().for_each(|section| out.extend((section.len() as u64).to_le_bytes()));
-        sections.into_iter().for_each(|section| out.extend(section));
-        out
+        let mut pieces =
+            [MAGIC.to_vec(), lengths, self.dictionary.finish(), self.lists.lists, self.lists.positions];
+        let [header, sections @ ..] = &mut pieces;
+        header.extend(tokens.to_le_bytes());
+        sections.iter().for_each(|section| header.extend((section.len() as u64).to_le_bytes()));
+        pieces
     }
 }
 

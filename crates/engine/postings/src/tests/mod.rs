@@ -3,6 +3,7 @@
 
 mod doc_set;
 mod format;
+mod long_texts;
 mod matching;
 mod ranking;
 
