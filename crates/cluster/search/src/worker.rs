@@ -326,11 +326,12 @@ impl LeafTask {
                 let look_up = async move { view.presence_within(&ids, &filter, &mut pace).await };
                 encode(&in_turns(&worker.env, look_up).await?)
             }
-            Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await),
+            Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
             Task::HidesAnyOf(earlier, filter) => {
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
-            Task::Chain => encode(&view.chain()),
+            Task::Chain if view.is_chain_in_memory() => encode(&view.chain()?),
+            Task::Chain => encode(&worker.env.compute(0, move || view.chain()).await?),
             Task::Salvage(query) => encode(
                 &past::scan_remains(
                     &worker.env,

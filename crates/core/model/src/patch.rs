@@ -152,7 +152,8 @@ impl Operation {
         }
     }
 
-    fn bytes(&self) -> usize {
+    /// About how much memory the operation takes.
+    pub fn bytes(&self) -> usize {
         let word_bytes = |word: &String| size_of::<String>() + word.len();
         size_of::<Self>()
             + match self {

@@ -28,7 +28,7 @@ impl View {
         for (place, segment) in (0..).zip(segments) {
             let removed = segment.removals.between(earlier, now).into_iter().map(|(_, ordinal)| ordinal);
             let removed: DocSet = removed.collect();
-            let changed = segment.patch_log.patched_between(&attributes, earlier, now).or(&removed);
+            let changed = self.patch_log(place, now)?.patched_between(&attributes, earlier, now).or(&removed);
             let existed = changed.iter().filter(|&ordinal| segment.rows.number(ordinal) <= earlier).collect();
             for ordinal in self.passing_at(place, existed, earlier, filter, pace).await?.iter() {
                 pace.spend(LOOK_UP_EFFORT * segments.len()).await;

@@ -15,7 +15,8 @@
 //!
 //! | data | held | checked |
 //! |---|---|---|
-//! | manifest, ids, numbers, attribute columns, patches | on the heap | as it is read, at open |
+//! | manifest, ids, numbers, attribute columns | on the heap | as it is read, at open |
+//! | the rows of patches | on the heap if a file has few, and otherwise while they are needed | as it is read |
 //! | codes, terms and long lists of a segment with live documents | on the heap | as it is read, at open |
 //! | those of a segment with none | on the heap while old snapshots use them | as it is read |
 //! | f32 vectors, stored text, short lists, positions, ids of deletes that removed nothing | mapped | each row or page, on each read |
@@ -33,6 +34,7 @@ mod file_check;
 mod filter;
 mod folder;
 mod hidden;
+mod past_patches;
 mod policy;
 mod purge;
 mod report;
@@ -41,6 +43,7 @@ mod selection;
 mod settings;
 mod shard;
 mod sorted;
+mod sweep;
 mod tally;
 mod text_cost;
 mod values;

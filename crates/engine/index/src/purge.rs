@@ -13,7 +13,7 @@ use crate::segment::{Rows, Segment, Tombstone};
 /// Locates one change: the number of its write, the index of its segment, and its ordinal there.
 pub(crate) type ChangeRef = (Snapshot, u32, u32);
 
-/// Every change to `id`, in no particular order.
+/// Every change to `id` except shelved patches, in no particular order.
 pub(crate) fn changes_to(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = ChangeRef> {
     changes_among(segments, id, |_| true)
 }

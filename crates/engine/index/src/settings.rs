@@ -17,6 +17,11 @@ pub struct Settings {
     pub min_dead_versions: u32,
     /// A file with fewer deletes of absent ids than this keeps those ids in memory.
     pub min_idle_deletes: usize,
+    /// A file keeps its patches in memory if they take less than this there.
+    pub min_shelved_bytes: usize,
+    /// An attribute's log keeps this many of its newest operations, and one more for each document of its
+    /// segment, even if later ones have replaced them. Snapshots from before those are slower to search.
+    pub recent_patches: usize,
     /// The document frequency of a term is cached if at least this many of a segment's documents
     /// hold it.
     pub common_term_documents: u32,
@@ -37,6 +42,8 @@ impl Default for Settings {
             max_memory_merge_bytes: 4 << 20,
             min_dead_versions: 256,
             min_idle_deletes: 256,
+            min_shelved_bytes: 64 << 10,
+            recent_patches: 256,
             common_term_documents: 256,
             max_unfolded_patches: 256,
             min_vectors_for_basis: 98_304,
@@ -54,6 +61,8 @@ impl Settings {
             max_memory_merge_bytes: 8 << 10,
             min_dead_versions: 2,
             min_idle_deletes: 1,
+            min_shelved_bytes: 400,
+            recent_patches: 0,
             common_term_documents: 3,
             max_unfolded_patches: 2,
             min_vectors_for_basis: 32,

@@ -9,7 +9,7 @@ use tideline_postings::{DocSet, Pacer};
 
 use crate::SegmentView;
 use crate::segment::Column;
-use crate::segment::patched::PatchedColumns;
+use crate::segment::patched::{Patched, PatchedColumns};
 
 /// Some of a segment's documents, and a column that has their values at the view's snapshot. What
 /// the column says about any other document must be ignored.
@@ -37,23 +37,27 @@ impl Deref for LayerColumn<'_> {
 }
 
 impl SegmentView {
+    fn patched(&self) -> Patched<'_> {
+        Patched { segment: &self.segment, log: &self.patch_log }
+    }
+
     /// Whether so many patches have changed the attribute that it should get [`Self::fold_patches`] before
     /// it is read.
     pub fn must_fold(&self, attribute: &str) -> bool {
-        self.segment.must_fold(attribute, self.snapshot, self.max_unfolded_patches)
+        self.patched().must_fold(attribute, self.snapshot, self.max_unfolded_patches)
     }
 
     /// Works those patches into a column, in steps. Reading the attribute would do the same, but couldn't
     /// pause or stop.
     pub async fn fold_patches(&self, attribute: &str, pace: &mut Pacer) -> Result<()> {
-        self.segment.fold_in_steps(attribute, self.snapshot, self.max_unfolded_patches, pace).await
+        self.patched().fold_in_steps(attribute, self.snapshot, self.max_unfolded_patches, pace).await
     }
 
     /// Divides `within` into disjoint layers, each with the column to read for it. A document that
     /// is in no layer has no value.
     pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer<'_>>> {
         let upserted = self.segment.rows.columns.get(attribute).map(LayerColumn::Upserted);
-        let patched = self.segment.patched_columns(attribute, self.snapshot, self.max_unfolded_patches)?;
+        let patched = self.patched().patched_columns(attribute, self.snapshot, self.max_unfolded_patches)?;
         let Some(PatchedColumns { fold, overlaid, overlay }) = patched else {
             return Ok(upserted
                 .map(|column| Layer { column, documents: within.clone() })

@@ -15,9 +15,12 @@ use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_s
 use tideline_vectors::Codes;
 
 use crate::Settings;
+use crate::past_patches::PastPatches;
 use crate::purge::{self, ChangeRef};
+use crate::segment::patched::PatchLog;
 use crate::segment::removals::Visible;
 use crate::segment::{Clusters, Readers, Segment};
+use crate::sweep::Sweep;
 
 /// A shard at one snapshot. It keeps the segments that it was made from alive, so later writes and
 /// merges never change it. Cloning it is cheap.
@@ -33,6 +36,9 @@ struct ViewState {
     segments: Arc<[Arc<Segment>]>,
     searchable: Arc<Searchable>,
     found_terms: OnceLock<FoundTerms>,
+    past_patches: Arc<PastPatches>,
+    /// Each segment's log of patches, once the snapshot has turned out to be older than one of their own.
+    past_logs: OnceLock<Result<Vec<Arc<PatchLog>>>>,
 }
 
 /// Where the terms of the first query whose statistics were taken are. A search takes a shard's statistics
@@ -58,6 +64,7 @@ pub struct SegmentView {
     pub(crate) segment: Arc<Segment>,
     readers: Arc<Readers>,
     visible: Visible,
+    pub(crate) patch_log: Arc<PatchLog>,
     pub(crate) snapshot: Snapshot,
     pub(crate) max_unfolded_patches: usize,
 }
@@ -69,6 +76,7 @@ impl View {
         snapshot: Snapshot,
         segments: Arc<[Arc<Segment>]>,
         searchable: Arc<Searchable>,
+        past_patches: Arc<PastPatches>,
     ) -> Self {
         Self(Arc::new(ViewState {
             schema,
@@ -78,6 +86,8 @@ impl View {
             segments,
             searchable,
             found_terms: OnceLock::new(),
+            past_patches,
+            past_logs: OnceLock::new(),
         }))
     }
 
@@ -152,12 +162,26 @@ impl View {
                     segment: segment.clone(),
                     readers: segment.readers()?,
                     visible,
+                    patch_log: self.patch_log(place, *snapshot)?,
                     snapshot: *snapshot,
                     max_unfolded_patches: settings.max_unfolded_patches,
                 });
             }
         }
         Ok(views)
+    }
+
+    /// A log of the patches of one of [`Self::all_segments`] that is right for `snapshot`, which must not be
+    /// after the view's. For an old one this may read files.
+    pub(crate) fn patch_log(&self, place: u32, snapshot: Snapshot) -> Result<Arc<PatchLog>> {
+        let ViewState { segments, settings, past_patches, past_logs, .. } = &*self.0;
+        let own = segments[place as usize].patch_log();
+        if own.floor() <= snapshot {
+            return Ok(own);
+        }
+        let replay = || past_patches.logs_at(segments, snapshot, settings);
+        let logs = if snapshot == self.0.snapshot { past_logs.get_or_init(replay) } else { &replay() };
+        Ok(logs.as_ref().map_err(Clone::clone)?[place as usize].clone())
     }
 
     /// Every segment of the shard, whatever the snapshot and the scope see of it.
@@ -172,6 +196,7 @@ impl View {
         Ok(SegmentView {
             readers: segment.readers()?,
             visible: Visible::for_filtering(versions),
+            patch_log: self.patch_log(place, snapshot)?,
             segment,
             snapshot,
             max_unfolded_patches: self.0.settings.max_unfolded_patches,
@@ -188,8 +213,9 @@ impl View {
     /// doesn't change first.
     pub fn is_in_memory(&self) -> bool {
         let ViewState { segments, snapshot, searchable, .. } = &*self.0;
+        let is_ready = |segment: &Segment| segment.is_resident() && segment.patch_log().floor() <= *snapshot;
         searchable.get().is_some()
-            || segments.iter().all(|it| it.is_resident() || it.removals.hides_all_at(*snapshot))
+            || segments.iter().all(|it| it.removals.hides_all_at(*snapshot) || is_ready(it))
     }
 
     /// This shard's share of the corpus statistics.
@@ -316,7 +342,7 @@ impl View {
         }
         let segment = &segments[place as usize];
         let mut document = segment.document(ordinal)?;
-        segment.patch_log.apply(ordinal, *snapshot, &mut document.attributes);
+        self.patch_log(place, *snapshot)?.apply(ordinal, *snapshot, &mut document.attributes);
         Ok(Some(document))
     }
 
@@ -384,18 +410,31 @@ impl View {
     }
 
     /// How many changes the write with the snapshot's own number made to this shard.
-    pub fn changes_in_last_write(&self) -> u64 {
-        self.numbered_after(Snapshot(self.0.snapshot.0.saturating_sub(1))).len() as u64
+    pub fn changes_in_last_write(&self) -> Result<u64> {
+        let mut sweep = self.changes_after(Snapshot(self.0.snapshot.0.saturating_sub(1)));
+        let mut count = 0;
+        while let Some(batch) = sweep.next_batch()? {
+            count += batch.len() as u64;
+        }
+        Ok(count)
     }
 
     /// The number of the last write to this shard up to the snapshot, and the collection's hash
     /// chain after that write.
-    pub fn chain(&self) -> Option<(Snapshot, Digest)> {
-        let latest = self.0.segments.iter().filter_map(|segment| {
-            let chains = &segment.rows.chains;
-            chains[..chains.partition_point(|link| link.0 <= self.0.snapshot)].last().copied()
-        });
-        latest.max()
+    pub fn chain(&self) -> Result<Option<(Snapshot, Digest)>> {
+        self.0.segments.iter().try_fold(None, |latest, segment| {
+            let whole = self.is_amid_shelf(segment).then(|| segment.unshelved()).transpose()?;
+            Ok(whole.as_ref().unwrap_or(segment).rows.chain_at(self.0.snapshot).max(latest))
+        })
+    }
+
+    /// Whether [`Self::chain`] can answer without reading a file.
+    pub fn is_chain_in_memory(&self) -> bool {
+        !self.0.segments.iter().any(|segment| self.is_amid_shelf(segment))
+    }
+
+    fn is_amid_shelf(&self, segment: &Segment) -> bool {
+        segment.shelf.as_ref().is_some_and(|shelf| (shelf.first..shelf.last).contains(&self.0.snapshot))
     }
 
     /// Like [`Self::chain`], for each of the first `count` writes after `after`.
@@ -411,58 +450,71 @@ impl View {
     /// segments' rows. It should be the same on every replica, and equal to the one in the cluster
     /// state.
     pub fn digest(&self) -> Digest {
-        let mut changes = self.numbered_after(Snapshot::default());
-        changes.sort_unstable();
-        changes.chunk_by(|a, b| a.0 == b.0).fold(Digest::default(), |chain, write| {
-            let digest = |&(_, place, ordinal): &ChangeRef| {
-                // A damaged file gives a wrong chain, which is how the caller learns of it.
-                self.0.segments[place as usize].digest(ordinal).unwrap_or_default()
-            };
-            chain.then(write[0].0, Digest::of_set(write.iter().map(digest)))
-        })
+        // A damaged file gives a wrong chain, which is how the caller learns of it.
+        let mut sweep = self.changes_after(Snapshot::default());
+        let mut chain = Digest::default();
+        while let Some(mut changes) = sweep.next_batch().unwrap_or_default() {
+            changes.sort_unstable();
+            let digest =
+                |&(_, place, ordinal): &ChangeRef| sweep.segment(place).digest(ordinal).unwrap_or_default();
+            for write in changes.chunk_by(|a, b| a.0 == b.0) {
+                chain = chain.then(write[0].0, Digest::of_set(write.iter().map(digest)));
+            }
+        }
+        chain
     }
 
     /// One page of the writes numbered above `after` and up to the snapshot, of about `bytes` in
     /// size. Each write's changes are sorted by id and verified against their digests. Content that
     /// has been purged is returned as erased, even if the purge came after the snapshot.
     pub fn history(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
-        let mut rest: BinaryHeap<_> = self.numbered_after(after).into_iter().map(Reverse).collect();
-        let mut page = HistoryPage { through: self.0.snapshot, ..HistoryPage::default() };
-        let mut size = 0;
-        while let Some(Reverse(numbered @ (number, ..))) = rest.pop() {
-            match page.writes.last() {
-                Some(&(last, _)) if last == number => {}
-                Some(_) if size >= bytes => {
-                    page.through = Snapshot(number.0 - 1);
-                    break;
-                }
-                _ => page.writes.push((number, Write::default())),
-            }
-            let change = self.change(numbered)?;
-            if let Change::Purge(id) = &change {
-                let changes = purge::changes_to(&self.0.segments, id.as_str());
-                page.purged.extend(changes.map(|change| change.0).filter(|&earlier| earlier < number));
-            }
-            size += rough_bytes(&change);
-            page.writes.last_mut().expect("a write was begun").1.changes.push(change);
-        }
+        let mut page = self.writes_after(after, bytes)?;
         page.writes.iter_mut().for_each(|(_, write)| write.changes.sort_by(|a, b| a.id().cmp(b.id())));
+        let purges = page.writes.iter().flat_map(|(number, write)| {
+            let purges = write.changes.iter().filter(|change| matches!(change, Change::Purge(_)));
+            purges.map(|purge| (purge.id().as_str(), *number))
+        });
+        let purges = Vec::from_iter(purges);
+        for segment in &*self.0.segments {
+            let whole = segment.unshelved_for(&purges)?;
+            let segment = whole.as_ref().unwrap_or(segment);
+            for &(id, purge) in &purges {
+                let numbers = segment.versions_of(id).map(|ordinal| segment.rows.number(ordinal));
+                page.purged.extend(numbers.filter(|&earlier| earlier < purge));
+            }
+        }
         Ok(page)
     }
 
-    fn change(&self, (number, place, ordinal): ChangeRef) -> Result<Change> {
-        let change = self.0.segments[place as usize].change(ordinal)?;
-        let is_purged = purge::is_purged_after(&self.0.segments, change.id().as_str(), number);
-        Ok(if is_purged { change.erased(self.0.schema.cluster_by.as_deref()) } else { change })
+    fn writes_after(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
+        let mut sweep = self.changes_after(after);
+        let mut page = HistoryPage { through: self.0.snapshot, ..HistoryPage::default() };
+        let mut size = 0;
+        while let Some(batch) = sweep.next_batch()? {
+            let mut rest: BinaryHeap<_> = batch.into_iter().map(Reverse).collect();
+            while let Some(Reverse((number, place, ordinal))) = rest.pop() {
+                match page.writes.last() {
+                    Some(&(last, _)) if last == number => {}
+                    Some(_) if size >= bytes => {
+                        return Ok(HistoryPage { through: Snapshot(number.0 - 1), ..page });
+                    }
+                    _ => page.writes.push((number, Write::default())),
+                }
+                let change = self.erased_if_purged(sweep.segment(place).change(ordinal)?, number);
+                size += rough_bytes(&change);
+                page.writes.last_mut().expect("a write was begun").1.changes.push(change);
+            }
+        }
+        Ok(page)
     }
 
-    fn numbered_after(&self, after: Snapshot) -> Vec<ChangeRef> {
-        let mut changes = Vec::new();
-        for (place, segment) in (0..).zip(&*self.0.segments).filter(|(_, it)| it.rows.last_number > after) {
-            let all = segment.numbers().zip(0..).map(|(number, ordinal)| (number, place, ordinal));
-            changes.extend(all.filter(|change| after < change.0 && change.0 <= self.0.snapshot));
-        }
-        changes
+    fn erased_if_purged(&self, change: Change, number: Snapshot) -> Change {
+        let is_purged = purge::is_purged_after(&self.0.segments, change.id().as_str(), number);
+        if is_purged { change.erased(self.0.schema.cluster_by.as_deref()) } else { change }
+    }
+
+    fn changes_after(&self, after: Snapshot) -> Sweep<'_> {
+        Sweep::of_changes(&self.0.segments, after, self.0.snapshot)
     }
 }
 

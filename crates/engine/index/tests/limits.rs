@@ -242,9 +242,7 @@ fn deletes_that_remove_nothing_leave_their_ids_on_the_disk() {
     assert!(bytes < 100, "{bytes} bytes for each");
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "saved patches stay in memory")]
 fn patches_that_later_ones_have_replaced_take_no_memory() {
     let _turn = TURN.lock();
     let disk = MemoryDisk::default();

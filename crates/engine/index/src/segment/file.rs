@@ -25,7 +25,7 @@ use tideline_vectors::{Basis, Codes, Head};
 
 use super::{Body, Rows, Segment};
 use crate::file_check::READ_BYTES;
-use crate::folder::{Folder, SegmentFile, compare, unreadable, unwritable, verify};
+use crate::folder::{Folder, SegmentFile, compare, decode, unreadable, unwritable, verify};
 
 const MAGIC: &[u8] = b"TLSG";
 /// The version of the footer and of the list of sections. A change inside a section is announced by
@@ -159,6 +159,7 @@ impl Sink for FileSink<'_> {
 }
 
 /// A segment's file, memory-mapped. It stays readable even after it has been deleted.
+#[derive(Clone)]
 pub(crate) struct Mapped {
     pub listed: SegmentFile,
     /// The map for sequential reads.
@@ -206,6 +207,12 @@ impl Mapped {
     pub(super) fn copy(&self, disk: &dyn Disk, path: &str, section: Section) -> Result<Bytes> {
         let copy = self.read(self.sections[section as usize].0.clone(), Some((disk, path)))?;
         self.check(section, &[&copy]).map(|()| copy)
+    }
+
+    /// Reads the rows again, after they have been found well formed.
+    pub(super) fn rows_from_map(&self) -> Result<Rows> {
+        let copy = self.read(self.sections[Section::Rows as usize].0.clone(), None)?;
+        self.check(Section::Rows, &[&copy]).and_then(|()| decode(&copy))
     }
 
     /// Copies the codes to the heap, and verifies them. `place` is the file's disk and path, if it

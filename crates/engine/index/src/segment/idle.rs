@@ -90,7 +90,29 @@ impl Segment {
             }));
         }
         idle.sort_unstable();
+        others
+            .iter()
+            .map(Arc::as_ref)
+            .chain([self])
+            .for_each(|other| self.drop_purges_of_shelved(&mut idle, other));
         idle
+    }
+
+    /// Takes the purges that erase one of `other`'s shelved patches out of `idle`. A patch can have come
+    /// after its document's last purge. If the patches can't be read, any purge may erase one.
+    fn drop_purges_of_shelved(&self, idle: &mut Vec<u32>, other: &Segment) {
+        let Some(shelf) = &other.shelf else { return };
+        let rows = &self.rows;
+        let is_in_doubt = |ordinal: u32| rows.is_purge(ordinal) && shelf.first < rows.number(ordinal);
+        if idle.iter().copied().any(is_in_doubt) {
+            let whole = other.unshelved();
+            let is_idle = |ordinal: u32| {
+                whole.as_ref().is_ok_and(|it| {
+                    it.content_before(rows.id(ordinal), rows.number(ordinal)).next().is_none()
+                })
+            };
+            idle.retain(|&ordinal| !is_in_doubt(ordinal) || is_idle(ordinal));
+        }
     }
 
     /// Takes these deletes, whose ordinals must ascend, out of a segment that has just been opened.
@@ -110,7 +132,7 @@ impl Segment {
         let idle_id_bytes = idle.iter().map(|delete| u64::from(delete.id_bytes)).sum();
         let rows = std::mem::take(&mut self.rows).without_deletes(ordinals);
         let rest = Self::new(rows, self.vectors, self.records, self.bytes, self.file);
-        Self { idle, idle_id_bytes, resident: self.resident, ..rest }
+        Self { idle, idle_id_bytes, shelf: self.shelf, resident: self.resident, ..rest }
     }
 
     /// Where the ids are in the file's section of rows, if that is small enough for offsets of 32 bits.
@@ -122,8 +144,8 @@ impl Segment {
     }
 
     /// The segment with all its changes as rows, as a merge needs it. Its documents have the same ordinals.
-    pub fn with_idle_deletes(self: &Arc<Self>, folder: &Folder) -> Result<Arc<Self>> {
-        let Some(file) = self.file.as_ref().filter(|_| !self.idle.is_empty()) else {
+    pub fn with_all_rows(self: &Arc<Self>, folder: &Folder) -> Result<Arc<Self>> {
+        let Some(file) = self.file.as_ref().filter(|_| !self.idle.is_empty() || self.shelf.is_some()) else {
             return Ok(self.clone());
         };
         let mut whole =
@@ -132,12 +154,12 @@ impl Segment {
         Ok(Arc::new(whole))
     }
 
-    /// The ordinal that an upsert or a patch has in [`Self::with_idle_deletes`].
+    /// The ordinal that an upsert or a patch has in [`Self::with_all_rows`].
     pub fn ordinal_in_file(&self, ordinal: u32) -> u32 {
         if self.rows.is_upsert(ordinal) { ordinal } else { ordinal + self.idle.len() as u32 }
     }
 
-    /// The number of every change, idle deletes included, in the order of their ordinals.
+    /// The number of every change that isn't shelved, idle deletes included, in the order of their ordinals.
     pub fn numbers(&self) -> impl Iterator<Item = Snapshot> {
         self.rows.numbers.iter().copied().chain(self.idle.iter().map(|delete| delete.number))
     }

@@ -25,7 +25,7 @@ const STORED_BYTES_PER_ROW: u64 = 37;
 impl Segment {
     /// About how much the segment holds on the heap at the moment.
     pub fn heap_bytes(&self) -> u64 {
-        let patched_bytes = self.patch_log.heap_bytes();
+        let patched_bytes = self.patch_log().heap_bytes();
         let Some(file) = &self.file else { return FIXED_BYTES + self.bytes + patched_bytes };
         // If the lock is taken, a view is loading the readers for an old snapshot. They won't stay
         // long, so don't wait to count them.
@@ -48,13 +48,14 @@ impl Segment {
         let Some(file) = &self.file else { return self.bytes + 2 * self.rows.rough_bytes() as u64 };
         let postings_bytes =
             COPIES_OF_POSTINGS * (file.section_bytes(Section::Postings) - self.attribute_length_bytes());
-        // Idle deletes count three times, since they must be loaded first.
+        // Idle deletes and shelved patches count three times, since they must be loaded first.
         let idle_bytes = self.idle_stored_bytes() + UNPACKED_BYTES_PER_ROW * self.idle.len() as u64;
+        let shelved_bytes = self.shelf.as_ref().map_or(0, |shelf| shelf.bytes);
         2 * self.rows_bytes(file)
-            + 3 * idle_bytes
+            + 3 * (idle_bytes + shelved_bytes)
             + file.section_bytes(Section::Codes)
             + postings_bytes
-            + self.patch_log.heap_bytes()
+            + self.patch_log().heap_bytes()
     }
 
     /// The part of the postings that a rewrite streams. Finding it out may load them, so that is done only
@@ -68,7 +69,10 @@ impl Segment {
 
     fn rows_bytes(&self, file: &Mapped) -> u64 {
         let clusters = self.clusters.get().into_iter().flatten().map(Clusters::heap_bytes).sum::<u64>();
-        let stored_bytes = file.section_bytes(Section::Rows).saturating_sub(self.idle_stored_bytes());
+        let stored_bytes = match self.shelf {
+            None => file.section_bytes(Section::Rows).saturating_sub(self.idle_stored_bytes()),
+            Some(_) => (self.rows.rough_bytes() + size_of_val(&self.rows.chains[..])) as u64,
+        };
         clusters + stored_bytes + UNPACKED_BYTES_PER_ROW * u64::from(self.rows.changes())
     }
 

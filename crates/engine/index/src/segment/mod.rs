@@ -3,6 +3,7 @@
 //! Each change has an *ordinal*, which is its index in the segment. Upserts come first, sorted by
 //! `cluster_by`, id and number, and only they have postings, codes and content. Deletes, purges and
 //! erased changes follow, and patches come last. Deletes that removed nothing may be set apart: see `idle`.
+//! So may patches: see `shelf`.
 
 mod build;
 mod clusters;
@@ -18,6 +19,7 @@ mod patch_rows;
 pub(crate) mod patched;
 pub(crate) mod removals;
 mod rows;
+mod shelf;
 mod vectors;
 
 use std::ops::Range;
@@ -37,6 +39,7 @@ use tideline_vectors::{Basis, Codes};
 use self::idle::IdleDelete;
 use self::patched::PatchLog;
 use self::removals::Removals;
+use self::shelf::Shelf;
 use crate::folder::{SegmentFile, decode};
 
 pub(crate) use build::build_run;
@@ -59,8 +62,11 @@ const LEAST_TOKEN_BYTES: u64 = 2;
 pub(crate) struct Segment {
     pub rows: Rows,
     pub removals: Removals,
-    /// The patches that later writes have applied to this segment's documents.
-    pub patch_log: PatchLog,
+    /// The patches that later writes have applied to this segment's documents. Thinning replaces
+    /// the log, and leaves the old one to the views that have it.
+    patch_log: Mutex<Arc<PatchLog>>,
+    /// Describes the patches that the file has and `rows` leaves out.
+    pub shelf: Option<Shelf>,
     /// The segment's file. It is `None` until a checkpoint has saved the segment.
     pub file: Option<Mapped>,
     /// The size of the file, or an estimate of it for a segment in memory.
@@ -128,11 +134,11 @@ impl Segment {
         let removals = Removals::new(&rows);
         let merge_bytes = bytes.max(LEAST_TOKEN_BYTES * rows.tokens());
         let id_descents = rows.id_descents();
-        let patch_log = PatchLog::default();
         Self {
             rows,
             removals,
-            patch_log,
+            patch_log: Mutex::default(),
+            shelf: None,
             file,
             bytes,
             merge_bytes,
@@ -244,6 +250,15 @@ impl Segment {
     pub fn vector_count(&self) -> usize {
         let vector_bytes = |dimensions: u32| dimensions as usize * size_of::<f32>();
         self.rows.dimensions.map_or(0, |it| self.rows.vectors.total_bytes() / vector_bytes(it))
+    }
+
+    pub fn patch_log(&self) -> Arc<PatchLog> {
+        self.patch_log.lock().clone()
+    }
+
+    /// Nothing may be appending to the old log meanwhile.
+    pub fn set_patch_log(&self, log: Arc<PatchLog>) {
+        let _old = std::mem::replace(&mut *self.patch_log.lock(), log);
     }
 
     /// The ordinals of all changes to `id` in this segment, oldest first.

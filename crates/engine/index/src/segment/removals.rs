@@ -254,7 +254,7 @@ impl Log {
     }
 }
 
-/// Rebuilds the removal and patch logs of segments that were just opened. It merges all their
+/// Rebuilds the logs of removals of segments that were just opened. It merges all their
 /// changes in the order of id and number, so that each change comes right after the version that it
 /// affects.
 pub(crate) fn link(segments: &[Arc<Segment>]) {
@@ -265,7 +265,6 @@ pub(crate) fn link(segments: &[Arc<Segment>]) {
     };
     let mut heads: BinaryHeap<_> = (0..segments.len()).filter_map(|segment| head(segment, 0)).collect();
     let mut removals = vec![Vec::new(); segments.len()];
-    let mut patches = vec![Vec::new(); segments.len()];
     // The id, segment and ordinal of the most recent upsert that no later change has ended yet.
     let mut current: Option<(&str, usize, u32)> = None;
     while let Some(Reverse((id, number, segment, place, ordinal))) = heads.pop() {
@@ -275,13 +274,10 @@ pub(crate) fn link(segments: &[Arc<Segment>]) {
         if rows.supersedes(ordinal) {
             changed.into_iter().for_each(|(_, holder, version)| removals[holder].push((number, version)));
             current = rows.is_upsert(ordinal).then_some((id, segment, ordinal));
-        } else if let Some(((_, holder, version), (edit, _))) = changed.zip(rows.patch(ordinal)) {
-            patches[holder].push((number, version, &**edit));
         }
     }
-    for ((segment, removals), patches) in segments.iter().zip(removals).zip(patches) {
+    for (segment, removals) in segments.iter().zip(removals) {
         segment.removals.extend(&segment.rows, removals);
-        segment.patch_log.extend(patches);
     }
 }
 
@@ -307,7 +303,7 @@ pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
         // whole set.
         drop(live);
         segment.removals.extend(&segment.rows, removals);
-        segment.patch_log.extend(patches);
+        segment.patch_log().extend(patches);
         segment.release_if_history();
     }
 }

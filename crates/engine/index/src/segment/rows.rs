@@ -116,6 +116,15 @@ impl Rows {
         self.digests.push(digest);
     }
 
+    /// Keeps only the first `count` rows. The range of numbers still covers the others.
+    pub fn truncate(&mut self, count: u32) {
+        self.ids.truncate(self.id_start(count));
+        self.id_ends.truncate(count as usize);
+        self.numbers.truncate(count as usize);
+        self.digests.truncate(count as usize);
+        self.by_id.retain(|&ordinal| ordinal < count);
+    }
+
     /// Builds the order by id and the range of numbers. Call it after the last `push`.
     pub fn finish(&mut self) {
         let mut by_id: Vec<u32> = (0..self.changes()).collect();
@@ -274,6 +283,11 @@ impl Rows {
 
     pub fn number(&self, ordinal: u32) -> Snapshot {
         self.numbers[ordinal as usize]
+    }
+
+    /// The last write here up to `snapshot`, and the collection's hash chain after it.
+    pub fn chain_at(&self, snapshot: Snapshot) -> Option<(Snapshot, Digest)> {
+        self.chains[..self.chains.partition_point(|link| link.0 <= snapshot)].last().copied()
     }
 
     pub fn rough_bytes(&self) -> usize {

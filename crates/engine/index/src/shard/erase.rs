@@ -1,12 +1,12 @@
 //! Carries purges out on disk, by rewriting each file that holds a purged version or patch without
 //! its content. `crate::purge` hides that content from views until then.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use tideline_model::{Result, Snapshot};
 
-use crate::purge::{changes_to, purges_after};
+use crate::purge::purges_after;
+use crate::segment::Segment;
 use crate::{RewriteCost, ShardStore};
 
 impl ShardStore {
@@ -35,18 +35,15 @@ impl ShardStore {
     pub fn erase_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<()> {
         let state = self.state();
         let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
-        let mut purged = BTreeMap::<u32, Vec<u32>>::new();
-        for (id, purge) in purges_after(&state.segments, erased).filter(|purge| purge.1 <= state.durable) {
-            for (_, place, ordinal) in changes_to(&state.segments, id).filter(|change| change.0 < purge) {
-                if state.segments[place as usize].rows.has_content(ordinal) {
-                    purged.entry(place).or_default().push(ordinal);
-                }
+        let purges = Vec::from_iter(purges_after(&state.segments, erased).filter(|it| it.1 <= state.durable));
+        for segment in &*state.segments {
+            let mut ordinals = to_erase(segment, &purges)?;
+            if ordinals.is_empty() {
+                segment.shelf.iter().for_each(|shelf| shelf.note_erased(state.durable));
+                continue;
             }
-        }
-        if let Some((place, mut ordinals)) = purged.pop_first() {
             ordinals.sort_unstable();
             ordinals.dedup();
-            let segment = &state.segments[place as usize];
             let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
             return self.rewrite_without(segment, &ordinals);
         }
@@ -58,4 +55,12 @@ impl ShardStore {
         self.erased_through.fetch_max(state.durable.0, Ordering::Release);
         Ok(())
     }
+}
+
+/// The upserts and patches of the segment that these purges erase, by their ordinals in its file.
+fn to_erase(segment: &Segment, purges: &[(&str, Snapshot)]) -> Result<Vec<u32>> {
+    let whole = segment.unshelved_for(purges)?;
+    let segment = whole.as_ref().unwrap_or(segment);
+    let ordinals = purges.iter().flat_map(|&(id, purge)| segment.content_before(id, purge));
+    Ok(ordinals.map(|ordinal| segment.ordinal_in_file(ordinal)).collect())
 }

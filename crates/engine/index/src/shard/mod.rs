@@ -19,6 +19,7 @@ use self::bases::Bases;
 pub use self::memory::RemovalBytes;
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
+use crate::past_patches::{self, PastPatches};
 use crate::segment::{Rows, Segment, build_run, removals};
 use crate::view::Searchable;
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
@@ -31,6 +32,7 @@ pub struct ShardStore {
     pub(crate) schema: Arc<Schema>,
     pub(crate) settings: Settings,
     bases: Bases,
+    past_patches: Arc<PastPatches>,
     pub(crate) closed: AtomicBool,
     /// See [`Self::allow_sparse_lengths`].
     pub(crate) writes_sparse_lengths: AtomicBool,
@@ -104,6 +106,7 @@ impl ShardStore {
             schema: Arc::new(schema),
             settings,
             bases: Bases::default(),
+            past_patches: Arc::default(),
             closed: AtomicBool::new(false),
             writes_sparse_lengths: AtomicBool::new(false),
             drafts: AtomicU64::new(0),
@@ -205,7 +208,8 @@ impl ShardStore {
 
     /// About how much memory the segments take, not counting mapped files.
     pub fn heap_bytes(&self) -> u64 {
-        self.state().segments.iter().map(|segment| segment.heap_bytes()).sum()
+        let segment_bytes: u64 = self.state().segments.iter().map(|segment| segment.heap_bytes()).sum();
+        segment_bytes + self.past_patches.heap_bytes()
     }
 
     /// The shard as it was at `snapshot`. The caller must have applied every write to this shard up
@@ -215,7 +219,14 @@ impl ShardStore {
         let segments = state.segments.clone();
         let searchable = state.searchable_at(snapshot);
         drop(state);
-        View::new(self.schema.clone(), &self.settings, snapshot, segments, searchable)
+        View::new(
+            self.schema.clone(),
+            &self.settings,
+            snapshot,
+            segments,
+            searchable,
+            self.past_patches.clone(),
+        )
     }
 
     /// Pins the last checkpoint, so that a [`CheckpointImport`](crate::CheckpointImport) on another
@@ -237,6 +248,7 @@ impl ShardStore {
     /// no clock, so checkpoints and scrubs call this as a timer would.
     pub(crate) fn release_idle_history(&self) {
         self.state().segments.iter().for_each(|segment| segment.release_if_idle());
+        self.past_patches.release_idle();
     }
 
     /// Folds the patches of every attribute now, so that the next search doesn't have to.
@@ -267,14 +279,18 @@ fn load(
     settings: &Settings,
 ) -> Result<Arc<[Arc<Segment>]>> {
     let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
-    let open = |place: usize| Segment::open(&*folder.disk, &paths[place], listing.files[place], true);
+    let open = |place: usize| {
+        Ok(Segment::open(&*folder.disk, &paths[place], listing.files[place], true)?.shelved(settings))
+    };
     let segments = open_all(paths.len(), open, settings)?;
     let belongs = |rows: &Rows| rows.dimensions == schema.dimensions && rows.last_number <= listing.durable;
     if !segments.iter().all(|segment| belongs(&segment.rows)) {
         return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
     }
     removals::link(&segments);
-    for (segment, path) in segments.iter().zip(&paths) {
+    let logs = past_patches::replay(&segments, listing.durable, settings, |_| true)?;
+    for ((segment, path), log) in segments.iter().zip(&paths).zip(logs) {
+        segment.set_patch_log(log.into());
         segment.make_resident(&*folder.disk, path)?;
         segment.fold_patches(listing.durable)?;
     }

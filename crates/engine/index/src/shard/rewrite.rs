@@ -14,7 +14,12 @@ use crate::folder::{DRAFT, PART};
 use crate::policy::{self, Size};
 use crate::segment::{FileSink, FittedBasis, MemorySink, Merge, Segment, Source, Vectors, check_open};
 use crate::shard::State;
-use crate::{RewriteCost, ShardStore};
+use crate::{RewriteCost, Settings, ShardStore};
+
+/// Files of history are merged only while their shelved patches stay below this size, and below that of the
+/// largest file divided by the weight.
+const MAX_SHELF_BYTES: u64 = 32 << 20;
+const LEAST_SHELF_WEIGHT: u64 = 4;
 
 /// A new segment, and the mapping from its inputs' ordinals to its own.
 struct Output {
@@ -55,8 +60,29 @@ impl ShardStore {
         claim.commit(outputs, state.applied)?;
         self.folder.remove_where(|name| name.ends_with(PART));
         self.release_idle_history();
+        self.thin_patch_logs();
         self.fold_patches()?;
         Ok(state.applied)
+    }
+
+    /// Makes the files' logs forget old patches that later ones have replaced. A file that is being merged is
+    /// left to the merge, which is copying its log.
+    fn thin_patch_logs(&self) {
+        let is_due = |it: &&Arc<Segment>| {
+            it.file.is_some() && !it.patch_log().next_floors(it, &self.settings).is_empty()
+        };
+        for segment in self.state().segments.iter().filter(is_due) {
+            let claim = self.claim_file(segment);
+            if claim.segments.is_empty() {
+                continue;
+            }
+            let log = segment.patch_log();
+            let thinned = log.thinned_up_to_floors(segment, &self.settings);
+            let _changing = self.changing.lock();
+            segment.set_patch_log(log.resumed(thinned).into());
+            // The state's cached views would keep the old log alive.
+            self.swap(&[], Vec::new(), Snapshot::default());
+        }
     }
 
     /// Does one merge of files if any is due, and returns whether it did. Versions that have been
@@ -109,7 +135,7 @@ impl ShardStore {
         let reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
         let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
-        let whole = claim.with_idle_deletes()?;
+        let whole = claim.with_all_rows()?;
         let (present, past) = sources(&whole).partition(|source| live[source.input].contains(source.ordinal));
         let choose_basis = |shard: &Self, vectors: &Vectors| {
             shard.bases.count_merged(vectors.len());
@@ -131,7 +157,7 @@ impl ShardStore {
 
     /// Rewrites a file without the content of some upserts and patches, and without any basis that was
     /// fitted on purged vectors. It does nothing if a merge is using the file or has replaced it, and
-    /// the caller then tries again.
+    /// the caller then tries again. `purged` are ordinals in the file.
     pub(super) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
@@ -140,9 +166,8 @@ impl ShardStore {
         if claim.segments.is_empty() {
             return Ok(());
         }
-        let purged: Vec<Source> =
-            purged.iter().map(|&it| Source { input: 0, ordinal: segment.ordinal_in_file(it) }).collect();
-        let whole = claim.with_idle_deletes()?;
+        let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
+        let whole = claim.with_all_rows()?;
         let output = claim.write(&inputs, &whole, sources(&whole).collect(), &purged, Self::known_basis)?;
         claim.commit(vec![output], Snapshot::default())
     }
@@ -178,7 +203,8 @@ impl ShardStore {
         let mut claimed = self.claimed.lock();
         let all = self.state().segments;
         let free = all.iter().filter(|it| it.file.is_some() == on_disk && !is_among(it, &claimed));
-        let (free, sizes): (Vec<_>, Vec<_>) = free.map(|segment| (segment, size(segment))).unzip();
+        let (free, sizes): (Vec<_>, Vec<_>) =
+            free.map(|segment| (segment, size(segment, &self.settings))).unzip();
         let segments: Vec<_> = choose(&sizes).into_iter().map(|place| free[place].clone()).collect();
         claimed.extend_from_slice(&segments);
         RewriteGuard { shard: self, segments, drafts: Vec::new() }
@@ -213,11 +239,11 @@ impl State {
 }
 
 impl RewriteGuard<'_> {
-    fn with_idle_deletes(&self) -> Result<Vec<Arc<Segment>>> {
-        self.segments.iter().map(|segment| segment.with_idle_deletes(&self.shard.folder)).collect()
+    fn with_all_rows(&self) -> Result<Vec<Arc<Segment>>> {
+        self.segments.iter().map(|segment| segment.with_all_rows(&self.shard.folder)).collect()
     }
 
-    /// Writes one file. Its changes come from `whole`, which are the `inputs` with their idle deletes.
+    /// Writes one file. Its changes come from `whole`, which are the `inputs` with all their rows.
     fn write(
         &mut self,
         inputs: &[Arc<Segment>],
@@ -234,9 +260,13 @@ impl RewriteGuard<'_> {
         let is_sparse = shard.writes_sparse_lengths.load(Ordering::Relaxed);
         let merge = merge.rotating(basis).in_layout(if is_sparse { Layout::Sparse } else { Layout::Dense });
         let written = merge.write(FileSink::create(&shard.folder, &path)?)?;
-        let written = written.without_idle_deletes(&shard.state().segments, &shard.settings);
+        let written =
+            written.shelved(&shard.settings).without_idle_deletes(&shard.state().segments, &shard.settings);
         let mut output = Output::new(written, inputs, &merge);
         output.carry_logs(shard.applied());
+        output
+            .segment
+            .set_patch_log(output.segment.patch_log().thinned(&output.segment, &shard.settings).into());
         output.segment.fold_patches(output.carried_through)?;
         output.segment.make_resident(&*shard.folder.disk, &path)?;
         Ok(output)
@@ -279,9 +309,9 @@ impl Output {
             carried.extend(moved.filter(|removal| removal.1 != DROPPED));
         }
         self.segment.removals.extend(&self.segment.rows, carried);
-        let logs =
-            self.inputs.iter().zip(&self.new_ordinals).map(|(input, new)| (&input.patch_log, &new[..]));
-        self.segment.patch_log.carry(logs, self.carried_through, through);
+        let logs = Vec::from_iter(self.inputs.iter().map(|input| input.patch_log()));
+        let logs = logs.iter().zip(&self.new_ordinals).map(|(log, new)| (&**log, &new[..]));
+        self.segment.patch_log().carry(logs, self.carried_through, through);
         self.segment.release_if_history();
         self.carried_through = through;
     }
@@ -292,8 +322,12 @@ fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {
     all.flat_map(|(input, segment)| (0..segment.rows.changes()).map(move |ordinal| Source { input, ordinal }))
 }
 
-fn size(segment: &Segment) -> Size {
-    Size { bytes: segment.merge_bytes, documents: segment.rows.documents(), dead: segment.removals.dead() }
+/// A file's shelved patches are read all at once, so they count for more than their size, to keep such files small.
+fn size(segment: &Segment, settings: &Settings) -> Size {
+    let shelf = segment.shelf.as_ref().filter(|_| segment.removals.is_history());
+    let weight = (settings.max_segment_bytes / MAX_SHELF_BYTES).max(LEAST_SHELF_WEIGHT);
+    let bytes = segment.merge_bytes.max(shelf.map_or(0, |shelf| weight * shelf.bytes));
+    Size { bytes, documents: segment.rows.documents(), dead: segment.removals.dead() }
 }
 
 fn is_among(segment: &Arc<Segment>, segments: &[Arc<Segment>]) -> bool {

@@ -9,6 +9,7 @@ mod hidden;
 mod overlaps;
 mod patches;
 mod purges;
+mod retagging;
 mod review;
 mod room;
 mod snapshots;

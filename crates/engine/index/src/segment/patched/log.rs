@@ -1,10 +1,11 @@
 //! The log of the operations that patches have performed on one attribute of one segment's
-//! documents. It only ever grows.
+//! documents. It only ever grows, until a thinned copy replaces it.
 
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashMap;
+use itertools::Itertools;
 use tideline_model::{Operation, Snapshot};
 use tideline_postings::DocSet;
 
@@ -27,8 +28,10 @@ pub(crate) fn logged_bytes(operation: &Operation) -> usize {
 /// The patches that have been applied to one segment's documents.
 #[derive(Default)]
 pub(super) struct Log {
-    /// The sum of [`logged_bytes`] over all entries.
+    /// The sum of [`logged_bytes`] over all entries, and the size of their operations, whose rows may be shelved.
     pub heap_bytes: usize,
+    /// The log is right only for snapshots from this one on, because it has been thinned up to here.
+    pub floor: Snapshot,
     entries: Vec<Entry>,
     /// The index of each patched document's newest entry, by the document's ordinal.
     newest: HashMap<u32, u32, RandomState>,
@@ -45,12 +48,21 @@ struct Entry {
 impl Log {
     pub fn extend(&mut self, operations: Vec<Logged>) {
         self.entries.reserve(operations.len());
+        let distinct = operations.iter().map(|logged| &logged.2).dedup_by(|a, b| Arc::ptr_eq(a, b));
+        self.heap_bytes += distinct.unique_by(|&it| Arc::as_ptr(it)).map(|it| it.bytes()).sum::<usize>();
         for (number, ordinal, operation) in operations {
             assert!(self.entries.last().is_none_or(|last| last.number <= number), "patches come in order");
             self.heap_bytes += logged_bytes(&operation);
             let previous = self.newest.insert(ordinal, self.entries.len() as u32).unwrap_or(NONE);
             self.entries.push(Entry { number, ordinal, previous, operation });
         }
+    }
+
+    /// The floor that leaves at least the `recent` newest entries, if the log has grown enough since its last
+    /// thinning to be worth another.
+    pub fn next_floor(&self, recent: usize) -> Option<Snapshot> {
+        let is_due = self.entries.len() > 2 * (self.seen_at(self.floor) + recent);
+        is_due.then(|| Snapshot(self.entries[self.entries.len() - recent].number.0 - 1).max(self.floor))
     }
 
     /// How many entries of the log the snapshot sees.

@@ -6,10 +6,14 @@
 //! filled when a write is applied, when the shard opens, and when a merge moves the documents. A
 //! snapshot sees a prefix of the log, and the `columns` module turns that prefix into something
 //! that searches can read.
+//!
+//! A log that has grown long is *thinned*: up to some number, its *floor*, it forgets the operations that later
+//! ones have replaced. For a snapshot below the floor, `crate::past_patches` makes another log from the rows.
 
 mod columns;
 mod decisions;
 mod log;
+mod thinning;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +28,7 @@ pub(crate) use columns::PatchedColumns;
 use log::Log;
 pub(crate) use log::logged_bytes;
 
+use crate::Settings;
 use crate::segment::Segment;
 
 /// One operation on one attribute: the number of its write, the ordinal of the document, and the
@@ -61,25 +66,77 @@ impl PatchLog {
 
     /// Copies the operations numbered above `after` and up to `through` from the logs of a merge's
     /// inputs. Each input comes with the ordinals that its documents have in the merged segment.
+    /// No input may have been thinned since an earlier call.
     pub fn carry<'a>(
         &self,
         inputs: impl Iterator<Item = (&'a PatchLog, &'a [u32])>,
         after: Snapshot,
         through: Snapshot,
     ) {
-        let mut by_attribute = BTreeMap::<String, Vec<Logged>>::new();
+        let mut by_attribute = BTreeMap::<String, (Snapshot, Vec<Logged>)>::new();
         for (input, new_ordinals) in inputs {
             for (name, attribute) in input.attributes() {
                 let mut operations = attribute.log.lock().between(after, through);
                 operations.iter_mut().for_each(|(_, ordinal, _)| *ordinal = new_ordinals[*ordinal as usize]);
                 operations.retain(|&(_, ordinal, _)| ordinal != DROPPED);
-                by_attribute.entry(name).or_default().extend(operations);
+                let (floor, all) = by_attribute.entry(name).or_default();
+                *floor = attribute.log.lock().floor.max(*floor);
+                all.extend(operations);
             }
         }
-        for (name, mut operations) in by_attribute {
+        for (name, (floor, mut operations)) in by_attribute {
             operations.sort_by_key(|&(number, ..)| number);
             self.append(&name, operations);
+            if let Some(attribute) = self.0.lock().get(&name) {
+                let mut log = attribute.log.lock();
+                log.floor = log.floor.max(floor);
+            }
         }
+    }
+
+    /// The oldest snapshot that the log is right for.
+    pub fn floor(&self) -> Snapshot {
+        self.0.lock().values().map(|attribute| attribute.log.lock().floor).max().unwrap_or_default()
+    }
+
+    /// The attributes whose logs are worth thinning, each with its next floor.
+    pub fn next_floors(&self, segment: &Segment, settings: &Settings) -> Vec<(String, Snapshot)> {
+        let recent = segment.rows.documents() as usize + settings.recent_patches;
+        let with_floor =
+            |(name, it): (String, Arc<Attribute>)| Some((name, it.log.lock().next_floor(recent)?));
+        self.attributes().into_iter().filter_map(with_floor).collect()
+    }
+
+    /// Does the slow part of thinning, beside which the log may still grow. The result is for [`Self::resumed`].
+    pub fn thinned_up_to_floors(&self, segment: &Segment, settings: &Settings) -> Self {
+        let thinned = Self::default();
+        for (name, floor) in self.next_floors(segment, settings) {
+            let old = self.0.lock()[&name].clone();
+            let operations = old.log.lock().between(Snapshot::default(), floor);
+            let new = Attribute::default();
+            new.log.lock().floor = floor;
+            new.log.lock().extend(thinning::thinned(segment, &name, operations));
+            thinned.0.lock().insert(name, Arc::new(new));
+        }
+        thinned
+    }
+
+    /// Completes `thinned` with all that it lacks of this log, which must not grow meanwhile.
+    pub fn resumed(&self, thinned: Self) -> Self {
+        for (name, old) in self.attributes() {
+            let new = thinned.0.lock().entry(name).or_insert_with(|| old.clone()).clone();
+            if !Arc::ptr_eq(&new, &old) {
+                let mut log = new.log.lock();
+                let later = old.log.lock().between(log.floor, Snapshot(u64::MAX));
+                log.extend(later);
+            }
+        }
+        thinned
+    }
+
+    /// Thins the attributes for which that is due. The log must not grow meanwhile.
+    pub fn thinned(&self, segment: &Segment, settings: &Settings) -> Self {
+        self.resumed(self.thinned_up_to_floors(segment, settings))
     }
 
     /// Turns a document's attributes as they were upserted into its attributes at `snapshot`.
@@ -95,7 +152,7 @@ impl PatchLog {
     }
 
     /// The documents in which a write above `after` and up to `through` has patched one of these
-    /// attributes.
+    /// attributes. `after` may be below the floor, since thinning keeps each document's last operation.
     pub fn patched_between(&self, names: &BTreeSet<String>, after: Snapshot, through: Snapshot) -> DocSet {
         let named = self.attributes().into_iter().filter(|(name, _)| names.contains(name));
         named.fold(DocSet::default(), |all, (_, attribute)| {
@@ -128,7 +185,14 @@ impl PatchLog {
     }
 }
 
-impl Segment {
+/// A segment, with a log of its patches that is right for the snapshots that are asked about.
+#[derive(Clone, Copy)]
+pub(crate) struct Patched<'a> {
+    pub segment: &'a Segment,
+    pub log: &'a PatchLog,
+}
+
+impl Patched<'_> {
     /// The attribute's values at `snapshot`, or `None` if no patch up to then has touched the
     /// attribute in this segment. A new fold is made if the nearest one is more than `max_unfolded`
     /// operations away.
@@ -138,8 +202,8 @@ impl Segment {
         snapshot: Snapshot,
         max_unfolded: usize,
     ) -> Result<Option<PatchedColumns>> {
-        let Some((attribute, seen)) = self.patch_log.seen_at(name, snapshot) else { return Ok(None) };
-        let source = columns::Source { segment: self, name, log: &attribute.log };
+        let Some((attribute, seen)) = self.log.seen_at(name, snapshot) else { return Ok(None) };
+        let source = columns::Source { segment: self.segment, name, log: &attribute.log };
         let mut cache = attribute.cache.lock();
         let columns = cache.columns(&source, seen, max_unfolded)?;
         attribute.key_bytes.store(cache.key_bytes(), Relaxed);
@@ -148,7 +212,7 @@ impl Segment {
 
     /// Whether [`Self::patched_columns`] would have to make a fold.
     pub fn must_fold(&self, name: &str, snapshot: Snapshot, max_unfolded: usize) -> bool {
-        let seen = self.patch_log.seen_at(name, snapshot);
+        let seen = self.log.seen_at(name, snapshot);
         seen.is_some_and(|(attribute, seen)| attribute.cache.lock().is_far(seen, max_unfolded))
     }
 
@@ -160,9 +224,9 @@ impl Segment {
         max_unfolded: usize,
         pace: &mut Pacer,
     ) -> Result<()> {
-        let Some((attribute, seen)) = self.patch_log.seen_at(name, snapshot) else { return Ok(()) };
+        let Some((attribute, seen)) = self.log.seen_at(name, snapshot) else { return Ok(()) };
         let step = || {
-            let source = columns::Source { segment: self, name, log: &attribute.log };
+            let source = columns::Source { segment: self.segment, name, log: &attribute.log };
             let mut cache = attribute.cache.lock();
             let is_done = cache.approach(&source, seen, max_unfolded);
             attribute.key_bytes.store(cache.key_bytes(), Relaxed);
@@ -173,15 +237,19 @@ impl Segment {
         }
         Ok(())
     }
+}
 
+impl Segment {
     /// Folds all patches up to `snapshot` into complete columns now, so that no search has to wait
     /// for that.
     pub fn fold_patches(&self, snapshot: Snapshot) -> Result<()> {
         if self.removals.is_history() {
             return Ok(());
         }
-        for (name, _) in self.patch_log.attributes() {
-            run_steps(self.fold_in_steps(&name, snapshot, 0, &mut Pacer::default()), &|| false)?;
+        let log = self.patch_log();
+        let patched = Patched { segment: self, log: &log };
+        for (name, _) in log.attributes() {
+            run_steps(patched.fold_in_steps(&name, snapshot, 0, &mut Pacer::default()), &|| false)?;
         }
         Ok(())
     }
