@@ -10,12 +10,13 @@
 //!
 //! Concurrent small writes share their calls and syncs (`group`), and replicas index them together
 //! (`replica::apply_batch`). `docs/explanation/safety/writes.md` argues why no acknowledged write is lost.
-//! This crate keeps two folders and a file:
+//! This crate keeps two folders and two files:
 //!
 //! ```text
 //! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
 //! shards/12-3/             the index of shard 3 of collection 12
 //! followed                 which log these come from, so that no other can have them deleted (`unexplained`)
+//! memory-limit             the limit under which the node has held them (`lowered_limit`)
 //! ```
 
 mod chains;
@@ -24,6 +25,7 @@ mod group;
 mod history;
 mod in_flight;
 mod indexing;
+mod lowered_limit;
 mod messages;
 mod parts;
 mod peers;
@@ -61,6 +63,7 @@ use tokio::time::timeout;
 
 use exports::Exports;
 use in_flight::{InFlightLimit, PeerLimits};
+use lowered_limit::LoweredLimit;
 pub use parts::Lease;
 use parts::PartStore;
 use prepared::PreparedCache;
@@ -84,6 +87,7 @@ pub struct Replication {
     parts: OnceLock<PartStore>,
     prepared: PreparedCache,
     removals: RemovalAccounts,
+    lowered_limit: LoweredLimit,
     exports: Exports,
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<group::WaitingWrite>,
@@ -143,6 +147,7 @@ impl Replication {
             parts: OnceLock::new(),
             prepared: PreparedCache::new(settings.memory_bytes),
             removals: RemovalAccounts::default(),
+            lowered_limit: LoweredLimit::default(),
             exports: Exports::new(settings.copy_bytes_per_second),
             joining,
             replica_table: watch::Sender::default(),

@@ -35,6 +35,7 @@ impl Replication {
             }
             sleep(DISK_RETRY_AFTER).await;
         };
+        self.compare_memory_limits().await;
         let nonce = self.env.random();
         let incarnation = loop {
             match self.register(nonce, &on_disk).await {
@@ -62,6 +63,7 @@ impl Replication {
         tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_trimming_purges());
         tokio::spawn(self.clone().keep_scrubbing());
+        tokio::spawn(self.clone().adopt_lowered_limit());
         self.keep_replica_table(incarnation, on_disk).await;
     }
 

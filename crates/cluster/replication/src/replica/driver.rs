@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Goal, Replica, ReplicaPhase};
 use crate::Replication;
+use crate::lowered_limit::OpeningRoom;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -44,6 +45,8 @@ pub(super) struct ReplicaDriver {
     pub failures: u32,
     /// When to look at damaged files again, unless a copy has replaced them by then.
     pub recheck_at: Option<Instant>,
+    /// The memory that the replica was refused when it last tried to open under a lowered limit.
+    pub refused_bytes: u64,
 }
 
 /// Whether the files must be checked against their checksums when they are opened.
@@ -66,6 +69,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
         holds_copy: false,
         failures: 0,
         recheck_at: None,
+        refused_bytes: 0,
     };
     let maintenance = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
@@ -155,22 +159,48 @@ impl ReplicaDriver {
     }
 
     /// Opens the index if it isn't open yet, after checking every byte of its files. Returns `None` if they
-    /// are damaged.
+    /// are damaged, and fails with `memory_full` if they don't fit in a lowered limit.
     pub(super) async fn open(&mut self, goal: &Goal, files: Files) -> Result<Option<Arc<Index>>> {
-        let began = Instant::now();
         let was_damaged = self.replica.state.borrow().is_damaged;
-        if self.replica.index().is_some() || was_damaged && self.recheck_at.is_none_or(|at| began < at) {
+        if self.replica.index().is_some()
+            || was_damaged && self.recheck_at.is_none_or(|at| Instant::now() < at)
+        {
             return Ok(self.replica.index());
         }
+        let node = self.node.clone();
+        let Some(_turn) = node.lowered_limit.turn().await else { return self.load(goal, files, None).await };
+        let room = Arc::new(OpeningRoom::new(node.env.memory.clone()));
+        let opened = self.load(goal, files, Some(room.clone())).await;
+        let opened = opened.map_err(|error| error.within("opening under a lowered memory limit"));
+        let shortage = opened.as_ref().err().filter(|error| error.code == ErrorCode::MemoryFull).cloned();
+        self.refused_bytes = if shortage.is_some() { room.wanted_bytes() } else { 0 };
+        self.replica.state.send_modify(|state| state.shortage = shortage);
+        opened
+    }
+
+    async fn load(
+        &mut self,
+        goal: &Goal,
+        files: Files,
+        room: Option<Arc<OpeningRoom>>,
+    ) -> Result<Option<Arc<Index>>> {
+        let began = Instant::now();
+        let was_damaged = self.replica.state.borrow().is_damaged;
         let disk = self.node.env.disk.clone();
         let folder = self.replica.folder();
         let schema = (*goal.schema).clone();
         let settings = self.node.settings.index;
+        let refused_bytes = Some(self.refused_bytes).filter(|&bytes| bytes > 0);
         let open = move || {
+            let reserve = room.map(|room| move |bytes| room.reserve(bytes));
+            // The files are not read again until there is room for what was refused the last time.
+            reserve.as_ref().zip(refused_bytes).map_or(Ok(()), |(reserve, bytes)| reserve(bytes))?;
             if files == Files::Unchecked {
                 Index::check_files(disk.clone(), &folder)?;
             }
-            Ok::<_, Error>(Arc::new(Index::open(disk, &folder, schema, settings)?))
+            let index =
+                Index::open_within(disk, &folder, schema, settings, reserve.as_ref().map(|it| it as _))?;
+            Ok::<_, Error>(Arc::new(index))
         };
         match self.node.run_limited(&self.node.work_limits.checking, 0, open).await {
             Ok(index) => {

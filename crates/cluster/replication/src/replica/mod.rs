@@ -69,6 +69,8 @@ struct State {
     /// Why the shard was found lost. Unlike the phase, this stays while a peer is out of reach, until the
     /// data has turned up.
     loss: Option<Error>,
+    /// Why the replica stays closed, if it doesn't fit in a lowered memory limit.
+    shortage: Option<Error>,
     /// A read has failed a checksum since the index was opened, so the files must be checked again.
     is_suspect: bool,
     /// The `since` of the last goal that the replica reached.
@@ -98,6 +100,7 @@ impl Replica {
             index: None,
             is_damaged: false,
             loss: None,
+            shortage: None,
             is_suspect: false,
             since: None,
             disk_error: None,
@@ -165,7 +168,10 @@ impl Replica {
             }
             (ReplicaPhase::Serving, Some(index)) => Ok(index.view(at)),
             (ReplicaPhase::Lost(cause), _) => Err(cause.clone()),
-            _ => Err(Error::new(ErrorCode::ShardRejoining, "the replica is rejoining")),
+            _ => Err(match &state.shortage {
+                Some(cause) => Error { code: ErrorCode::ShardRejoining, ..cause.clone() },
+                None => Error::new(ErrorCode::ShardRejoining, "the replica is rejoining"),
+            }),
         }
     }
 

@@ -7,7 +7,7 @@ use tideline_model::{
     AttributeKind, Change, Digest, Document, Edit, ErrorCode, Operation, Patch, Schema, Snapshot, Value,
     Write,
 };
-use tideline_replication::{IdempotencyKey, Settings};
+use tideline_replication::{IdempotencyKey, ReplicaPhase, Settings};
 use tideline_state::{CollectionSpec, Command, Origin};
 use tokio::time::sleep;
 
@@ -151,20 +151,76 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
     assert_eq!(cluster.collection("wide").chain, chain);
 }
 
-/// A known issue: see the README. The node must also serve all that it had, as in
-/// `past_its_memory_a_node_refuses_only_new_documents`, so leaving a shard closed is no cure.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node has loaded more than its limit")]
-async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
+/// A cluster whose writes are all in checkpoints, and whose nodes will start with half the memory that they use.
+async fn with_a_lowered_limit() -> Cluster {
     let mut cluster = cluster().await;
     for number in 0..10 {
         cluster.try_write(batch(number, upsert), None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
     cluster.memory_limit_bytes = used_bytes(&cluster) / 2;
+    cluster
+}
+
+fn phases(cluster: &Cluster, node: u32) -> Vec<ReplicaPhase> {
+    cluster.node(node).replication.status().replicas.into_iter().map(|replica| replica.phase).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
+    let mut cluster = with_a_lowered_limit().await;
+    // The limit is still lowered at the second start, and with no peer to copy from, nothing is taken for lost.
+    for nodes in [1..=1, 1..=3] {
+        nodes.clone().for_each(|node| cluster.start(node, cluster.kill(node)));
+        sleep(Duration::from_secs(20)).await;
+        for node in nodes {
+            let loaded_bytes = cluster.node(node).env.memory.used_bytes();
+            assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
+            assert_eq!(phases(&cluster, node), [ReplicaPhase::Rejoining, ReplicaPhase::Rejoining]);
+            let refusal = cluster.view(node, 0).await.err().unwrap();
+            assert!(refusal.message.contains("lowered memory limit"), "{refusal}");
+        }
+    }
+    cluster.memory_limit_bytes = u64::MAX;
+    (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
+    cluster.check().await;
+    assert_eq!(cluster.copied_bytes(), 0, "every node has kept its files");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_makes_room_for_the_replicas_that_a_lowered_limit_left_closed() {
+    let mut cluster = with_a_lowered_limit().await;
+    cluster.create("other", 12, 3).await;
+    for number in 0..20 {
+        cluster.node(SPARE).replication.write("other", batch(number, upsert), None).await.unwrap();
+    }
+    cluster.await_collection_of_parts().await;
+    let limit_bytes = used_bytes(&cluster) * 4 / 5;
+    cluster.memory_limit_bytes = limit_bytes;
     cluster.start(1, cluster.kill(1));
     sleep(Duration::from_secs(20)).await;
+    let started = phases(&cluster, 1);
+    assert!(started.contains(&ReplicaPhase::Serving) && started.contains(&ReplicaPhase::Rejoining));
+    assert!(cluster.node(1).env.memory.used_bytes() <= limit_bytes);
+
+    cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
+    until("the others serve", || phases(&cluster, 1) == vec![ReplicaPhase::Serving; 12]).await;
+    assert!(cluster.node(1).env.memory.used_bytes() <= limit_bytes);
+}
+
+/// The limit is one that the node adopted while it was empty.
+#[tokio::test(start_paused = true)]
+async fn a_full_node_that_restarts_with_the_same_limit_opens_everything() {
+    let mut cluster = cluster().await;
+    cluster.memory_limit_bytes = LIMIT_BYTES;
+    (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
     cluster.check().await;
-    let loaded_bytes = cluster.node(1).env.memory.used_bytes();
-    assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
+    sleep(Duration::from_secs(2)).await;
+    for number in 1..fill(&mut cluster, upsert).await {
+        cluster.try_write(batch(number, |id| Change::Delete(id.into())), None).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    cluster.await_collection_of_parts().await;
+    (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
+    cluster.check().await;
 }

@@ -1,12 +1,13 @@
 //! Estimates how much memory a segment takes, for the node's memory account. The node also measures
 //! the whole process, which catches what these estimates miss.
 
-use tideline_model::Value;
-use tideline_runtime::SMALL_FILE_BYTES;
+use tideline_model::{Result, Value};
+use tideline_runtime::{Disk, SMALL_FILE_BYTES};
 use tideline_vectors::Codes;
 
 use super::file::{Mapped, Section};
 use super::{Clusters, Segment};
+use crate::folder::SegmentFile;
 
 /// The size of a segment's structs, however little it holds.
 const FIXED_BYTES: u64 = 2 << 10;
@@ -38,7 +39,7 @@ impl Segment {
             None => file.section_bytes(Section::Codes),
         };
         let read_bytes = if self.bytes <= SMALL_FILE_BYTES { self.bytes } else { 0 };
-        FIXED_BYTES + self.rows_bytes(file) + self.idle_bytes() + readers_bytes + read_bytes + patched_bytes
+        FIXED_BYTES + self.all_rows_bytes() + readers_bytes + read_bytes + patched_bytes
     }
 
     /// About how much more memory a rewrite takes because of this input. The rows count twice,
@@ -56,6 +57,23 @@ impl Segment {
             + file.section_bytes(Section::Codes)
             + postings_bytes
             + self.patch_log().heap_bytes()
+    }
+
+    /// About the most memory that [`Self::open`] takes: the rows as they are stored, and twice as they are decoded.
+    pub fn memory_to_open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<u64> {
+        let file = Mapped::open(disk, path, listed).map_err(|error| error.within(path))?;
+        Ok(3 * file.section_bytes(Section::Rows))
+    }
+
+    /// The part of [`Self::heap_bytes`] that a file takes as soon as it is open.
+    pub fn all_rows_bytes(&self) -> u64 {
+        self.file.as_ref().map_or(0, |file| self.rows_bytes(file)) + self.idle_bytes()
+    }
+
+    /// The most that [`Self::make_resident`] adds to [`Self::heap_bytes`].
+    pub fn memory_for_postings(&self) -> u64 {
+        let file = self.file.as_ref().filter(|_| !self.removals.is_history());
+        file.map_or(0, |file| file.section_bytes(Section::Postings))
     }
 
     /// The part of the postings that a rewrite streams. Finding it out may load them, so that is done only

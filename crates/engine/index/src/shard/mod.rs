@@ -24,6 +24,9 @@ use crate::segment::{Rows, Segment, build_run, removals};
 use crate::view::Searchable;
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
 
+/// Makes sure that so many bytes of memory are reserved, or fails.
+type Reserve<'a> = &'a dyn Fn(u64) -> Result<()>;
+
 /// The storage of one replica of one shard. It can be shared among threads.
 ///
 /// To avoid deadlocks, its locks are always taken in the order of the fields.
@@ -97,9 +100,21 @@ impl ShardStore {
     /// Opens the last checkpoint in `folder`, or an empty shard if there is none. A damaged or
     /// missing file gives `corrupt_data`.
     pub fn open(disk: Arc<dyn Disk>, folder: &str, schema: Schema, settings: Settings) -> Result<Self> {
+        Self::open_within(disk, folder, schema, settings, None)
+    }
+
+    /// Like [`Self::open`]. Before each step it tells `reserve` how much memory the shard will then take in all,
+    /// and if that fails it gives up without having changed a file.
+    pub fn open_within(
+        disk: Arc<dyn Disk>,
+        folder: &str,
+        schema: Schema,
+        settings: Settings,
+        reserve: Option<Reserve>,
+    ) -> Result<Self> {
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
-        let segments = load(&folder, &listing, &schema, &settings)?;
+        let segments = load(&folder, &listing, &schema, &settings, reserve)?;
         folder.remove_leftovers(&listing);
         Ok(Self {
             folder,
@@ -277,10 +292,16 @@ fn load(
     listing: &FileListing,
     schema: &Schema,
     settings: &Settings,
+    reserve: Option<Reserve>,
 ) -> Result<Arc<[Arc<Segment>]>> {
     let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
-    let open = |place: usize| {
-        Ok(Segment::open(&*folder.disk, &paths[place], listing.files[place], true)?.shelved(settings))
+    let open = |place: usize, opened: &[Arc<Segment>]| {
+        let (path, listed) = (&paths[place], listing.files[place]);
+        if let Some(reserve) = reserve {
+            let held_bytes: u64 = opened.iter().map(|segment| segment.all_rows_bytes()).sum();
+            reserve(held_bytes + Segment::memory_to_open(&*folder.disk, path, listed)?)?;
+        }
+        Ok(Segment::open(&*folder.disk, path, listed, true)?.shelved(settings))
     };
     let segments = open_all(paths.len(), open, settings)?;
     let belongs = |rows: &Rows| rows.dimensions == schema.dimensions && rows.last_number <= listing.durable;
@@ -289,8 +310,11 @@ fn load(
     }
     removals::link(&segments);
     let logs = past_patches::replay(&segments, listing.durable, settings, |_| true)?;
-    for ((segment, path), log) in segments.iter().zip(&paths).zip(logs) {
-        segment.set_patch_log(log.into());
+    segments.iter().zip(logs).for_each(|(segment, log)| segment.set_patch_log(log.into()));
+    for (segment, path) in segments.iter().zip(&paths) {
+        if let Some(reserve) = reserve {
+            reserve(segments.iter().map(|it| it.heap_bytes()).sum::<u64>() + segment.memory_for_postings())?;
+        }
         segment.make_resident(&*folder.disk, path)?;
         segment.fold_patches(listing.durable)?;
     }
@@ -302,13 +326,13 @@ fn load(
 /// then once more.
 fn open_all(
     count: usize,
-    open: impl Fn(usize) -> Result<Segment>,
+    open: impl Fn(usize, &[Arc<Segment>]) -> Result<Segment>,
     settings: &Settings,
 ) -> Result<Arc<[Arc<Segment>]>> {
     let mut segments = Vec::new();
     let mut incomplete = Vec::new();
     for place in 0..count {
-        let mut segment = open(place)?;
+        let mut segment = open(place, &segments)?;
         if segment.has_many_deletes(settings) {
             let deletes: Vec<u32> = segment.rows.deletes().collect();
             segment = segment.without_deletes(&deletes);
@@ -319,7 +343,7 @@ fn open_all(
     // In this order, the first delete of a version is usually known before any repeat of it.
     incomplete.sort_by_key(|&place| segments[place].rows.first_number);
     for place in incomplete {
-        segments[place] = Arc::new(open(place)?.without_idle_deletes(&segments, settings));
+        segments[place] = Arc::new(open(place, &segments)?.without_idle_deletes(&segments, settings));
     }
     Ok(segments.into())
 }

@@ -1,0 +1,109 @@
+//! Keeps a node whose memory limit has been lowered from loading more than that.
+//!
+//! A node opens all that it has accepted under the same limit, whatever the estimates say, or a full node could
+//! never restart. So the file `memory-limit` says, in decimal bytes, under which limit it has held its replicas.
+//! With a lower one it opens only those that fit. The others stay closed and untouched, and keep trying.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tideline_model::Result;
+use tideline_runtime::{Charge, Memory, Purpose};
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
+use tokio::time::sleep;
+
+use crate::{ReplicaPhase, Replication};
+
+const FILE: &str = "memory-limit";
+/// A limit counts as the same unless it has fallen by more than this part. A machine's memory, which is the
+/// default, differs a little from one kernel to the next.
+const TOLERANCE_DIVISOR: u64 = 64;
+/// Replicas may take this much, however low the limit is.
+const LEAST_BYTES: u64 = 256 << 10;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct LoweredLimit {
+    /// It is set from the start until every replica has been found to fit.
+    applies: AtomicBool,
+    /// Replicas that opened side by side could each take half of the room, and all fail.
+    turn: AsyncMutex<()>,
+}
+
+impl LoweredLimit {
+    /// Waits for a replica's turn to open. It returns `None` if replicas may open without one, and need not fit.
+    pub async fn turn(&self) -> Option<MutexGuard<'_, ()>> {
+        match self.applies.load(Relaxed) {
+            true => Some(self.turn.lock().await),
+            false => None,
+        }
+    }
+}
+
+/// The memory of one replica while it opens.
+pub(crate) struct OpeningRoom {
+    memory: Memory,
+    charge: Mutex<Option<Charge>>,
+    wanted_bytes: Mutex<u64>,
+}
+
+impl OpeningRoom {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, charge: Mutex::default(), wanted_bytes: Mutex::default() }
+    }
+
+    /// Replaces the reservation by one of `bytes`, or fails with `memory_full`.
+    pub fn reserve(&self, bytes: u64) -> Result<()> {
+        *self.wanted_bytes.lock() = bytes;
+        let mut charge = self.charge.lock();
+        *charge = None;
+        *charge = Some(match self.memory.used_bytes() + bytes <= LEAST_BYTES {
+            true => self.memory.charge(bytes),
+            false => self.memory.reserve(bytes, Purpose::Maintenance)?,
+        });
+        Ok(())
+    }
+
+    /// The size of the last reservation that was asked for.
+    pub fn wanted_bytes(&self) -> u64 {
+        *self.wanted_bytes.lock()
+    }
+}
+
+impl Replication {
+    /// Finds out whether the limit has been lowered. An earlier program left no record, so its limit counts as
+    /// the same.
+    pub(crate) async fn compare_memory_limits(&self) {
+        let disk = self.env.disk.clone();
+        let read = move || str::from_utf8(&disk.read(FILE).ok()??).ok()?.trim().parse::<u64>().ok();
+        let recorded_bytes = self.env.blocking(read).await.unwrap_or(0);
+        let limit_bytes = self.env.memory.limit_bytes();
+        if limit_bytes > recorded_bytes {
+            self.record_memory_limit().await;
+        }
+        self.lowered_limit
+            .applies
+            .store(limit_bytes < recorded_bytes - recorded_bytes / TOLERANCE_DIVISOR, Relaxed);
+    }
+
+    /// Makes a lowered limit the node's own, once all of its replicas serve within it.
+    pub(crate) async fn adopt_lowered_limit(self: Arc<Self>) {
+        while self.lowered_limit.applies.load(Relaxed) {
+            sleep(CHECK_INTERVAL).await;
+            let has_started_all = self.replica_table.borrow().placed_at.is_some();
+            if has_started_all && self.replicas().iter().all(|it| it.phase() == ReplicaPhase::Serving) {
+                self.lowered_limit.applies.store(!self.record_memory_limit().await, Relaxed);
+            }
+        }
+    }
+
+    /// Returns whether it could. A full disk must not keep the node from starting.
+    async fn record_memory_limit(&self) -> bool {
+        let disk = self.env.disk.clone();
+        let content = format!("{}\n", self.env.memory.limit_bytes());
+        let written = self.env.blocking(move || disk.replace(FILE, content.as_bytes())).await;
+        written.inspect_err(|error| tracing::debug!(%error, "can't record the memory limit")).is_ok()
+    }
+}
