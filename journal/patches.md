@@ -20,7 +20,8 @@ the old version behind for merges to move. It also loses data: two reviewers who
 Only the last was built. Patch rows have no postings or codes, so merges send them to the segments that hold history, which searches skip.
 A segment stores each distinct edit once, and so do parts, pages of history and archives.
 
-The price is memory: the rows stay on the heap like all others, and each adds an entry to a log. See the figures below.
+The price was memory: the rows stayed on the heap like all others, and each added an entry to a log. The figures below are from then.
+[Both are now given back](bug-e-rows-stay-in-memory.md).
 
 ## What searches read
 
@@ -108,5 +109,5 @@ about its id twice. Those segments are now passed over.
 
 - A fold can't pause. The first search of a tag after a large patch of it holds a scan thread for about 0.2 s for each 100,000 documents, unless a checkpoint came first,
   and other searches of that tag wait for it.
-- Folds are not stored. Opening a shard replays its patches, and their rows and logs stay on the heap for good. Five patches of each of a full shard's 5 million documents would take about 4.5 GB.
+- Folds are not stored. Opening a shard replays its patches.
 - A patch of other attributes no longer overtakes the bulk patch of a key with a filter, but a steady stream of upserts still can.

@@ -2,7 +2,7 @@
 //!
 //! A write can be refused for lack of memory only while its parts are being stored. Once it is committed,
 //! every replica that stored it must apply it, however short of memory the node is. Otherwise a full node
-//! could never restart.
+//! could never restart. Only under a lowered limit does a large write wait for room: see `lowered_limit`.
 
 use std::sync::Arc;
 
@@ -87,6 +87,8 @@ struct Budget {
     /// The index of the part's replica, if that is open.
     index: Option<Arc<Index>>,
     source: Source,
+    /// Whether the replica is rejoining under a lower limit than the one that its parts were accepted under.
+    is_lowered: bool,
 }
 
 impl Budget {
@@ -99,7 +101,7 @@ impl Budget {
     }
 
     fn reserve(&self, schema: &Schema, shares: &[ShardChanges]) -> Result<Charge> {
-        let Self { memory, removals, index, source } = self;
+        let Self { memory, removals, index, source, is_lowered } = self;
         let to_fold = |changes| index.as_ref().map_or(0, |index| index.memory_to_fold(changes));
         let bytes =
             shares.iter().map(|it| memory_to_prepare(schema, &it.changes) + to_fold(&it.changes)).sum();
@@ -111,6 +113,9 @@ impl Budget {
         };
         let is_welcome = only_removes && (removals.has_spare_room(memory) || all_have_effect());
         match source {
+            Source::Disk if *is_lowered && bytes > SMALL_REMOVAL_BYTES => {
+                memory.reserve(bytes, Purpose::Maintenance)
+            }
             Source::Disk => Ok(memory.charge(bytes)),
             _ if is_welcome && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),
             Source::Coordinator if !only_removes => removals.reserve_growth(memory, bytes),
@@ -133,8 +138,15 @@ impl Replication {
         all_bytes: u64,
     ) -> Result<DecodedPart> {
         let index = self.replica(part.shard).and_then(|replica| replica.index());
-        let budget =
-            Budget { memory: self.env.memory.clone(), removals: self.removals.clone(), index, source };
+        let is_lowered = self.lowered_limit.applies()
+            && self.replica(part.shard).is_some_and(|it| it.serving_index().is_none());
+        let budget = Budget {
+            memory: self.env.memory.clone(),
+            removals: self.removals.clone(),
+            index,
+            source,
+            is_lowered,
+        };
         let decode_part = move || {
             let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.shares())?;
             let memory = budget.reserve(&schema, &shares)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::Result;
-use tideline_runtime::{Charge, Memory, Purpose};
+use tideline_runtime::{Charge, Disk, Memory, Purpose};
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 use tokio::time::sleep;
 
@@ -33,9 +33,17 @@ pub(crate) struct LoweredLimit {
 }
 
 impl LoweredLimit {
+    pub fn applies(&self) -> bool {
+        self.applies.load(Relaxed)
+    }
+
+    pub fn set(&self, applies: bool) {
+        self.applies.store(applies, Relaxed);
+    }
+
     /// Waits for a replica's turn to open. It returns `None` if replicas may open without one, and need not fit.
     pub async fn turn(&self) -> Option<MutexGuard<'_, ()>> {
-        match self.applies.load(Relaxed) {
+        match self.applies() {
             true => Some(self.turn.lock().await),
             false => None,
         }
@@ -72,38 +80,34 @@ impl OpeningRoom {
     }
 }
 
-impl Replication {
-    /// Finds out whether the limit has been lowered. An earlier program left no record, so its limit counts as
-    /// the same.
-    pub(crate) async fn compare_memory_limits(&self) {
-        let disk = self.env.disk.clone();
-        let read = move || str::from_utf8(&disk.read(FILE).ok()??).ok()?.trim().parse::<u64>().ok();
-        let recorded_bytes = self.env.blocking(read).await.unwrap_or(0);
-        let limit_bytes = self.env.memory.limit_bytes();
-        if limit_bytes > recorded_bytes {
-            self.record_memory_limit().await;
-        }
-        self.lowered_limit
-            .applies
-            .store(limit_bytes < recorded_bytes - recorded_bytes / TOLERANCE_DIVISOR, Relaxed);
+/// Whether `limit_bytes` is below the recorded limit. A higher one is recorded instead. An earlier program left
+/// no record, so its limit counts as the same.
+pub(crate) fn is_lowered(disk: &dyn Disk, limit_bytes: u64) -> bool {
+    let read = || str::from_utf8(&disk.read(FILE).ok()??).ok()?.trim().parse::<u64>().ok();
+    let recorded_bytes = read().unwrap_or(0);
+    if limit_bytes > recorded_bytes {
+        record(disk, limit_bytes);
     }
+    limit_bytes < recorded_bytes - recorded_bytes / TOLERANCE_DIVISOR
+}
 
+/// Returns whether it could. A full disk must not keep the node from starting.
+fn record(disk: &dyn Disk, limit_bytes: u64) -> bool {
+    let written = disk.replace(FILE, format!("{limit_bytes}\n").as_bytes());
+    written.inspect_err(|error| tracing::debug!(%error, "can't record the memory limit")).is_ok()
+}
+
+impl Replication {
     /// Makes a lowered limit the node's own, once all of its replicas serve within it.
     pub(crate) async fn adopt_lowered_limit(self: Arc<Self>) {
-        while self.lowered_limit.applies.load(Relaxed) {
+        while self.lowered_limit.applies() {
             sleep(CHECK_INTERVAL).await;
             let has_started_all = self.replica_table.borrow().placed_at.is_some();
             if has_started_all && self.replicas().iter().all(|it| it.phase() == ReplicaPhase::Serving) {
-                self.lowered_limit.applies.store(!self.record_memory_limit().await, Relaxed);
+                let (disk, limit_bytes) = (self.env.disk.clone(), self.env.memory.limit_bytes());
+                let is_recorded = self.env.blocking(move || record(&*disk, limit_bytes)).await;
+                self.lowered_limit.set(!is_recorded);
             }
         }
-    }
-
-    /// Returns whether it could. A full disk must not keep the node from starting.
-    async fn record_memory_limit(&self) -> bool {
-        let disk = self.env.disk.clone();
-        let content = format!("{}\n", self.env.memory.limit_bytes());
-        let written = self.env.blocking(move || disk.replace(FILE, content.as_bytes())).await;
-        written.inspect_err(|error| tracing::debug!(%error, "can't record the memory limit")).is_ok()
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
 use crate::space::free_bytes;
-use crate::{Replication, Settings, unexplained};
+use crate::{Replication, Settings, lowered_limit, unexplained};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -35,7 +35,6 @@ impl Replication {
             }
             sleep(DISK_RETRY_AFTER).await;
         };
-        self.compare_memory_limits().await;
         let nonce = self.env.random();
         let incarnation = loop {
             match self.register(nonce, &on_disk).await {
@@ -69,11 +68,14 @@ impl Replication {
 
     async fn survey_disk(&self) -> io::Result<Vec<ShardRef>> {
         let disk = self.env.disk.clone();
+        let limit_bytes = self.env.memory.limit_bytes();
         let survey = move || {
+            let is_lowered = lowered_limit::is_lowered(&*disk, limit_bytes);
             let on_disk = replica::on_disk(&*disk)?;
-            io::Result::Ok((unexplained::marked(&*disk, on_disk.clone())?, on_disk))
+            io::Result::Ok((unexplained::marked(&*disk, on_disk.clone())?, on_disk, is_lowered))
         };
-        let (marked, on_disk) = self.env.blocking(survey).await?;
+        let (marked, on_disk, is_lowered) = self.env.blocking(survey).await?;
+        self.lowered_limit.set(is_lowered);
         self.unexplained.send_replace(marked);
         let _ = self.parts.set(PartStore::open(self.env.clone(), &self.settings).await?);
         Ok(on_disk)

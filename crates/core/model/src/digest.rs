@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 const USUAL_FIELDS_BYTES: usize = 8 << 10;
+const LARGE_FIELD_BYTES: usize = 1 << 20;
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,13 +20,21 @@ impl Digest {
     /// the same bytes.
     pub fn of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
         // The fields are copied into one buffer, because BLAKE3 uses SIMD across chunks only if it
-        // gets them in one call.
+        // gets them in one call. A large field has enough chunks of its own, and is not copied.
         let mut bytes = Vec::with_capacity(USUAL_FIELDS_BYTES);
+        let mut hasher = None;
         for field in fields {
             bytes.extend((field.len() as u64).to_le_bytes());
-            bytes.extend(field);
+            if field.len() < LARGE_FIELD_BYTES {
+                bytes.extend(field);
+            } else {
+                hasher.get_or_insert_with(blake3::Hasher::new).update(&bytes).update(field);
+                bytes.clear();
+            }
         }
-        Self::of(&bytes)
+        hasher
+            .as_mut()
+            .map_or_else(|| Self::of(&bytes), |hasher| Self(hasher.update(&bytes).finalize().into()))
     }
 
     /// The digest of a set of changes. It ignores their order, and therefore how they were divided
@@ -62,5 +71,18 @@ impl std::str::FromStr for Digest {
         let hash =
             blake3::Hash::from_hex(hex).map_err(|_| crate::Error::invalid("a digest is 64 hex digits"))?;
         Ok(Self(hash.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_fields_are_hashed_like_any_others() {
+        let large = vec![7; LARGE_FIELD_BYTES];
+        let fields = [&b"first"[..], &large, &large, b"last"];
+        let joined = fields.map(|field| [&(field.len() as u64).to_le_bytes(), field].concat()).concat();
+        assert_eq!(Digest::of_fields(fields), Digest::of(&joined));
     }
 }

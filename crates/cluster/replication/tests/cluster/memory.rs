@@ -224,3 +224,18 @@ async fn a_full_node_that_restarts_with_the_same_limit_opens_everything() {
     (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
     cluster.check().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unsaved_write_that_is_too_large_for_a_lowered_limit_waits_for_a_higher_one() {
+    let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    let document = Document { id: "a".into(), text: "word ".repeat(1 << 19), ..Document::default() };
+    cluster.try_write(Write { changes: vec![Change::Upsert(document)] }, None).await.unwrap();
+    cluster.check().await;
+    cluster.memory_limit_bytes = LIMIT_BYTES;
+    cluster.start(1, cluster.kill(1));
+    sleep(Duration::from_secs(20)).await;
+    assert!(phases(&cluster, 1).contains(&ReplicaPhase::Rejoining), "the write has been indexed");
+    cluster.node(1).env.memory.set_limit(u64::MAX);
+    cluster.check().await;
+}
