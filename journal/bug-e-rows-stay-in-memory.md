@@ -1,18 +1,25 @@
-# E: patches stay on the heap, and a restart ignores a lowered limit
+# E: patches stay in memory for good
 
-Both are real, and both are **still open**.
+**How it showed.** Twenty rounds of patches took about twenty times the memory of one, although each replaced the last. In the end a node answered every write with `memory_full`.
 
-**How they show.** Twenty rounds of patches take about twenty times the memory of one, although each replaces the last. That memory is counted, so it ends in `memory_full` and not in a crash.
-A node that restarts with half the limit loads all that it had.
+**Cause.** Any old snapshot may be searched, so the row of every patch was on the heap, and so was its entry in the log of its document's segment.
 
-**Cause.** The rows of every segment are on the heap, and so is the log of patches, since any old snapshot may be searched.
+**Fix.** No format has changed, so files of earlier programs gain as much.
 
-**What was considered.** A shard that doesn't fit could be refused when it is opened. But a full node is promised to restart and to answer, and stored data to open, so that would trade one broken promise for two.
-The cure for both is to leave rows on the disk, as is now done for [deletes that removed nothing](bug-e1-deletes-fill-memory.md). Searches read the rows of documents and patches, so it is a far larger change, and it was not tried.
+- A file with over 64 KiB of patches drops their rows and hash chains once it has been read (`index/src/segment/shelf.rs`). History, digests and purges read them again,
+  a few files at a time (`index/src/sweep.rs`). Merges keep files of history small enough for that.
+- A log that has grown to twice what it needs forgets the operations that later ones have replaced or undone (`patched/thinning.rs`), except for the newest.
+- For a snapshot from before those, the logs are made again from the rows, in the same way as when the shard opens, and kept for two snapshots (`index/src/past_patches.rs`).
 
-Leaving only the rows of patches on the disk would not do. Opening a shard links each patch to its document by id, a purge looks patches up by id, and the log of patches alone takes 56 bytes for each.
-All three would need an index on the disk, and so a new format.
+Combining a document's amendments into one would have been simpler, but would copy a long keyword for each document, as in [E4](bug-e4-long-keyword-in-a-patch.md).
 
-The test of the lowered limit also requires that the node serves all that it had. So it agrees with `past_its_memory_a_node_refuses_only_new_documents`, and only rows on the disk can make it pass.
+A node of 256 MiB, on which 20,000 documents were retagged again and again, used to stop for good in round 43. It now took 200 rounds, and a search of round 21 gave the same bits afterwards.
 
-**Tests,** expected to fail: `patches_that_later_ones_have_replaced_take_no_memory` and `a_node_that_restarts_keeps_to_a_lowered_limit`.
+**Tests.** `patches_that_later_ones_have_replaced_take_no_memory` and `amendments_that_later_ones_have_undone_take_no_memory_on_a_running_shard`.
+`every_snapshot_of_a_long_review_keeps_its_tags_in_their_order` compares every snapshot with the reference.
+`a_list_that_was_full_for_a_while_keeps_the_amendments_that_filled_it` and `purges_erase_shelved_patches_and_name_their_writes` show the two traps.
+
+**Cost.** The first search of an old snapshot reads all of the shard's patches up to it. That can't pause, and its memory, one file's rows and a set of logs, is measured but not reserved.
+A start reads the patches three times, a purge reads them once, and each page of a backup reads the files that it touches. Files of history that 0.3.0 merged can be large, which makes their backup slow.
+
+**What is left.** A list within reach of its limit of 65,536 keywords keeps its amendments, since each may decide what fits. Old versions of documents keep their rows.

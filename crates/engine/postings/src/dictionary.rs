@@ -78,9 +78,11 @@ impl DictionaryWriter {
         }
     }
 
-    pub fn finish(self) -> Vec<u8> {
+    pub fn finish(mut self) -> Vec<u8> {
         let samples = self.terms.div_ceil(TERMS_PER_SAMPLE) as u64;
-        [&samples.to_le_bytes()[..], &self.heads, &self.offsets, &self.records].concat()
+        // The records are by far the largest part, so they stay in their buffer.
+        self.records.splice(..0, [&samples.to_le_bytes()[..], &self.heads, &self.offsets].concat());
+        self.records
     }
 }
 

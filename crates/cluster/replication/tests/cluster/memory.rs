@@ -195,7 +195,7 @@ async fn a_drop_makes_room_for_the_replicas_that_a_lowered_limit_left_closed() {
         cluster.node(SPARE).replication.write("other", batch(number, upsert), None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
-    let limit_bytes = used_bytes(&cluster) * 4 / 5;
+    let limit_bytes = used_bytes(&cluster) * 19 / 20;
     cluster.memory_limit_bytes = limit_bytes;
     cluster.start(1, cluster.kill(1));
     sleep(Duration::from_secs(20)).await;

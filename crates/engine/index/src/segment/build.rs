@@ -113,6 +113,8 @@ fn postings(documents: &[&Document]) -> Vec<u8> {
 }
 
 fn body(documents: &[&Document], rows: &mut Rows) -> Body {
+    // The postings come first, since building them takes the most memory.
+    let postings = bytes::Bytes::from(postings(documents));
     let mut vectors = Vec::new();
     let mut records = Vec::new();
     for document in documents {
@@ -123,7 +125,6 @@ fn body(documents: &[&Document], rows: &mut Rows) -> Body {
         rows.records.push(&record);
         records.extend(record);
     }
-    let postings = bytes::Bytes::from(postings(documents));
     let reader = Postings::open(postings.clone()).expect("just built");
     rows.lengths = (0..reader.documents()).map(|ordinal| reader.length(ordinal)).collect();
     let mut codes = Vec::new();
