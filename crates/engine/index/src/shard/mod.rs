@@ -147,8 +147,8 @@ impl ShardStore {
         };
         let dimensions = listing.files.last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
         let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
-        let segments = load(&folder, &listing, &schema, &settings)?;
-        Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default()))
+        let segments = load(&folder, &listing, &schema, &settings, None)?;
+        Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default(), Arc::default()))
     }
 
     /// Lets new files leave out the lengths of `text` attributes that documents don't have. Programs
