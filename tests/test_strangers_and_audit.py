@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import re
+import selectors
 import socket
 import subprocess
 import time
@@ -195,6 +196,23 @@ def test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served(tmp_path):
             served = sum(client.recv(12) == b"HTTP/1.1 200" for client in clients)
         # On a machine that stalls, a client may use up the second that it has to show its key.
         assert served == len(clients) or time.monotonic() - began > 1
+
+
+@pytest.mark.parametrize("sent", [b"", b"G"])
+def test_a_client_passes_idle_connections_from_its_own_address(tmp_path, sent):
+    """The lobby has 128 seats, so a node that took them in order would have closed most by then."""
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as held:
+        began = time.monotonic()
+        idle = [held.enter_context(node.connect()) for _ in range(900)]
+        for connection in idle:
+            connection.sendall(sent)
+        assert node.ask(node.key, "GET /v1/whoami")[0] == 200
+        with selectors.DefaultSelector() as closed:
+            for connection in idle:
+                closed.register(connection, selectors.EVENT_READ)
+            count = len(closed.select(0))
+        # Those that have sent something are read in turn, and closed, also while a busy machine stalls.
+        assert count < 700 or (sent and count < 900 and time.monotonic() - began > 20)
 
 
 def test_health_checks_can_keep_their_http2_connection(tmp_path):

@@ -14,6 +14,7 @@ mod links;
 mod lobby;
 mod local;
 mod outbound;
+mod porch;
 mod stream;
 pub mod tls;
 
@@ -34,6 +35,7 @@ use tideline_model::{NodeId, Version};
 pub use lobby::{Lobby, Seat};
 pub use local::{LocalHub, LocalNetwork};
 pub use outbound::TlsNetwork;
+pub use porch::{Porch, Ticket};
 
 /// The size limit of a call, a reply or a batch of frames. A write of 64 MiB must fit, with room for its encoding.
 const MAX_MESSAGE_BYTES: usize = 512 << 20;

@@ -3,8 +3,8 @@
 //! A fixed number of places would let strangers take them all and keep everyone else out. So a
 //! newcomer always gets in, and the address that holds the most loses its largest connection.
 //!
-//! A burst of honest clients must not evict its own members. So newcomers may fill only half of the
-//! lobby with their seats, and what counts against them is only what they have sent.
+//! A burst of honest clients must not evict its own members. So what counts against newcomers is only
+//! what they have sent, and a [`Porch`](crate::Porch) lets them fill only a part of the lobby.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,16 +13,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-
-const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// The connections of one port that have shown no key or certificate.
 pub struct Lobby {
-    limit_bytes: u64,
+    pub(crate) limit_bytes: u64,
     /// For how long a connection is a newcomer.
-    grace: Duration,
+    pub(crate) grace: Duration,
     seats: Mutex<Seats>,
 }
 
@@ -55,12 +53,24 @@ impl Lobby {
         Arc::new(Self { limit_bytes, grace, seats: Mutex::default() })
     }
 
-    /// Waits while the seats of newcomers take half of the lobby.
-    pub async fn wait_for_room(&self) {
-        let half = self.limit_bytes / 2;
-        let must_wait = |seats: &Seats| seats.bytes > half && seats.newcomers_bytes() > half;
-        while must_wait(&self.seats.lock()) {
-            sleep(LOOK_EVERY).await;
+    /// What all its connections are taken to hold.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.seats.lock().bytes
+    }
+
+    /// The address of each connection that is still a newcomer.
+    pub(crate) fn newcomers(&self) -> Vec<IpAddr> {
+        let (seats, now) = (self.seats.lock(), Instant::now());
+        let newcomers = seats.guests.values().rev().take_while(|guest| now < guest.is_new_until);
+        newcomers.map(|guest| guest.address).collect()
+    }
+
+    /// Evicts the oldest connection, unless it is a newcomer.
+    pub(crate) fn evict_oldest(&self) {
+        let mut seats = self.seats.lock();
+        let oldest = seats.guests.first_key_value().filter(|(_, guest)| Instant::now() >= guest.is_new_until);
+        if let Some(guest) = oldest.map(|(&number, _)| number).and_then(|number| seats.remove(number)) {
+            guest.evicted.cancel();
         }
     }
 
@@ -90,12 +100,6 @@ impl Guest {
 }
 
 impl Seats {
-    fn newcomers_bytes(&self) -> u64 {
-        let now = Instant::now();
-        let newcomers = self.guests.values().rev().take_while(|guest| now < guest.is_new_until);
-        newcomers.map(|guest| guest.seat_bytes).sum()
-    }
-
     /// Of equals, the oldest goes first.
     fn next_to_evict(&self) -> Option<u64> {
         let now = Instant::now();
@@ -160,6 +164,8 @@ impl Drop for Seat {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     #[tokio::test]
@@ -175,20 +181,6 @@ mod tests {
         assert!(!peer.evicted.is_cancelled() && flood[999].evicted.is_cancelled());
         drop((peer, flood));
         assert_eq!(lobby.seats.lock().bytes, 0);
-    }
-
-    /// A known issue: see the README.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the client waited")]
-    async fn idle_connections_from_one_address_hold_up_no_client_from_another() {
-        let grace = Duration::from_secs(1);
-        let (lobby, began) = (Lobby::new(1000, grace), Instant::now());
-        let mut seats = Vec::new();
-        for address in [[10, 0, 0, 2]; 600].into_iter().chain([[10, 0, 0, 1]]) {
-            lobby.wait_for_room().await;
-            seats.push(lobby.enter(address.into(), 10));
-        }
-        assert!(began.elapsed() < 2 * grace, "the client waited {:?} to be accepted", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

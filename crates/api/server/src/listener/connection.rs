@@ -13,16 +13,18 @@ use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
+use tideline_transport::Ticket;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use super::socket::Socket;
-use super::stranger::Metered;
+use super::stranger::{Metered, Stranger};
 use super::streams::{AnswerBytes, Streams};
 
 /// The read buffer of an HTTP/1.1 connection. It limits the request's headers, and how much of its
@@ -55,36 +57,45 @@ pub(crate) struct ThreadWait(pub Duration);
 pub(super) struct Connection {
     pub from: SocketAddr,
     pub router: Router,
-    pub streams: Arc<Streams>,
+    pub stream_permits: Arc<Semaphore>,
     pub idle: Duration,
     pub stopping: CancellationToken,
 }
 
 impl Connection {
-    pub async fn run(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
+    pub async fn run(self, stream: TcpStream, ticket: Ticket, tls: Option<TlsAcceptor>) {
+        let seat = tokio::select! {
+            biased;
+            seat = ticket.seat(stream.readable()) => seat,
+            () = sleep(self.idle) => None,
+            () = self.stopping.cancelled() => None,
+        };
+        let Some(seat) = seat else { return };
         stream.set_nodelay(true).ok();
-        let evicted = self.streams.stranger.evicted();
+        let evicted = seat.evicted();
+        let streams = Streams::new(self.stream_permits.clone(), Stranger::new(seat));
         tokio::select! {
             biased;
             () = evicted => {}
-            () = self.serve(Socket::new(stream), tls) => {}
+            // It is boxed so that a connection which only waits stays small.
+            () = Box::pin(self.serve(Socket::new(stream), streams, tls)) => {}
         }
     }
 
-    async fn serve(self, socket: Socket, tls: Option<TlsAcceptor>) {
+    async fn serve(self, socket: Socket, streams: Arc<Streams>, tls: Option<TlsAcceptor>) {
         let mut stream = TimeoutStream::new(socket.clone());
         stream.set_write_timeout(Some(self.idle));
         let stream = Box::pin(stream);
-        let Some(tls) = tls else { return self.speak_http(stream, socket).await };
+        let Some(tls) = tls else { return self.speak_http(stream, socket, streams).await };
         if let Some(Ok(Ok(stream))) =
             self.stopping.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await
         {
-            self.speak_http(stream, socket).await;
+            self.speak_http(stream, socket, streams).await;
         }
     }
 
-    async fn speak_http(self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static, socket: Socket) {
-        let Self { from, router, streams, idle, stopping } = self;
+    async fn speak_http(self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static, socket: Socket, streams: Arc<Streams>) {
+        let Self { from, router, idle, stopping, .. } = self;
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
             let charged_bytes = streams.stranger.note_request(&request);
@@ -112,7 +123,7 @@ impl Connection {
         connection.as_mut().graceful_shutdown();
         let has_ended = async {
             // Wait a moment first, since a request may already be on its way.
-            tokio::time::sleep(CLOSE_WITHIN).await;
+            sleep(CLOSE_WITHIN).await;
             streams.idle_for(CLOSE_WITHIN).await
         };
         tokio::select! {

@@ -16,10 +16,10 @@ use axum::Router;
 use rustix::process::{Resource, getrlimit};
 use tideline_model::{Error, ErrorCode};
 use tideline_runtime::{Failures, Memory};
-use tideline_transport::Lobby;
+use tideline_transport::{Lobby, Porch};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -29,7 +29,6 @@ use tokio_util::task::TaskTracker;
 
 use connection::Connection;
 pub(crate) use connection::ThreadWait;
-use stranger::Stranger;
 pub(crate) use streams::Streams;
 
 /// How many connections may wait to be accepted. Beyond that the kernel drops the SYN, and the
@@ -40,11 +39,15 @@ const BACKLOG: u32 = 4096;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// Connections that have shown no key share this fraction of the memory limit.
 const STRANGERS_DIVISOR: u64 = 16;
+/// Those that have sent nothing, or wait to be read, share this fraction besides.
+const PORCH_DIVISOR: u64 = 32;
+/// While all places are taken, an idle connection is looked for this often.
+const MAKE_WAY_EVERY: Duration = Duration::from_millis(20);
 /// What a connection is taken to hold before it has sent anything, and how much more with TLS.
 const CONNECTION_BYTES: u64 = 64 << 10;
 const TLS_BYTES: u64 = 128 << 10;
 /// A connection is not closed for a newer one until it has had this long to show a key. So a burst
-/// of clients waits to be accepted.
+/// of clients waits to be read.
 const TIME_TO_SHOW_KEY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -115,8 +118,8 @@ impl Listener {
         let stream_permits = Arc::new(Semaphore::new(self.limits.streams));
         let lobby = Lobby::new(memory.limit_bytes() / STRANGERS_DIVISOR, TIME_TO_SHOW_KEY);
         let seat_bytes = CONNECTION_BYTES + if self.tls.is_some() { TLS_BYTES } else { 0 };
+        let porch = Porch::new(memory.limit_bytes() / PORCH_DIVISOR, lobby, seat_bytes);
         loop {
-            let place = places.clone().acquire_owned().await;
             let (stream, from) = match self.listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -128,14 +131,25 @@ impl Listener {
                     continue;
                 }
             };
-            lobby.wait_for_room().await;
-            let stranger = Stranger::new(lobby.enter(from.ip(), seat_bytes));
-            let router = router.clone();
-            let stopping = stopping.clone();
-            let streams = Streams::new(stream_permits.clone(), stranger);
-            let connection = Connection { from, router, streams, idle: self.limits.idle, stopping };
-            let running = connection.run(stream, self.tls.clone());
-            tasks.spawn(async move { (running.await, place) });
+            let place = take_place(&places, &porch).await;
+            let ticket = porch.enter(from.ip()).await;
+            let (router, stopping) = (router.clone(), stopping.clone());
+            let stream_permits = stream_permits.clone();
+            let connection = Connection { from, router, stream_permits, idle: self.limits.idle, stopping };
+            let tls = self.tls.clone();
+            tasks.spawn(async move { (connection.run(stream, ticket, tls).await, place) });
+        }
+    }
+}
+
+/// Waits for one of the places for connections. Those that stay without a key have to give theirs up.
+async fn take_place(places: &Arc<Semaphore>, porch: &Porch) -> OwnedSemaphorePermit {
+    loop {
+        if places.available_permits() == 0 {
+            porch.make_way();
+        }
+        if let Ok(Ok(place)) = timeout(MAKE_WAY_EVERY, places.clone().acquire_owned()).await {
+            return place;
         }
     }
 }

@@ -77,11 +77,6 @@ impl Stranger {
         }
     }
 
-    /// Resolves if the connection must be closed to make room for other strangers.
-    pub(super) fn evicted(&self) -> impl Future<Output = ()> + use<> {
-        self.seat.evicted()
-    }
-
     pub(super) fn is_worn_out(&self) -> bool {
         !self.is_admitted() && self.seat.bytes() > WORN_OUT_BYTES
     }

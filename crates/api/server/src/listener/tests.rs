@@ -132,3 +132,20 @@ async fn a_slow_request_does_not_count_as_idleness() {
     assert!(timeout(10 * SHORT, client.send("/endless").await.unwrap()).await.is_err());
     _ = timeout(LONG, client.connection).await.unwrap();
 }
+
+#[tokio::test]
+async fn idle_strangers_that_hold_every_place_make_way_for_a_client() {
+    for sent in ["", "GET / HT"] {
+        let address = start(Limits { connections: 4, idle: 2 * LONG, ..LIMITS }).await;
+        let member = Http2Client::connect(address).await;
+        member.send("/login").await.unwrap().await.unwrap();
+        let mut idle = Vec::new();
+        for _ in 0..3 {
+            idle.push(TcpStream::connect(address).await.unwrap());
+            idle.last_mut().unwrap().write_all(sent.as_bytes()).await.unwrap();
+        }
+        let client = Http2Client::connect(address).await;
+        timeout(LONG, client.send("/login").await.unwrap()).await.unwrap().unwrap();
+        member.send("/login").await.unwrap().await.unwrap();
+    }
+}

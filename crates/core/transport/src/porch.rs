@@ -1,0 +1,268 @@
+//! Where accepted connections wait for a seat in the [`Lobby`].
+//!
+//! Only so many newcomers fit in the lobby, and an idle one keeps its seat for its whole grace. If the
+//! others waited in the kernel, they would be accepted in order, and each would wait for all the idle ones
+//! before it. So all are accepted at once, and wait here, where they have no buffers. One that has sent
+//! nothing needs no seat. The others are seated by a fair share for each address, and the newest first.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use crate::{Lobby, Seat};
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// The most that a waiting connection holds, with its task.
+const WAITER_BYTES: u64 = 2 << 10;
+/// The seats of newcomers may take so many eighths of the lobby, which leaves room for what they send.
+const NEWCOMERS_EIGHTHS: u64 = 4;
+/// One more eighth is kept for addresses that have no newcomer.
+const FIRST_COMERS_EIGHTHS: u64 = 5;
+
+/// The connections of one port that have been accepted, and have no seat yet.
+pub struct Porch {
+    lobby: Arc<Lobby>,
+    seat_bytes: u64,
+    most_waiters: usize,
+    waiters: Mutex<Waiters>,
+}
+
+#[derive(Default)]
+struct Waiters {
+    entered: u64,
+    /// Those that have sent nothing, in the order in which they came.
+    silent: BTreeMap<u64, Waiter>,
+    /// Those that need a seat, in the order in which they began to send.
+    asking: BTreeMap<u64, Waiter>,
+    /// Whether a task is seating them.
+    is_served: bool,
+}
+
+struct Waiter {
+    address: IpAddr,
+    came: Instant,
+    /// Dropping this sends the connection away.
+    seat: oneshot::Sender<Seat>,
+}
+
+/// One connection's place on the porch, until it is seated or this is dropped.
+pub struct Ticket {
+    porch: Arc<Porch>,
+    number: u64,
+    seat: oneshot::Receiver<Seat>,
+}
+
+impl Porch {
+    /// Waiting connections may hold `limit_bytes` together, and each gets a seat of `seat_bytes`.
+    pub fn new(limit_bytes: u64, lobby: Arc<Lobby>, seat_bytes: u64) -> Arc<Self> {
+        let most_waiters = (limit_bytes / WAITER_BYTES).max(1) as usize;
+        Arc::new(Self { lobby, seat_bytes, most_waiters, waiters: Mutex::default() })
+    }
+
+    /// Takes a connection in. It has to wait only while the porch is full of others that are not known to be idle.
+    pub async fn enter(self: &Arc<Self>, address: IpAddr) -> Ticket {
+        while self.waiters.lock().len() >= self.most_waiters && !self.send_one_away() {
+            sleep(LOOK_EVERY).await;
+        }
+        let (sender, seat) = oneshot::channel();
+        let mut waiters = self.waiters.lock();
+        let number = waiters.next_number();
+        waiters.silent.insert(number, Waiter { address, came: Instant::now(), seat: sender });
+        Ticket { porch: self.clone(), number, seat }
+    }
+
+    /// Closes one connection, here or in the lobby, if some have had their time and have shown no key.
+    pub fn make_way(&self) {
+        if !self.send_one_away() {
+            self.lobby.evict_oldest();
+        }
+    }
+
+    /// Those that need a seat are spared unless the lobby is filling with idle connections. Otherwise
+    /// they are a burst of honest clients, whose turn will come.
+    fn send_one_away(&self) -> bool {
+        let mut waiters = self.waiters.lock();
+        let is_flooded = || {
+            let newcomers_bytes = self.lobby.newcomers().len() as u64 * self.seat_bytes;
+            self.lobby.bytes().saturating_sub(newcomers_bytes) > self.lobby.limit_bytes / 4
+        };
+        remove_overdue(&mut waiters.silent, self.lobby.grace)
+            || (is_flooded() && remove_overdue(&mut waiters.asking, self.lobby.grace))
+    }
+
+    /// Whether so many newcomers leave room for one more, if they may take `eighths` of the lobby.
+    fn has_room(&self, newcomers: usize, eighths: u64) -> bool {
+        newcomers as u64 * self.seat_bytes <= self.lobby.limit_bytes / 8 * eighths
+    }
+
+    /// Puts a silent connection among those that need a seat, and returns its new number.
+    fn ask(self: &Arc<Self>, number: u64) -> u64 {
+        let mut waiters = self.waiters.lock();
+        let Some(waiter) = waiters.silent.remove(&number) else { return number };
+        if !waiters.is_served && self.lobby.bytes() <= self.lobby.limit_bytes / 8 * NEWCOMERS_EIGHTHS {
+            self.seat(waiter);
+            return number;
+        }
+        let number = waiters.next_number();
+        waiters.asking.insert(number, Waiter { came: Instant::now(), ..waiter });
+        if !std::mem::replace(&mut waiters.is_served, true) {
+            tokio::spawn(self.clone().keep_seating());
+        }
+        number
+    }
+
+    async fn keep_seating(self: Arc<Self>) {
+        while self.seat_those_that_fit() {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Returns whether some still need a seat.
+    fn seat_those_that_fit(&self) -> bool {
+        let mut waiters = self.waiters.lock();
+        let newcomers = self.lobby.newcomers();
+        for (seated, (ahead, Reverse(number))) in (newcomers.len()..).zip(waiters.in_turn(&newcomers)) {
+            if !self.has_room(seated, if ahead == 0 { FIRST_COMERS_EIGHTHS } else { NEWCOMERS_EIGHTHS }) {
+                break;
+            }
+            self.seat(waiters.asking.remove(&number).expect("it was listed under this lock"));
+        }
+        waiters.is_served = !waiters.asking.is_empty();
+        waiters.is_served
+    }
+
+    fn seat(&self, waiter: Waiter) {
+        _ = waiter.seat.send(self.lobby.enter(waiter.address, self.seat_bytes));
+    }
+}
+
+impl Waiters {
+    fn len(&self) -> usize {
+        self.silent.len() + self.asking.len()
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.entered += 1;
+        self.entered
+    }
+
+    /// Those that need a seat, in the order of their turns, each with how many of its address are ahead of it.
+    fn in_turn(&self, newcomers: &[IpAddr]) -> Vec<(usize, Reverse<u64>)> {
+        let mut counts = count(newcomers.iter().copied());
+        let mut turns = Vec::from_iter(self.asking.iter().rev().map(|(&number, waiter)| {
+            let count = counts.entry(waiter.address).or_default();
+            *count += 1;
+            (*count - 1, Reverse(number))
+        }));
+        turns.sort_unstable();
+        turns
+    }
+}
+
+/// Of those that have waited for `grace`, the address with the most loses its oldest. Returns whether there was one.
+fn remove_overdue(waiters: &mut BTreeMap<u64, Waiter>, grace: Duration) -> bool {
+    let now = Instant::now();
+    let overdue = || waiters.iter().take_while(|(_, waiter)| now >= waiter.came + grace);
+    let counts = count(overdue().map(|(_, waiter)| waiter.address));
+    let chosen = overdue().map(|(&number, waiter)| (counts[&waiter.address], Reverse(number))).max();
+    chosen.is_some_and(|(_, Reverse(number))| waiters.remove(&number).is_some())
+}
+
+fn count(addresses: impl Iterator<Item = IpAddr>) -> BTreeMap<IpAddr, usize> {
+    let mut counts = BTreeMap::new();
+    addresses.for_each(|address| *counts.entry(address).or_default() += 1);
+    counts
+}
+
+impl Ticket {
+    /// Waits for the connection's first bytes, and then for a seat. Returns `None` if it must be closed instead.
+    pub async fn seat(mut self, first_bytes: impl Future) -> Option<Seat> {
+        tokio::select! {
+            biased;
+            _ = &mut self.seat => return None,
+            _ = first_bytes => self.number = self.porch.ask(self.number),
+        }
+        (&mut self.seat).await.ok()
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut waiters = self.porch.waiters.lock();
+        waiters.silent.remove(&self.number);
+        waiters.asking.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    const GRACE: Duration = Duration::from_secs(1);
+    const CLIENT: [u8; 4] = [10, 0, 0, 1];
+    const OTHER: [u8; 4] = [10, 0, 0, 2];
+
+    /// A porch for so many connections, before a lobby of 100 seats.
+    fn porch_for(connections: u64) -> Arc<Porch> {
+        Porch::new(connections * WAITER_BYTES, Lobby::new(1000, GRACE), 10)
+    }
+
+    /// How long a client waits for its seat behind 600 idle connections, which may have sent a byte each.
+    async fn wait_behind_idle(porch: Arc<Porch>, address: impl Fn(u16) -> [u8; 4], have_sent: bool) -> Duration {
+        let (began, mut idle) = (Instant::now(), JoinSet::new());
+        for number in 0..600 {
+            let ticket = porch.enter(address(number).into()).await;
+            idle.spawn(ticket.seat(async move { if !have_sent { pending().await } }));
+            tokio::task::yield_now().await;
+            assert!(porch.waiters.lock().len() <= porch.most_waiters && porch.lobby.bytes() <= 1000);
+        }
+        assert!(porch.enter(CLIENT.into()).await.seat(ready(())).await.is_some());
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connections_from_one_address_hold_up_no_client_from_another() {
+        for have_sent in [false, true] {
+            let waited = wait_behind_idle(porch_for(1000), |_| OTHER, have_sent).await;
+            assert!(waited <= LOOK_EVERY, "the client waited {waited:?} to be accepted");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_passes_idle_connections_from_its_own_address_or_from_many() {
+        for address in [|_| CLIENT, |number: u16| [10, 1, (number >> 8) as u8, number as u8]] {
+            assert_eq!(wait_behind_idle(porch_for(1000), address, false).await, Duration::ZERO);
+            assert!(wait_behind_idle(porch_for(1000), address, true).await <= GRACE + LOOK_EVERY);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connections_that_fill_the_porch_make_way() {
+        for have_sent in [false, true] {
+            assert!(wait_behind_idle(porch_for(400), |_| OTHER, have_sent).await < 2 * GRACE);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_slow_clients_that_is_larger_than_the_porch_loses_none() {
+        let (porch, mut clients) = (porch_for(400), JoinSet::new());
+        for _ in 0..2000 {
+            let ticket = porch.enter(CLIENT.into()).await;
+            clients.spawn(async {
+                let Some(seat) = ticket.seat(sleep(GRACE / 2)).await else { return false };
+                tokio::time::timeout(GRACE / 2, seat.evicted()).await.is_err()
+            });
+        }
+        assert!(clients.join_all().await.into_iter().all(|was_served| was_served));
+    }
+}
