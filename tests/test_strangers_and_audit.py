@@ -20,7 +20,7 @@ MIB = 1 << 20
 MEMORY_LIMIT_MIB = 128
 CASES = "/v1/collections/cases"
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-HEADERS, SETTINGS, PING, UNKNOWN = 1, 4, 6, 0xEE
+DATA, HEADERS, RESET, SETTINGS, PING, WINDOW, UNKNOWN = 0, 1, 3, 4, 6, 8, 0xEE
 
 needs_mounts = pytest.mark.skipif(
     os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
@@ -161,7 +161,6 @@ def test_strangers_keep_a_node_within_its_memory_limit(tmp_path, attack):
         assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="nothing reserves the headers that HTTP/2 decodes")
 def test_the_headers_of_a_client_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
         bearer = f"Bearer {node.key}".encode()
@@ -182,6 +181,62 @@ def test_the_headers_of_a_client_with_a_key_keep_a_node_within_its_memory_limit(
             raise MemoryError(f"the node took {node.peak_mib()} MiB")
 
 
+def log_in(node, client):
+    """Shows the key over HTTP/2, and leaves it in the table of headers, behind an empty header."""
+    bearer = f"Bearer {node.key}".encode()
+    key = b"\x57" + bytes([len(bearer)]) + bearer
+    window = frame(WINDOW, 0, 0, (1 << 30).to_bytes(4, "big"))
+    client.sendall(PREFACE + frame(SETTINGS, 0, 0) + window + get(0, b"/v1/whoami", key + b"\x40\x01a\x00"))
+    frames = frames_from(client)
+    next(kind for kind, _ in frames if kind in (DATA, RESET))
+    return frames
+
+
+def frames_from(client):
+    """The type and the payload of each frame that arrives."""
+    with client.makefile("rb") as reader:
+        while len(head := reader.read(9)) == 9:
+            yield head[3], reader.read(int.from_bytes(head[:3], "big"))
+
+
+def post(number, route, more_headers=b""):
+    path = f"{CASES}/{route}".encode()
+    head = b"\x83\x86\x04" + bytes([len(path)]) + path + b"\x01\x09localhost\xbf" + more_headers
+    return frame(HEADERS, 4, 1 + 2 * number, head)
+
+
+def waiting_searches():
+    return b"".join(post(number, "search") for number in range(1, 4000))
+
+
+def trailers_of_waiting_writes():
+    """The first writes never send their bodies, so the others are not read."""
+    trailers = (frame(HEADERS, 5, 1 + 2 * number, b"\xbe" * 470) for number in range(2100, 3100))
+    return b"".join([*(post(number, "write") for number in range(1, 3100)), *trailers])
+
+
+@pytest.mark.parametrize("attack", [waiting_searches, trailers_of_waiting_writes])
+def test_the_http2_requests_of_all_connections_share_one_bound(tmp_path, attack):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        for client in [clients.enter_context(node.connect()) for _ in range(4)]:
+            with suppress(OSError):
+                frames = log_in(node, client)
+                client.sendall(attack() + frame(PING, 0, 0, b"all read"))
+                any(kind == PING for kind, _ in frames)
+        time.sleep(0.5)
+        assert node.ask(node.key, f"GET {CASES}")[0] == 200
+        assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
+        frames, numbers = log_in(node, client), range(1, 4097)
+        client.sendall(b"".join(post(number, "search", b"\xbe" * 10) for number in numbers))
+        client.sendall(b"".join(frame(DATA, 1, 1 + 2 * number, b"{}") for number in numbers))
+        outcomes = (kind for kind, _ in frames if kind in (HEADERS, RESET))
+        assert [next(outcomes) for _ in numbers] == [HEADERS] * len(numbers)
+
+
 def test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served(tmp_path):
     """They all connect before the first sends its key. The lobby of this node has 128 seats."""
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as held:
@@ -200,9 +255,8 @@ def test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served(tmp_path):
 
 @pytest.mark.parametrize("sent", [b"", b"G"])
 def test_a_client_passes_idle_connections_from_its_own_address(tmp_path, sent):
-    """The lobby has 128 seats, so a node that took them in order would have closed most by then."""
+    """The lobby has 128 seats, so a node that took them in order would have closed over 770 by then."""
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as held:
-        began = time.monotonic()
         idle = [held.enter_context(node.connect()) for _ in range(900)]
         for connection in idle:
             connection.sendall(sent)
@@ -210,9 +264,7 @@ def test_a_client_passes_idle_connections_from_its_own_address(tmp_path, sent):
         with selectors.DefaultSelector() as closed:
             for connection in idle:
                 closed.register(connection, selectors.EVENT_READ)
-            count = len(closed.select(0))
-        # Those that have sent something are read in turn, and closed, also while a busy machine stalls.
-        assert count < 700 or (sent and count < 900 and time.monotonic() - began > 20)
+            assert len(closed.select(0)) < 700
 
 
 def test_health_checks_can_keep_their_http2_connection(tmp_path):

@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
+use super::intake::{Intake, RequestMemory, Reservation};
 use super::socket::Socket;
 use super::stranger::{Metered, Stranger};
 use super::streams::{AnswerBytes, Streams};
@@ -35,7 +36,7 @@ const BUFFER_BYTES: usize = 128 << 10;
 const HEADER_LIST_BYTES: u32 = 16 << 10;
 /// The limit on concurrent requests on one connection. It lets a proxy or a load generator send all
 /// of a busy node's requests on a single connection.
-const MAX_STREAMS: u32 = 4096;
+pub(super) const MAX_STREAMS: u32 = 4096;
 /// How much of one body is read ahead. An upload can send at most this much for each round trip.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The connection's window is far larger than a stream's, so that bodies which are waiting to be
@@ -58,6 +59,7 @@ pub(super) struct Connection {
     pub from: SocketAddr,
     pub router: Router,
     pub stream_permits: Arc<Semaphore>,
+    pub request_memory: RequestMemory,
     pub idle: Duration,
     pub stopping: CancellationToken,
 }
@@ -94,31 +96,25 @@ impl Connection {
         }
     }
 
-    async fn speak_http(self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static, socket: Socket, streams: Arc<Streams>) {
-        let Self { from, router, idle, stopping, .. } = self;
-        let service = service_fn(|mut request: Request<Incoming>| {
-            request.extensions_mut().insert(from);
-            let charged_bytes = streams.stranger.note_request(&request);
-            let pause = streams.stranger.pause();
-            let (router, streams, socket) = (router.clone(), streams.clone(), socket.clone());
-            let decoded_at = Instant::now();
-            async move {
-                request.extensions_mut().insert(ThreadWait(decoded_at.elapsed()));
-                // The request is now counted or refused, so the next ones may be decoded.
-                drop(pause);
-                answer(router, streams, socket, request, charged_bytes).await
-            }
-        });
-        let stream = Metered::new(stream, streams.stranger.clone());
+    async fn speak_http(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+        socket: Socket,
+        streams: Arc<Streams>,
+    ) {
+        let intake = Intake::new(self.request_memory.clone());
+        let service = service_fn(|request| self.take_request(request, &intake, &streams, &socket));
+        let stream = Metered::new(stream, streams.stranger.clone(), intake.clone());
+        let idle = self.idle;
         let protocols = protocols();
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
-            _ = connection.as_mut() => return,
+            _ = intake.drive(connection.as_mut()) => return,
             () = streams.stalled_for(idle) => return,
             () = streams.idle_for(idle) => {}
             () = streams.worn_out(idle) => {}
-            () = stopping.cancelled() => {}
+            () = self.stopping.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
         let has_ended = async {
@@ -127,9 +123,36 @@ impl Connection {
             streams.idle_for(CLOSE_WITHIN).await
         };
         tokio::select! {
-            _ = connection => {}
+            _ = intake.drive(connection) => {}
             () = streams.stalled_for(idle) => {}
             () = has_ended => {}
+        }
+    }
+
+    /// Counts a request at the moment at which it is handed over, before its future runs.
+    fn take_request(
+        &self,
+        mut request: Request<Incoming>,
+        intake: &Arc<Intake>,
+        streams: &Arc<Streams>,
+        socket: &Socket,
+    ) -> impl Future<
+        Output = Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error> + use<>>, h2::Error>,
+    > + use<> {
+        request.extensions_mut().insert(self.from);
+        let charged_bytes = streams.stranger.note_request(&request);
+        let pause = streams.stranger.pause();
+        let must_reserve = streams.stranger.is_admitted() && request.version() == Version::HTTP_2;
+        let reservation = must_reserve.then(|| intake.reserve(&mut request)).flatten();
+        let request = (reservation.is_some() || !must_reserve).then_some(request);
+        let (router, streams, socket) = (self.router.clone(), streams.clone(), socket.clone());
+        let decoded_at = Instant::now();
+        async move {
+            let mut request = request.ok_or(h2::Reason::REFUSED_STREAM)?;
+            request.extensions_mut().insert(ThreadWait(decoded_at.elapsed()));
+            // The request is now counted or refused, so the next ones may be decoded.
+            drop(pause);
+            answer(router, streams, socket, request, charged_bytes, reservation).await
         }
     }
 }
@@ -159,9 +182,11 @@ async fn answer(
     socket: Socket,
     request: Request<Incoming>,
     charged_bytes: u64,
+    reservation: Option<Reservation>,
 ) -> Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error>>, h2::Error> {
     let is_multiplexed = request.version() == Version::HTTP_2;
-    let stream = streams.open(is_multiplexed, charged_bytes).ok_or(h2::Reason::REFUSED_STREAM)?;
+    let stream =
+        streams.open(is_multiplexed, charged_bytes, reservation).ok_or(h2::Reason::REFUSED_STREAM)?;
     let stranger = streams.stranger.clone();
     let note_taken =
         move |frame: &Frame<Bytes>| stranger.note_body_taken(frame.data_ref().map_or(0, Bytes::len) as u64);

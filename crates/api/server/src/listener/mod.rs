@@ -2,9 +2,11 @@
 //! may stay idle.
 
 mod connection;
+mod intake;
 mod socket;
 mod stranger;
 mod streams;
+mod trailers;
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,6 +31,7 @@ use tokio_util::task::TaskTracker;
 
 use connection::Connection;
 pub(crate) use connection::ThreadWait;
+use intake::RequestMemory;
 pub(crate) use streams::Streams;
 
 /// How many connections may wait to be accepted. Beyond that the kernel drops the SYN, and the
@@ -116,6 +119,7 @@ impl Listener {
     ) -> ! {
         let places = Arc::new(Semaphore::new(self.limits.connections));
         let stream_permits = Arc::new(Semaphore::new(self.limits.streams));
+        let request_memory = RequestMemory::new(memory);
         let lobby = Lobby::new(memory.limit_bytes() / STRANGERS_DIVISOR, TIME_TO_SHOW_KEY);
         let seat_bytes = CONNECTION_BYTES + if self.tls.is_some() { TLS_BYTES } else { 0 };
         let porch = Porch::new(memory.limit_bytes() / PORCH_DIVISOR, lobby, seat_bytes);
@@ -134,8 +138,9 @@ impl Listener {
             let place = take_place(&places, &porch).await;
             let ticket = porch.enter(from.ip()).await;
             let (router, stopping) = (router.clone(), stopping.clone());
-            let stream_permits = stream_permits.clone();
-            let connection = Connection { from, router, stream_permits, idle: self.limits.idle, stopping };
+            let (stream_permits, request_memory) = (stream_permits.clone(), request_memory.clone());
+            let connection =
+                Connection { from, router, stream_permits, request_memory, idle: self.limits.idle, stopping };
             let tls = self.tls.clone();
             tasks.spawn(async move { (connection.run(stream, ticket, tls).await, place) });
         }

@@ -17,6 +17,9 @@ use futures::task::AtomicWaker;
 use tideline_transport::Seat;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::intake::Intake;
+use super::trailers::TrailerFinder;
+
 const SLICE_BYTES: usize = 1 << 10;
 /// What an HTTP/2 request and its answer are taken to hold, and how much more for each header.
 const REQUEST_BYTES: u64 = 16 << 10;
@@ -139,23 +142,58 @@ impl Drop for Pause {
     }
 }
 
-/// A connection's bytes, which flow freely once it has been admitted.
+/// A connection's bytes. Once it has been admitted, HTTP/1.1 flows freely, and HTTP/2 in the turns of its [`Intake`].
 pub(super) struct Metered<S> {
     stream: S,
     stranger: Arc<Stranger>,
+    intake: Arc<Intake>,
+    trailers: TrailerFinder,
     has_read_slice: bool,
     /// Held while the client takes no more of what is written, since refusals would pile up too.
     blocked: Option<Pause>,
 }
 
 impl<S> Metered<S> {
-    pub fn new(stream: S, stranger: Arc<Stranger>) -> Self {
-        Self { stream, stranger, has_read_slice: false, blocked: None }
+    pub fn new(stream: S, stranger: Arc<Stranger>, intake: Arc<Intake>) -> Self {
+        Self {
+            stream,
+            stranger,
+            intake,
+            trailers: TrailerFinder::new(),
+            has_read_slice: false,
+            blocked: None,
+        }
     }
 
     fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
         self.blocked = if written.is_pending() { self.stranger.pause() } else { None };
         written
+    }
+}
+
+impl<S: AsyncRead + Unpin> Metered<S> {
+    /// Reads up to `most` bytes. Returns how many there were, and how many of them are trailers.
+    fn poll_slice(
+        &mut self,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+        most: usize,
+    ) -> Poll<io::Result<(usize, usize)>> {
+        let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(most.min(buffer.remaining())));
+        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut slice))?;
+        let (bytes, trailer_bytes) = (slice.filled().len(), self.trailers.count(slice.filled()));
+        buffer.advance(bytes);
+        Poll::Ready(Ok((bytes, trailer_bytes)))
+    }
+
+    fn poll_admitted(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.stranger.speaks_http1.load(SeqCst) {
+            return Pin::new(&mut self.stream).poll_read(cx, buffer);
+        }
+        // The intake begins the next turn by itself, so nothing has to be woken.
+        let most @ 1.. = self.intake.bytes_left() else { return Poll::Pending };
+        let (bytes, trailer_bytes) = ready!(self.poll_slice(cx, buffer, most))?;
+        Poll::Ready(self.intake.note_read(bytes, trailer_bytes))
     }
 }
 
@@ -165,7 +203,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
             self.stranger.reader.register(cx.waker());
         }
         if self.stranger.is_admitted() {
-            return Pin::new(&mut self.stream).poll_read(cx, buffer);
+            return self.poll_admitted(cx, buffer);
         }
         let is_piling_up = self.stranger.key_checks.load(SeqCst) > 0;
         let has_piled_up = is_piling_up && self.stranger.seat.bytes() > MOST_PILED_UP_BYTES;
@@ -177,10 +215,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
-        let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(SLICE_BYTES.min(buffer.remaining())));
-        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut slice))?;
-        let bytes = slice.filled().len();
-        buffer.advance(bytes);
+        let (bytes, _) = ready!(self.poll_slice(cx, buffer, SLICE_BYTES))?;
         self.has_read_slice = true;
         self.stranger.charge(if is_piling_up { PILED_UP_FACTOR } else { BUFFERED_FACTOR } * bytes as u64);
         Poll::Ready(Ok(()))

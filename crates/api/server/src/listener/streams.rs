@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
+use super::intake::Reservation;
 use super::stranger::Stranger;
 
 /// How many streams a connection may have open until one of its requests has been authenticated.
@@ -43,6 +44,7 @@ pub(super) struct Stream {
     /// What a stranger gets back when the stream closes.
     charged_bytes: u64,
     _permit: Option<OwnedSemaphorePermit>,
+    _reservation: Option<Reservation>,
 }
 
 /// A piece of a response. It tells its stream whenever some of it is written, which is how a
@@ -65,7 +67,12 @@ impl Streams {
 
     /// Opens a stream, or returns `None` if there is no room. An HTTP/1.1 connection is not
     /// multiplexed, and always has room for its one request.
-    pub(super) fn open(self: &Arc<Self>, is_multiplexed: bool, charged_bytes: u64) -> Option<Stream> {
+    pub(super) fn open(
+        self: &Arc<Self>,
+        is_multiplexed: bool,
+        charged_bytes: u64,
+        reservation: Option<Reservation>,
+    ) -> Option<Stream> {
         let mut state = self.state.lock();
         let mut permit = None;
         if is_multiplexed && self.stranger.is_admitted() {
@@ -76,7 +83,13 @@ impl Streams {
         state.opened += 1;
         let number = state.opened;
         state.open.insert(number, None);
-        Some(Stream { streams: self.clone(), number, charged_bytes, _permit: permit })
+        Some(Stream {
+            streams: self.clone(),
+            number,
+            charged_bytes,
+            _permit: permit,
+            _reservation: reservation,
+        })
     }
 
     /// Resolves once no request has been open for `timeout`.

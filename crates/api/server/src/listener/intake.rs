@@ -1,0 +1,141 @@
+//! Bounds the memory of the HTTP/2 requests of clients that have shown a key.
+//!
+//! HTTP/2 decodes all that it can read before it hands over the first request, and a byte of headers
+//! can become hundreds. So a connection is read in turns, after each of which its requests are handed
+//! over. Each is reserved at that moment, or is dropped and refused.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::http::{Request, Uri};
+use parking_lot::Mutex;
+use tideline_runtime::{ByteAccount, Charge, Memory};
+
+use super::connection::MAX_STREAMS;
+
+/// What is read in one turn can take a few MiB until it is handed over.
+const TURN_BYTES: usize = 16 << 10;
+/// What a request holds while it waits, and how much more for each header beside its text.
+const REQUEST_BYTES: u64 = 16 << 10;
+const HEADER_BYTES: u64 = 256;
+/// All requests share this fraction of the memory limit, but one connection's worth of ordinary ones always fits.
+const REQUESTS_DIVISOR: u64 = 8;
+const ORDINARY_HEADERS_BYTES: u64 = 4 << 10;
+/// The most that the trailers of one request can take.
+const MOST_TRAILER_BYTES: u64 = 128 << 10;
+
+/// The memory of the HTTP/2 requests on all of a node's connections. Clones share it.
+#[derive(Clone)]
+pub(super) struct RequestMemory {
+    account: ByteAccount,
+    limit_bytes: u64,
+}
+
+/// What one connection has read, and what it holds of the [`RequestMemory`].
+pub(super) struct Intake {
+    memory: RequestMemory,
+    state: Mutex<State>,
+}
+
+struct State {
+    turn_bytes: usize,
+    has_refused: bool,
+    requests: u64,
+    /// Nothing tells when trailers are freed, so they stay charged for as long as the open requests could hold them.
+    trailers: Charge,
+}
+
+/// The memory of one request.
+pub(super) struct Reservation {
+    intake: Arc<Intake>,
+    _charge: Charge,
+}
+
+impl RequestMemory {
+    pub fn new(memory: &Memory) -> Self {
+        let least_bytes = u64::from(MAX_STREAMS) * (REQUEST_BYTES + ORDINARY_HEADERS_BYTES);
+        Self {
+            account: ByteAccount::default(),
+            limit_bytes: least_bytes.max(memory.limit_bytes() / REQUESTS_DIVISOR),
+        }
+    }
+
+    fn reserve(&self, bytes: u64) -> Option<Charge> {
+        self.account.charge_within(bytes, self.limit_bytes)
+    }
+}
+
+impl Intake {
+    pub fn new(memory: RequestMemory) -> Arc<Self> {
+        let state =
+            State { turn_bytes: 0, has_refused: false, requests: 0, trailers: memory.account.charge(0) };
+        Arc::new(Self { memory, state: Mutex::new(state) })
+    }
+
+    /// Runs a connection, and gives it one turn after another while it has more to read.
+    pub fn drive<F: Future>(&self, mut connection: Pin<&mut F>) -> impl Future<Output = F::Output> {
+        poll_fn(move |cx| self.poll_in_turns(connection.as_mut(), cx))
+    }
+
+    fn poll_in_turns<F: Future>(&self, mut connection: Pin<&mut F>, cx: &mut Context) -> Poll<F::Output> {
+        loop {
+            let polled = connection.as_mut().poll(cx);
+            let mut state = self.state.lock();
+            let has_refused = std::mem::take(&mut state.has_refused);
+            if std::mem::take(&mut state.turn_bytes) < TURN_BYTES || polled.is_ready() {
+                return polled;
+            }
+            // Each refusal is a task, and those must get to run before more are made.
+            if has_refused {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+        }
+    }
+
+    /// How much more may be read in this turn.
+    pub fn bytes_left(&self) -> usize {
+        TURN_BYTES - self.state.lock().turn_bytes
+    }
+
+    /// Notes what has been read and not yet decoded. It fails if there is no room for the trailers in it,
+    /// which can't be refused by themselves.
+    pub fn note_read(&self, bytes: usize, trailer_bytes: usize) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.turn_bytes += bytes;
+        if trailer_bytes > 0 {
+            let charge = self.memory.reserve(HEADER_BYTES * trailer_bytes as u64);
+            state.trailers.merge(charge.ok_or(io::ErrorKind::OutOfMemory)?);
+        }
+        Ok(())
+    }
+
+    /// Reserves the memory of a request, or returns `None` if there is no room.
+    pub fn reserve<B>(self: &Arc<Self>, request: &mut Request<B>) -> Option<Reservation> {
+        let uri = request.uri().to_string();
+        let texts = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+        let headers_bytes: u64 = texts.map(|length| HEADER_BYTES + length as u64).sum();
+        let charge = self.memory.reserve(REQUEST_BYTES + uri.len() as u64 + headers_bytes);
+        let mut state = self.state.lock();
+        state.has_refused |= charge.is_none();
+        let _charge = charge?;
+        state.requests += 1;
+        // As it was decoded, the path keeps the whole buffer alive that it was read into.
+        if let Ok(copy) = Uri::try_from(uri) {
+            *request.uri_mut() = copy;
+        }
+        Some(Reservation { intake: self.clone(), _charge })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut state = self.intake.state.lock();
+        state.requests -= 1;
+        let bytes = state.trailers.bytes().min(state.requests * MOST_TRAILER_BYTES);
+        state.trailers.resize(bytes);
+    }
+}
