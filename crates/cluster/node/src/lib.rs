@@ -17,7 +17,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use signer::ReceiptSigner;
 use tideline_consensus::{Log, LogStatus};
-use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
+use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, Held, NodeId, Result, Schema, Snapshot};
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
@@ -238,8 +238,12 @@ impl Handler for Node {
         }
     }
 
+    fn room_for_frame(&self, from: NodeId, start: &[u8], bytes: usize) -> Option<Held> {
+        self.searcher.room_for_frame(from, start, bytes)
+    }
+
     fn frame(&self, from: NodeId, frame: Bytes) {
-        self.searcher.frame(from, &frame);
+        self.searcher.frame(from, frame);
     }
 
     fn link_lost(&self, peer: NodeId) {

@@ -224,6 +224,12 @@ impl Dispatch {
         self.abandon(|attempt| attempt.node == node, &AttemptFault::Unreachable);
     }
 
+    /// The shards that `node` has yet to answer in this attempt.
+    pub fn open_shards(&self, node: NodeId, number: u32) -> Vec<ShardId> {
+        let attempt = self.attempts.get(&number).filter(|attempt| attempt.node == node);
+        attempt.into_iter().flat_map(|attempt| &attempt.open).copied().collect()
+    }
+
     /// Says that the relay to `nodes` has failed. That is not their fault, so they may be asked again by another route.
     pub fn relay_lost(&mut self, nodes: &[NodeId]) {
         self.abandon(|attempt| nodes.contains(&attempt.node), &AttemptFault::Lost);

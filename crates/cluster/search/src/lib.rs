@@ -13,6 +13,7 @@ mod counters;
 mod fetch;
 mod health;
 mod hidden;
+mod large_frames;
 mod lookups;
 mod outbox;
 mod past;
@@ -42,7 +43,7 @@ use tideline_model::{
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
-use tideline_runtime::{BULK_BYTES, Env};
+use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::{Admission, Demand, RequestContext};
 use tideline_transport::{Network, decode, decode_first, encode};
@@ -113,7 +114,7 @@ impl Default for Settings {
 
 impl Settings {
     /// Keeps one answer's documents within a quarter of the node's memory. A small node also asks for
-    /// smaller pages of values, since a page can be reserved only once it has arrived.
+    /// smaller pages of values, since a search fails if there is no room for its page.
     pub fn fit_memory(&mut self, limit_bytes: u64) {
         self.content_bytes = (limit_bytes / 4).min(self.content_bytes as u64) as usize;
         self.tally_sizes.page = (limit_bytes / LIMIT_BYTES_A_VALUE).min(self.tally_sizes.page.into()) as u32;
@@ -247,12 +248,14 @@ impl Searcher {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             self.require_version_for(search.filter.as_ref()).await?;
-            let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
-            coordinator.check_snapshot(grant.as_ref()).await?;
+            // The large steps are boxed, since thousands of requests may wait before they come to them.
+            let mut coordinator =
+                Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?;
+            Box::pin(coordinator.check_snapshot(grant.as_ref())).await?;
             coordinator.salvage = salvage;
             coordinator.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
             coordinator.is_rerun = is_rerun;
-            coordinator.answer(search).await.inspect(|_| admitted.is_served = true)
+            Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
         };
         let answer = self.supervise(&trace, options, work).await;
         let profile = trace.into_profile();
@@ -294,10 +297,11 @@ impl Searcher {
             if let Subject::Terms(terms) = &report.subject {
                 self.require_version_for(terms.filter.as_ref()).await?;
             }
-            let mut coordinator = Coordinator::begin(self, &trace, collection, report.snapshot).await?;
-            coordinator.check_snapshot(grant.as_ref()).await?;
+            let mut coordinator =
+                Box::pin(Coordinator::begin(self, &trace, collection, report.snapshot)).await?;
+            Box::pin(coordinator.check_snapshot(grant.as_ref())).await?;
             coordinator.salvage = salvage;
-            coordinator.report(report).await
+            Box::pin(coordinator.report(report)).await
         };
         self.supervise(&trace, options, work).await
     }
@@ -319,7 +323,7 @@ impl Searcher {
     ) -> Result<(Snapshot, Option<Document>)> {
         let trace = Trace::default();
         let work = async { Coordinator::begin(self, &trace, collection, snapshot).await?.document(id).await };
-        self.supervise(&trace, Options::default(), work)
+        self.supervise(&trace, Options::default(), Box::pin(work))
             .await
             .map_err(|error| past::overtaken(error, snapshot))
     }
@@ -328,14 +332,14 @@ impl Searcher {
     pub async fn attributes(&self, collection: &str, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
         let trace = Trace::default();
         let work = async { Coordinator::begin(self, &trace, collection, None).await?.attributes(ids).await };
-        self.supervise(&trace, Options::default(), work).await
+        self.supervise(&trace, Options::default(), Box::pin(work)).await
     }
 
     /// Which snapshots show any of the documents, or did until a purge.
     pub async fn lifetimes(&self, collection: &str, ids: &[DocId]) -> Result<Lifetimes> {
         let trace = Trace::default();
         let work = async { Coordinator::begin(self, &trace, collection, None).await?.lifetimes(ids).await };
-        self.supervise(&trace, Options::default(), work).await
+        self.supervise(&trace, Options::default(), Box::pin(work)).await
     }
 
     /// The newest snapshot, and for each id the stretches of its versions up to then, oldest first. A patch
@@ -374,11 +378,12 @@ impl Searcher {
         })
     }
 
-    pub fn frame(&self, peer: NodeId, bytes: &[u8]) {
+    pub fn frame(&self, peer: NodeId, encoded: Bytes) {
         let direct = Origin { node: peer, route: Route::Direct };
-        // Decoding copies the frame. It can't be refused unread, but asking for room frees what can be freed.
-        let copy = (bytes.len() >= BULK_BYTES as usize)
-            .then(|| self.env.memory.room_for_searches().hold(bytes.len()));
+        let (bytes, length) = (&encoded[..], encoded.len());
+        // The transport has reserved the frames of other nodes.
+        let own_bytes = if peer == self.network.me() { length } else { 0 };
+        let Some(copy) = self.reserve_or_refuse(peer, bytes, own_bytes) else { return };
         let (origin, frame) = match decode(bytes) {
             Some(Frame::Relayed { from, to }) if from == peer && to != self.network.me() => {
                 return self.relay.pass(to, bytes);
@@ -389,15 +394,17 @@ impl Searcher {
             }
             other => (direct, other),
         };
-        drop(copy);
+        drop((encoded, copy));
         match frame {
             Some(Frame::Order(attempt, order)) => self.worker.handle_order(origin, attempt, order),
-            Some(Frame::Reply(attempt, reply)) => {
-                self.rounds.deliver(origin.node, attempt, reply, bytes.len())
-            }
+            Some(Frame::Reply(attempt, reply)) => self.rounds.deliver(origin.node, attempt, reply, length),
             Some(Frame::Batch(attempt, batch)) => {
-                self.rounds.deliver_batch(origin.node, attempt, batch, bytes.len())
+                self.rounds.deliver_batch(origin.node, attempt, batch, length)
             }
+            Some(Frame::RequestRefused(attempt, error)) => {
+                self.rounds.request_refused(origin.node, attempt, error)
+            }
+            Some(Frame::RoundRefused(round, error)) => self.rounds.no_room(round, error),
             Some(Frame::Multicast(multicast)) => self.relay.multicast(peer, multicast),
             Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Route::Via(peer)),
             Some(Frame::Relayed { .. }) | None => tracing::debug!(%peer, "dropped a malformed search frame"),

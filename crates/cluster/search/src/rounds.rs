@@ -57,6 +57,8 @@ enum Event {
     RelayLost(NodeId),
     /// There was no memory for a reply.
     NoRoom(Error),
+    /// The node had no memory for the attempt's request.
+    RequestRefused(NodeId, AttemptId, Error),
 }
 
 /// Where a round's replies wait, and the memory that they have taken.
@@ -257,6 +259,22 @@ impl Rounds {
         }
     }
 
+    pub fn request_refused(&self, from: NodeId, attempt: AttemptId, error: Error) {
+        self.peers.heard_from(from);
+        self.tell(attempt.round, Event::RequestRefused(from, attempt, error));
+    }
+
+    /// Ends the round, because this node or a relay had no memory for one of its frames.
+    pub fn no_room(&self, round: RoundId, error: Error) {
+        self.tell(round, Event::NoRoom(error));
+    }
+
+    fn tell(&self, round: RoundId, event: Event) {
+        if let Some(inbox) = self.inboxes.lock().get(&round) {
+            inbox.events.try_send(event).ok();
+        }
+    }
+
     pub fn link_lost(&self, peer: NodeId) {
         self.outbox.routes().relay_lost(peer, Instant::now());
         self.tell_all(|| Event::RelayLost(peer));
@@ -299,6 +317,11 @@ impl<R: Round> Running<'_, R> {
     fn take(&mut self, event: Event) {
         match event {
             Event::NoRoom(error) => self.shortage = Some(error),
+            Event::RequestRefused(from, attempt, error) => {
+                for shard in self.round.dispatch().open_shards(from, attempt.number) {
+                    self.receive(from, attempt, Reply::Refused(shard, error.clone()));
+                }
+            }
             Event::Unreachable(node, route) => {
                 if self.latest_route_to(node) == Some(route) {
                     self.round.dispatch().link_lost(node);

@@ -141,8 +141,8 @@ impl Memory {
         })
     }
 
-    /// Like [`Self::room_for_searches`], for one end of one search. Large searches send large frames,
-    /// which arrive before they can be reserved. So a crowd of them must leave 40% of the limit free.
+    /// Like [`Self::room_for_searches`], for one end of one search. Large searches make large copies,
+    /// which can only be estimated. So a crowd of them must leave 40% of the limit free.
     pub fn room_for_one_search(&self) -> Room {
         let memory = self.clone();
         let own = ByteAccount::default();

@@ -7,6 +7,7 @@
 //! over mutual TLS, and [`LocalNetwork`] inside one process. The simulation puts a network of its own in
 //! their place, which loses, delays and repeats messages.
 
+mod assembly;
 mod clock;
 mod handshake;
 mod inbound;
@@ -30,7 +31,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_model::{NodeId, Version};
+use tideline_model::{Held, NodeId, Version};
 
 pub use lobby::{Lobby, Seat};
 pub use local::{LocalHub, LocalNetwork};
@@ -115,6 +116,13 @@ pub trait Handler: Send + Sync {
     /// Answers a call, and runs to its end even if the caller gives up. If it returns `None`, the caller gets
     /// [`NoReply::Lost`].
     async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes>;
+
+    /// Reserves the memory for a large frame of `bytes` that begins with `start`, before the rest of it is
+    /// taken. The memory is held until the frame is dropped. With `None` the frame is thrown away as it
+    /// arrives, and the handler has to tell whoever waits for it. It must not block.
+    fn room_for_frame(&self, _from: NodeId, _start: &[u8], _bytes: usize) -> Option<Held> {
+        Some(Held::default())
+    }
 
     /// Receives a frame. It must not block, since the stream's later frames wait for it.
     fn frame(&self, from: NodeId, frame: Bytes);

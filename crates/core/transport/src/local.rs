@@ -10,6 +10,8 @@ use parking_lot::RwLock;
 use tideline_model::NodeId;
 use tokio::runtime::Handle;
 
+use crate::assembly::ReservedFrame;
+use crate::stream::{BATCH_BYTES, PIECE_BYTES};
 use crate::{Handler, Network, NoReply, Service, dispatch};
 
 /// Connects the nodes of one process to each other.
@@ -90,7 +92,16 @@ impl Network for LocalNetwork {
             handler.frame(from, frame);
         } else {
             // Another node gets the frame on another task, as it would over a socket.
-            self.runtime.spawn(async move { handler.frame(from, frame) });
+            self.runtime.spawn(async move { deliver(&*handler, from, frame) });
         }
+    }
+}
+
+/// Asks for room for a frame that would travel in pieces, as a real stream does.
+fn deliver(handler: &dyn Handler, from: NodeId, frame: Bytes) {
+    if frame.len() <= BATCH_BYTES {
+        handler.frame(from, frame);
+    } else if let Some(_held) = handler.room_for_frame(from, &frame[..PIECE_BYTES], frame.len()) {
+        handler.frame(from, Bytes::from_owner(ReservedFrame { bytes: frame, _held }));
     }
 }

@@ -218,11 +218,19 @@ mod tests {
     }
 
     /// How long a client waits for its seat behind 600 idle connections, which may have sent a byte each.
-    async fn wait_behind_idle(porch: Arc<Porch>, address: impl Fn(u16) -> [u8; 4], have_sent: bool) -> Duration {
+    async fn wait_behind_idle(
+        porch: Arc<Porch>,
+        address: impl Fn(u16) -> [u8; 4],
+        have_sent: bool,
+    ) -> Duration {
         let (began, mut idle) = (Instant::now(), JoinSet::new());
         for number in 0..600 {
             let ticket = porch.enter(address(number).into()).await;
-            idle.spawn(ticket.seat(async move { if !have_sent { pending().await } }));
+            idle.spawn(ticket.seat(async move {
+                if !have_sent {
+                    pending().await
+                }
+            }));
             tokio::task::yield_now().await;
             assert!(porch.waiters.lock().len() <= porch.most_waiters && porch.lobby.bytes() <= 1000);
         }

@@ -5,22 +5,24 @@
 //!
 //! On a slow link, a large frame holds up all later ones for seconds, and its peer would seem silent. So it
 //! travels in pieces, each of which is answered with a receipt, and both ends know that the stream is moving.
+//! The first piece says how long the frame is, so that the receiver can reserve its memory or throw it away.
 
 use std::collections::VecDeque;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Status, Streaming};
 
 use crate::Handler;
+use crate::assembly::Assembly;
 use crate::proto::Batch;
 
 /// An end that has sent nothing for this long closes the stream, so that an idle cluster sends no pings.
@@ -35,9 +37,12 @@ const TRUSTED_FOR: Duration = Duration::from_secs(2);
 /// queue may hold one batch in any case, so peers that have stopped reading can't starve the others.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 /// A batch takes frames until it has at least this many bytes.
-const BATCH_BYTES: usize = 256 << 10;
+pub(crate) const BATCH_BYTES: usize = 256 << 10;
 /// A frame that is larger than a batch is sent in pieces of this size. One takes 50 ms on the slowest link.
-const PIECE_BYTES: usize = 64 << 10;
+pub(crate) const PIECE_BYTES: usize = 64 << 10;
+/// A frame counts as lost if its next piece takes this long. A paused sender would otherwise keep the
+/// frame's memory from other searches.
+const NEXT_PIECE_WITHIN: Duration = Duration::from_secs(10);
 /// A backlog counts as moving for this long after a batch of it has arrived.
 const MOVING_FOR: Duration = Duration::from_secs(1);
 
@@ -119,19 +124,33 @@ impl StreamEnd {
         batches: impl Future<Output = Result<Streaming<Batch>, Status>>,
         handler: &dyn Handler,
     ) {
-        let heard = async {
-            let mut batches = batches.await?;
-            let mut pieces = Vec::new();
-            while let Some(batch) = batches.message().await? {
-                self.note_arrival(&batch);
-                whole_frames(batch, &mut pieces).into_iter().for_each(|frame| handler.frame(peer, frame));
-            }
-            Ok(())
-        };
-        let ended: Result<(), Status> = heard.await;
+        let ended = async { self.receive(peer, batches.await?, handler).await }.await;
         self.close();
         if ended.is_err() {
             handler.link_lost(peer);
+        }
+    }
+
+    async fn receive(
+        &self,
+        peer: NodeId,
+        mut batches: impl Stream<Item = Result<Batch, Status>> + Unpin,
+        handler: &dyn Handler,
+    ) -> Result<(), Status> {
+        let mut assembly = Assembly::default();
+        loop {
+            let batch = tokio::select! {
+                biased;
+                batch = batches.try_next() => batch?,
+                () = async { sleep(NEXT_PIECE_WITHIN).await }, if assembly.holds_memory() => {
+                    assembly = Assembly::Skipping;
+                    continue;
+                }
+            };
+            let Some(batch) = batch else { return Ok(()) };
+            self.note_arrival(&batch);
+            let reserve = |start: &[u8], bytes| handler.room_for_frame(peer, start, bytes);
+            assembly.take(batch, |frame| handler.frame(peer, frame), reserve);
         }
     }
 
@@ -184,8 +203,9 @@ impl StreamEnd {
             && let Some(mut frame) = queue.frames.pop_front()
         {
             let longest = if queue.is_mid_frame { PIECE_BYTES } else { BATCH_BYTES };
-            queue.is_mid_frame = may_split && frame.len() > longest;
+            let was_mid_frame = replace(&mut queue.is_mid_frame, may_split && frame.len() > longest);
             if queue.is_mid_frame {
+                batch.frame_bytes = if was_mid_frame { 0 } else { frame.len() as u64 };
                 batch.piece = frame.split_to(PIECE_BYTES);
                 bytes += PIECE_BYTES;
                 queue.frames.push_front(frame);
@@ -198,16 +218,6 @@ impl StreamEnd {
         self.all_bytes.fetch_sub(bytes, Relaxed);
         Batch { has_more: !queue.frames.is_empty(), ..batch }
     }
-}
-
-/// The frames that end in `batch`. `pieces` keeps the start of one that has not ended yet.
-fn whole_frames(mut batch: Batch, pieces: &mut Vec<Bytes>) -> Vec<Bytes> {
-    if let Some(end) = batch.frames.first_mut().filter(|_| !pieces.is_empty()) {
-        pieces.push(take(end));
-        *end = take(pieces).concat().into();
-    }
-    pieces.extend(Some(batch.piece).filter(|piece| !piece.is_empty()));
-    batch.frames
 }
 
 impl Drop for SenderGuard {
@@ -226,8 +236,83 @@ fn weight(frame: &Bytes) -> usize {
 #[cfg(test)]
 mod tests {
     use futures::StreamExt;
+    use tideline_model::{Held, Room};
 
     use super::*;
+    use crate::Service;
+
+    /// Has room for frames of up to 1 MiB. It notes the length of each frame that it gets or refuses.
+    #[derive(Default)]
+    struct Receiver {
+        heard: Mutex<Vec<Result<usize, usize>>>,
+        /// Each reservation holds a clone.
+        reservations: Arc<()>,
+    }
+
+    #[async_trait::async_trait]
+    impl Handler for Receiver {
+        async fn call(self: Arc<Self>, _: NodeId, _: Service, _: Bytes) -> Option<Bytes> {
+            None
+        }
+
+        fn room_for_frame(&self, _: NodeId, _: &[u8], bytes: usize) -> Option<Held> {
+            if bytes > 1 << 20 {
+                self.heard.lock().push(Err(bytes));
+                return None;
+            }
+            let reservation = self.reservations.clone();
+            Room::new(move |_| Ok(Box::new(reservation.clone()))).hold(bytes).ok()
+        }
+
+        fn frame(&self, _: NodeId, frame: Bytes) {
+            self.heard.lock().push(Ok(frame.len()));
+        }
+
+        fn link_lost(&self, _: NodeId) {}
+    }
+
+    fn batches_of(lengths: &[usize]) -> Vec<Batch> {
+        let sender = StreamEnd::new(Arc::default());
+        lengths.iter().for_each(|&length| sender.push(vec![0; length].into()).unwrap());
+        Vec::from_iter(std::iter::from_fn(|| Some(sender.take(true)).filter(|it| *it != Batch::default())))
+    }
+
+    #[tokio::test]
+    async fn a_frame_without_room_is_skipped_from_its_first_piece_and_its_neighbours_arrive() {
+        let (end, receiver) = (StreamEnd::new(Arc::default()), Receiver::default());
+        let batches = batches_of(&[1, 2 << 20, 1 << 20, 3 << 20, 4 << 20, 2]);
+        end.receive(NodeId(1), futures::stream::iter(batches).map(Ok), &receiver).await.unwrap();
+        assert_eq!(
+            *receiver.heard.lock(),
+            [Ok(1), Err(2 << 20), Ok(1 << 20), Err(3 << 20), Err(4 << 20), Ok(2)]
+        );
+    }
+
+    #[tokio::test]
+    async fn the_frames_of_a_sender_that_announces_no_lengths_arrive() {
+        let (end, receiver) = (StreamEnd::new(Arc::default()), Receiver::default());
+        let batches =
+            batches_of(&[2 << 20, 1]).into_iter().map(|batch| Ok(Batch { frame_bytes: 0, ..batch }));
+        end.receive(NodeId(1), futures::stream::iter(batches), &receiver).await.unwrap();
+        assert_eq!(*receiver.heard.lock(), [Ok(2 << 20), Ok(1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_whose_sender_pauses_gives_its_memory_back_and_is_lost_whole() {
+        let (end, receiver) = (StreamEnd::new(Arc::default()), Receiver::default());
+        let is_reserved = || Arc::strong_count(&receiver.reservations) > 1;
+        let numbered = futures::stream::iter(batches_of(&[1 << 20, 1]).into_iter().enumerate());
+        let batches = numbered.then(async |(number, batch)| {
+            if number == 3 {
+                assert!(is_reserved());
+                sleep(2 * NEXT_PIECE_WITHIN).await;
+                assert!(!is_reserved());
+            }
+            Ok(batch)
+        });
+        end.receive(NodeId(1), Box::pin(batches), &receiver).await.unwrap();
+        assert_eq!(*receiver.heard.lock(), [Ok(1)]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_frames_of_ready_tasks_share_a_batch_and_no_time_passes() {
@@ -249,7 +334,7 @@ mod tests {
         let lengths = [1, 5 << 20, BATCH_BYTES + 1, 0, 8 * PIECE_BYTES, BATCH_BYTES, 2];
         let sent = lengths.map(|length| Bytes::from_iter((0..length).map(|at| (at % 251) as u8)));
         sent.iter().for_each(|frame| sender.push(frame.clone()).unwrap());
-        let (mut arrived, mut pieces) = (Vec::new(), Vec::new());
+        let (mut arrived, mut assembly) = (Vec::new(), Assembly::default());
         while arrived.len() < sent.len() {
             let batch = sender.take(true);
             let bytes = batch.piece.len() + batch.frames.iter().map(Bytes::len).sum::<usize>();
@@ -257,7 +342,7 @@ mod tests {
             assert!(Duration::from_micros(bytes as u64) < MOVING_FOR, "no sign of life during {bytes} bytes");
             receiver.note_arrival(&batch);
             sender.note_arrival(&receiver.take(true));
-            arrived.extend(whole_frames(batch, &mut pieces));
+            assembly.take(batch, |frame| arrived.push(frame), |_, _| Some(Held::default()));
             assert!(sender.is_moving_backlog() && receiver.is_moving_backlog());
         }
         assert!(arrived == sent && sender.all_bytes.load(Relaxed) == 0);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tideline_corpus::{Adversary, Limits};
-use tideline_model::{Answer, NodeId, Profile, Ranking, Result, Search, Snapshot};
+use tideline_model::{Answer, Held, NodeId, Profile, Ranking, Result, Search, Snapshot};
 use tideline_node::{Config, Node, Settings};
 use tideline_protocol::Frame;
 use tideline_reference::History;
@@ -92,6 +92,7 @@ struct Inbound {
     id: NodeId,
     node: Arc<Node>,
     delivery_rule: DeliveryRule,
+    largest_frame: Arc<AtomicUsize>,
 }
 
 fn changed_at(bytes: &[u8], place: usize) -> Bytes {
@@ -117,7 +118,12 @@ impl Handler for Inbound {
         }
     }
 
+    fn room_for_frame(&self, from: NodeId, start: &[u8], bytes: usize) -> Option<Held> {
+        self.node.room_for_frame(from, start, bytes)
+    }
+
     fn frame(&self, from: NodeId, frame: Bytes) {
+        self.largest_frame.fetch_max(frame.len(), Relaxed);
         self.node.frame(from, frame);
     }
 
@@ -166,6 +172,8 @@ pub struct Cluster {
     pub history: History,
     pub snapshots: Vec<Snapshot>,
     pub are_links_busy: Arc<AtomicBool>,
+    /// For each node, the length of the largest frame that it has taken in.
+    pub largest_frames: Vec<Arc<AtomicUsize>>,
     tamper: Arc<Mutex<Tamper>>,
     delivery_rule: DeliveryRule,
 }
@@ -184,7 +192,7 @@ impl Cluster {
         let delivery_rule: DeliveryRule = Arc::new(Mutex::new(Box::new(|_| Delivery::Arrives)));
         let hub = LocalHub::default();
         let are_links_busy = Arc::<AtomicBool>::default();
-        let nodes: Vec<_> = (1..=nodes)
+        let (nodes, largest_frames): (Vec<_>, _) = (1..=nodes)
             .map(|id| {
                 start_node(NodeId(id), &hub, tamper.clone(), delivery_rule.clone(), are_links_busy.clone())
             })
@@ -206,6 +214,7 @@ impl Cluster {
             history: History::default(),
             snapshots: Vec::new(),
             are_links_busy,
+            largest_frames,
             tamper,
             delivery_rule,
         };
@@ -277,7 +286,7 @@ fn start_node(
     tamper: Arc<Mutex<Tamper>>,
     delivery_rule: DeliveryRule,
     are_links_busy: Arc<AtomicBool>,
-) -> Arc<Node> {
+) -> (Arc<Node>, Arc<AtomicUsize>) {
     let name = format!("n{id}");
     let log = tideline_consensus::Settings { direct_nodes: 3, ..Default::default() };
     let config = Config {
@@ -292,6 +301,12 @@ fn start_node(
     let network = hub.join(id).intercepted(move |plain, to, frame| send_tampered(&tamper, plain, to, &frame));
     let env = Env::simulated(Arc::new(MemoryDisk::default()), id.0.into());
     let node = Node::start(env, Arc::new(Outbound { network: network.clone(), are_links_busy }), config);
-    network.serve(Arc::new(Inbound { id, node: node.clone(), delivery_rule }));
-    node
+    let largest_frame = Arc::<AtomicUsize>::default();
+    network.serve(Arc::new(Inbound {
+        id,
+        node: node.clone(),
+        delivery_rule,
+        largest_frame: largest_frame.clone(),
+    }));
+    (node, largest_frame)
 }

@@ -2,7 +2,7 @@
 //! collections of their real size.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tideline_model::{
@@ -268,7 +268,6 @@ async fn the_copies_of_a_long_sort_value_in_after_are_reserved() {
 
 /// The values of the `related` take 24 MiB, and the second node has room for 16.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a node took a frame that it had no room for")]
 async fn a_frame_that_a_node_has_no_room_for_is_refused_before_it_arrives() {
     let (cluster, node) = cluster_with_mail().await;
     let ids = (0..).map(|number| number.to_string());
@@ -277,14 +276,7 @@ async fn a_frame_that_a_node_has_no_room_for_is_refused_before_it_arrives() {
     let holder = node.collection(MAIL).await.unwrap().shards[0].replicas[0].node;
     let (coordinator, full) = (&cluster.nodes[holder.0 as usize - 1], NodeId(holder.0 % 3 + 1));
     let _full = fill(&cluster.nodes[full.0 as usize - 1]);
-    let largest = Arc::new(AtomicUsize::new(0));
-    let seen = largest.clone();
-    cluster.tamper(move |packet| {
-        let is_for_full = packet.to == full;
-        let frames = packet.pass();
-        seen.fetch_max(if is_for_full { frames[0].1.len() } else { 0 }, Relaxed);
-        frames
-    });
+    let largest = &cluster.largest_frames[full.0 as usize - 1];
     let filter = Some(Filter::related("note", Filter::Exists("note".into())));
     let search = Search { filter, ..Search::top(1, Ranking::Listing) };
     let refusal = coordinator.searcher.search(MAIL, search, Options::default()).await.unwrap_err();

@@ -5,6 +5,7 @@ mod calls;
 mod cluster;
 mod draining;
 mod failover;
+mod large_frames;
 mod limits;
 mod long_values;
 mod overload;

@@ -9,9 +9,9 @@ pub mod message;
 pub mod multicast;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::NodeId;
+use tideline_model::{Error, NodeId};
 
-use crate::{AttemptId, Multicast, Order, Reply, ReplyBatch};
+use crate::{AttemptId, Multicast, Order, Reply, ReplyBatch, RoundId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Frame {
@@ -30,4 +30,9 @@ pub enum Frame {
     Unreachable(NodeId),
     /// The last replies of many shards of one attempt.
     Batch(AttemptId, ReplyBatch),
+    /// The node had no memory for this attempt's request, and threw it away unread. That refuses all its
+    /// shards. Release 0.3 drops this frame and the next, and finds out by its probes that something was lost.
+    RequestRefused(AttemptId, Error),
+    /// A relay had no memory for a frame of this round, which therefore fails.
+    RoundRefused(RoundId, Error),
 }
