@@ -19,11 +19,8 @@ health checks were cut off after 4,000 requests, and a large upload with a wrong
 The tests are `test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served`, `test_health_checks_can_keep_their_http2_connection` and
 `test_a_large_http2_upload_with_a_wrong_key_is_told_so`.
 
-**The cost.** On a node of 1 GiB, about 340 TLS connections can be without a key at once, and 170 of them in their first second. More wait to be accepted. If they
+**The cost.** On a node of 1 GiB, about 340 TLS connections can be without a key at once, and 170 of them in their first second. More wait. If they
 stay idle for a second meanwhile, they are closed. A flood from a peer's own address, or from hundreds of addresses, can make that peer repeat a handshake.
-Idle connections also slow the accepting of all others, to those 170 a second: on a node of 256 MiB, 600 of them delayed a client by 13 s with TLS and 4 s without.
-Of a burst of 1,000 TLS clients that took three seconds, that node cut off one.
-No cure has been tried for that delay, and `idle_connections_from_one_address_hold_up_no_client_from_another` is expected to fail.
+Of a burst of 1,000 TLS clients that took three seconds, a node of 256 MiB cut off one.
 
-**Still open.** A connection that has shown a key is read freely, so its headers can expand as before: one took a node of 128 MiB to 253 MiB. A cure has to
-reserve them before HTTP/2 decodes them, and none has been tried. `test_the_headers_of_a_client_with_a_key_keep_a_node_within_its_memory_limit` is expected to fail.
+**What followed.** This fix let [idle connections delay new clients](bug-d-idle-connections.md), and left [the headers of clients with a key](bug-d-headers-with-a-key.md) unbounded.

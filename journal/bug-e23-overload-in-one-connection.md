@@ -16,3 +16,19 @@ So many searches are still late. A burst that keeps the async threads behind for
 
 **Still open.** For its first goal an overload looks like a burst, which must be served. `an_overload_of_the_async_threads_is_refused_from_its_start`
 shows the late answers in a model, and is expected to fail.
+
+**What was tried.** In that model, the late searches are those that are running when shedding begins, since the refusals then take the thread.
+So the target for running searches was lowered as soon as the threads slow down, and the rest waited for admission. With 0.7 of the target from a
+mean wait of 0.025 goals on, none was late, against 889. With half of it from 0.01 goals on, the cluster never counted as full and 19,000 were late,
+so for the real runs that test was scaled too. A real node was not cured. One core was offered 1.5 times its rate for 8 s, on a quiet machine, in development builds:
+
+| policy | runs | median answer, ms | served in time, a second |
+|---|---|---|---|
+| 0.3.0 | 12 | 520 to 1,697 | 2,078 to 3,092 |
+| the same, with [smaller requests](bug-d-headers-with-a-key.md), which raise the rate and so the offered load by about 7% | 3 | 1,139 to 1,868 | 1,910 to 2,796 |
+| 0.7 of the target | 3 | 749 to 1,412 | 2,548 to 2,948 |
+| half of the target | 3 | 578 to 1,111 | 2,761 to 2,976 |
+| 0.7 of the target, and shedding after 0.3 goals | 3 | 571 to 999 | 2,739 to 3,306 |
+
+The node's phases took only 230 to 450 ms of that, so most of the wait is in the connection, which the model lacks. The last row is best, but
+would shed a burst that keeps the threads behind for a third of a goal. None was kept: the test would have passed while the bug remained.

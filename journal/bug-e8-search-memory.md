@@ -18,18 +18,13 @@ longer copied as its buffer grows.
 `searches_take_what_is_free_and_a_twentieth_of_a_full_node`.
 
 **The cost.** A large search can now be `overloaded` on a nearly full node. Many at once can all be refused, since each
-gives up when it finds no room. Below a limit of 16 GiB, `related` and facets of very many values take more rounds. A
-frame is reserved only once it has arrived.
+gives up when it finds no room. Below a limit of 16 GiB, `related` and facets of very many values take more rounds.
 
-**Large frames.** The values of a `related` travel in one frame, which nothing can refuse before it has arrived. With
+**Large frames.** The values of a `related` travel in one frame, which nothing could refuse before it had arrived. With
 a crowd of such searches at 85%, nodes of 512 MiB still reached 596. So if more than two searches each hold a 32nd of
 the limit, they stop at 60%. A link also kept buffers as large as its largest frame, until frames were sent in pieces.
 
-**Still open.** Such a frame takes about twice its size before it can be refused. With twelve searches whose values take
-41 MB each, nodes of 512 MiB reached between 415 and 589 for a moment. A cure needs the transport to ask for room at a
-frame's first piece, and to tell the sender of a refusal. Eighteen facets of one keyword of 23 MB reached 569 in the
-same way. Dropping such a frame unread would not help: it has taken its memory by then, and would be sent again.
-`a_frame_that_a_node_has_no_room_for_is_refused_before_it_arrives` is expected to fail.
+That was not enough, so such a frame is now [reserved at its first piece](bug-e-frames-without-room.md).
 
 **A long `after`.** A sort value of 47 MB in `after` took a node of 512 MiB to 677, since it is spelled in hex and copied
 for each round. Those copies are now reserved (`the_copies_of_a_long_sort_value_in_after_are_reserved`).

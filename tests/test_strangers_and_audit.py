@@ -228,6 +228,24 @@ def test_the_http2_requests_of_all_connections_share_one_bound(tmp_path, attack)
         assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
+@pytest.mark.xfail(
+    strict=True, raises=MemoryError, reason="nothing reserves the bodies that HTTP/2 reads ahead"
+)
+def test_the_bodies_of_waiting_http2_writes_keep_a_node_within_its_memory_limit(tmp_path):
+    """Each write announces 60 MB, so only a few are let in, and it sends what its window allows."""
+    length = b"\x0f\x0d\x0860000000"
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        for client in [clients.enter_context(node.connect()) for _ in range(4)]:
+            frames = log_in(node, client)
+            client.sendall(frame(SETTINGS, 1, 0))
+            for number in range(1, 200):
+                client.sendall(post(number, "write", length) + frame(DATA, 0, 1 + 2 * number, bytes(250_000)))
+            client.sendall(frame(PING, 0, 0, b"all read"))
+            any(kind == PING for kind, _ in frames)
+        if node.peak_mib() >= MEMORY_LIMIT_MIB:
+            raise MemoryError(f"the node took {node.peak_mib()} MiB")
+
+
 def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
         frames, numbers = log_in(node, client), range(1, 4097)
