@@ -8,7 +8,7 @@
 buffer, or throws them away. The start of a refused frame names its round (`search/src/large_frames.rs`). A request is then refused for all
 its shards, so other replicas are asked. A reply, or a frame that a relay has no room for, ends its search as `overloaded`. A frame whose
 next piece takes 10 s counts as lost, so that a paused sender keeps no memory.
-In eight rounds of those twelve searches the fullest node reached 402 to 473 MiB, against 435 to 556 with 0.3.0. About as many were served: 26 against 28 of 96.
+In eight rounds of those twelve searches the fullest node reached 402 to 473 MiB, against 435 to 556 with 0.3.0. About as many were served: 25 against 28 of 96.
 
 **The test.** `a_frame_that_a_node_has_no_room_for_is_refused_before_it_arrives`, which now looks at what the node takes in, since the sender still sends it.
 More are in `node/tests/searches/large_frames.rs` and `transport/src/stream.rs`.

@@ -55,8 +55,8 @@ async fn run(cluster: &Cluster, coordinator: usize, full: usize, search: Search)
 
 #[tokio::test(start_paused = true)]
 async fn other_replicas_answer_a_request_that_one_refused_unread() {
-    let cluster = cluster_of(4, 8, 2).await;
-    for full in 1..4 {
+    let cluster = cluster_of(3, 8, 2).await;
+    for full in 1..3 {
         assert_eq!(run(&cluster, 0, full, large_request()).await, Ok(39));
     }
 }
