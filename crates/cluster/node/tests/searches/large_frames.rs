@@ -1,11 +1,13 @@
 //! Frames that a node has no memory for. They are refused unread, and the search is answered by other
 //! replicas or is `overloaded`.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tideline_model::{
     AttributeKind, Change, Document, ErrorCode, Facet, Filter, Ranking, Schema, Search, Value, Write,
 };
+use tideline_protocol::Frame;
 use tideline_search::Options;
 use tideline_state::CollectionSpec;
 
@@ -56,9 +58,16 @@ async fn run(cluster: &Cluster, coordinator: usize, full: usize, search: Search)
 #[tokio::test(start_paused = true)]
 async fn other_replicas_answer_a_request_that_one_refused_unread() {
     let cluster = cluster_of(3, 8, 2).await;
-    for full in 1..3 {
-        assert_eq!(run(&cluster, 0, full, large_request()).await, Ok(39));
+    let refusals = Arc::new(AtomicUsize::new(0));
+    let seen = refusals.clone();
+    cluster.tamper(move |packet| {
+        seen.fetch_add(matches!(packet.frame, Frame::RequestRefused(..)).into(), Relaxed);
+        packet.pass()
+    });
+    for (coordinator, full) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)].repeat(3) {
+        assert_eq!(run(&cluster, coordinator, full, large_request()).await, Ok(39));
     }
+    assert!(refusals.load(Relaxed) > 0, "no full node was asked");
 }
 
 #[tokio::test(start_paused = true)]
