@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
-use super::intake::{Intake, RequestMemory, Reservation};
+use super::intake::{Intake, MAX_STREAMS, RequestMemory, Reservation};
 use super::socket::Socket;
 use super::stranger::{Metered, Stranger};
 use super::streams::{AnswerBytes, Streams};
@@ -34,9 +34,6 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// The limit on an HTTP/2 request's headers after decompression. A few compressed bytes can expand
 /// to all of it.
 const HEADER_LIST_BYTES: u32 = 16 << 10;
-/// The limit on concurrent requests on one connection. It lets a proxy or a load generator send all
-/// of a busy node's requests on a single connection.
-pub(super) const MAX_STREAMS: u32 = 4096;
 /// How much of one body is read ahead. An upload can send at most this much for each round trip.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The connection's window is far larger than a stream's, so that bodies which are waiting to be

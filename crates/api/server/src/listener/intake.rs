@@ -14,8 +14,9 @@ use axum::http::{Request, Uri};
 use parking_lot::Mutex;
 use tideline_runtime::{ByteAccount, Charge, Memory};
 
-use super::connection::MAX_STREAMS;
-
+/// The limit on concurrent requests on one connection. It lets a proxy or a load generator send all
+/// of a busy node's requests on a single connection.
+pub(super) const MAX_STREAMS: u32 = 4096;
 /// What is read in one turn can take a few MiB until it is handed over.
 const TURN_BYTES: usize = 16 << 10;
 /// What a request holds while it waits, and how much more for each header beside its text.
