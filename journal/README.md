@@ -260,8 +260,11 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D9: strangers could fill the ordinary log](bug-d9-strangers-fill-the-log.md)
 - [D: archives had the mode of the umask](bug-d-archive-mode.md)
 - [D: audit files got the umask's mode](bug-d-audit-file-mode.md)
+- [D: the bodies of writes that wait on HTTP/2 are not reserved](bug-d-bodies-read-ahead.md)
+- [D: the HTTP/2 requests of a client with a key took a node past its memory limit](bug-d-headers-with-a-key.md)
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
 - [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
+- [D: idle connections without a key delayed new clients](bug-d-idle-connections.md)
 - [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
 - [D: A key learned an id's hidden past by writing it](bug-d-versions-of-a-hidden-past.md)
 - [E1: deletes put every node into a crash loop](bug-e1-deletes-fill-memory.md)
@@ -290,17 +293,19 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
 - [E: A list of versions had no bound](bug-e-countless-versions.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
+- [E: many large searches at once passed the memory limit](bug-e-frames-without-room.md)
 - [E: A healthy replica copied its whole shard after a purge](bug-e-healthy-replica-copies.md)
 - [E: one user's deep searches got other users refused](bug-e-heavy-user-gets-others-refused.md)
 - [E: purges of absent ids stayed in memory](bug-e-idle-purges-fill-memory.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
+- [E: a start ignores a lowered memory limit](bug-e-lowered-limit.md)
 - [E: building a patched column could not pause](bug-e-patched-column-cannot-pause.md)
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
 - [E: News of a leader threw away reads that were nearly done](bug-e-reads-start-again-after-an-election.md)
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
-- [E: patches stay on the heap, and a restart ignores a lowered limit](bug-e-rows-stay-in-memory.md)
+- [E: patches stay in memory for good](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
@@ -309,7 +314,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
 - [E: one broken connection gets a write refused](bug-e-store-after-a-broken-connection.md)
 - [E: Writes were refused for seconds after a cut had healed](bug-e-store-after-a-healed-cut.md)
-- [E: a huge text of very short words takes more memory than is reserved](bug-e-tokens-of-a-huge-text.md)
+- [E: a huge text takes more memory than is reserved](bug-e-tokens-of-a-huge-text.md)
 - [E: 143 writes that failed as `shard_unavailable`, not reproduced](bug-e-unexplained-shard-unavailable.md)
 - [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
 - [E: Requests for versions took a node past its memory limit](bug-e-versions-fill-memory.md)
