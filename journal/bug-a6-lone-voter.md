@@ -20,7 +20,4 @@ A seed that went on alone refuses as soon as another voter calls, where Raft use
 
 **Cost.** A new cluster of two is founded only when both nodes run. The only node of a cluster starts two seconds later.
 
-**Still open.** A replaced seed that has no `peers.toml` and that no node reaches has the same files and hears the same silence as at its first
-start, so it founds and is ready until it is reached. Only a founding by hand could tell the two apart. These are expected to fail:
-`a_replaced_lone_seed_that_knows_no_peers_serves_nothing_before_it_meets_them`, `a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_all_are_away`.
-The runbook's upgrade has the file written by hand.
+A seed without `peers.toml` that no node reached still founded a cluster. [That was cured later](bug-a-replaced-seed.md).

@@ -57,6 +57,7 @@ async fn start() -> LiveNode {
         seeds: [(ME, String::new())].into(),
         voters: 1,
         peers: Default::default(),
+        may_found: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings::default(),

@@ -74,6 +74,7 @@ impl Machine {
             voters: seeds.len(),
             seeds,
             peers: Default::default(),
+            may_found: true,
             bootstrap_disk: Arc::new(self.bootstrap_disk.clone()),
             engine: (self.engine)(),
             settings,

@@ -7,6 +7,7 @@
 //! n1/node.toml                     one folder a node, which can be copied to its machine
 //! n1/peers.toml                    some nodes that are not seeds, if there are any
 //! n1/authority.pem, node.pem, node.key, https.pem, https.key
+//! n1/marks/may-found               lets a seed found the cluster, and is deleted when it has
 //! n1/marks/, n1/data/, n1/audit/   made by the node itself
 //! ```
 
@@ -27,6 +28,9 @@ use crate::node_file::read;
 use crate::peers::{PEERS_FILE, peers_text};
 use crate::{Access, Member, NodeFile, Seed};
 
+/// The file among a seed's marks without which it founds no cluster. It lies there because a machine that is
+/// set up again from the node's configuration must not have it.
+pub const MAY_FOUND: &str = "may-found";
 const HTTPS_CERTIFICATE: &str = "https.pem";
 const LAST_NODE: &str = "last-node";
 const OWNER_ONLY: u32 = 0o600;
@@ -82,6 +86,10 @@ impl ClusterFolder {
             folder.write_node(seeds.clone(), access.clone(), site)?;
         }
         folder.nodes.iter().try_for_each(|file| folder.write_peers(file))?;
+        for seed in &folder.nodes[..seeds.len()] {
+            create_folder(&seed.marks)?;
+            replace(&seed.marks.join(MAY_FOUND), "", ANYONE_READS)?;
+        }
         replace(&folder.path.join("authority.pem"), &folder.authority.certificate, ANYONE_READS)?;
         // This file is written last, because its presence marks the folder as complete.
         replace(&folder.path.join("authority.key"), &folder.authority.key, OWNER_ONLY)?;

@@ -11,7 +11,7 @@ mod ports;
 
 pub use access::Access;
 pub use embeddings::EmbeddingSettings;
-pub use folder::{ClusterFolder, Security, Site, sync_name, write_new_secret};
+pub use folder::{ClusterFolder, MAY_FOUND, Security, Site, sync_name, write_new_secret};
 pub use local::{ClusterListing, LocalCluster, LocalNode, raise_open_file_limit};
 pub use node_file::{Member, NodeFile, Seed};
 pub use peers::read_peers;

@@ -1,11 +1,12 @@
 //! `tideline node`, which runs one node of a cluster from its `node.toml`.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
-use tideline_launcher::{Access, Member, NodeFile, read_peers};
+use tideline_launcher::{Access, MAY_FOUND, Member, NodeFile, read_peers, sync_name};
 use tideline_node::{Config, Node};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
@@ -54,17 +55,31 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
 
     let Member { id, name, url, peer_address, machine, zone } = file.node;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, url, data = %file.data.display(), "starting");
+    let permission = file.marks.join(MAY_FOUND);
     let config = Config {
         me: NodeSpec { id, name: name.clone(), address: peer_address, url, machine, zone },
         voters: file.seeds.len().max(SAFE_VOTERS),
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
         peers: read_peers(home)?.into_iter().map(|peer| (peer.id, peer.peer_address)).collect(),
+        may_found: permission.exists(),
         bootstrap_disk: Arc::new(bootstrap_disk),
         engine: Engine::new(tuning.threads()),
         settings: tuning.settings(),
     };
     let node = Node::start(env, network.clone(), config);
     network.serve(node.clone(), node.env.memory.limit_bytes())?;
+    tokio::spawn(use_up(permission, node.clone()));
     tideline_server::serve(http, name, node, models, stop).await;
     Ok(())
+}
+
+/// Deletes the permission to found a cluster once there is one, so that no later copy of the node's folder has it.
+async fn use_up(permission: PathBuf, node: Arc<Node>) {
+    _ = node.log.changes().wait_for(|cluster_state| cluster_state.nodes().next().is_some()).await;
+    let remove = move || std::fs::remove_file(&permission).and_then(|()| sync_name(&permission));
+    if let Err(error) = node.env.blocking(remove).await
+        && error.kind() != ErrorKind::NotFound
+    {
+        tracing::warn!(%error, "can't delete {MAY_FOUND} in the folder of the marks");
+    }
 }

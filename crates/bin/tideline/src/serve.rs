@@ -46,6 +46,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
             seeds: [(id, String::new())].into(),
             peers: Default::default(),
+            may_found: true,
             voters: 1,
             bootstrap_disk: env.disk.clone(),
             engine: Engine::new(tuning.threads()),

@@ -18,6 +18,9 @@ pub struct Config {
     /// Some nodes that are not seeds, and their addresses. Through them a node without marks finds its cluster
     /// when the seeds are gone, and a seed without marks learns that the cluster has been founded.
     pub peers: BTreeMap<NodeId, String>,
+    /// Whether whoever made the cluster has said that it is yet to be founded. A seed on a new machine looks just
+    /// like one that starts for the first time, so without this word it founds nothing.
+    pub may_found: bool,
     /// How many voters the cluster should grow to: 3 or 5, or 1 if its only voter must stay alone.
     /// See [`tideline_state::plan_voters`].
     pub voters: usize,

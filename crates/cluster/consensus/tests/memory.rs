@@ -31,6 +31,7 @@ fn start(env: &Env, limit_bytes: u64) -> Arc<Log> {
         me,
         seeds: [(ME, String::new())].into(),
         peers: [].into(),
+        may_found: true,
         voters: 1,
         bootstrap_disk: disk,
         settings,

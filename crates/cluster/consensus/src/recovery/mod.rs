@@ -148,7 +148,7 @@ pub enum RecoveryStep {
 pub struct Recovery {
     pub me: NodeId,
     pub seeds: BTreeSet<NodeId>,
-    /// The other nodes that the configuration names. A lone seed founds a cluster only once they have answered.
+    /// The other nodes that the configuration names. A cluster is founded only once they have answered.
     pub peers: BTreeSet<NodeId>,
     /// Whether an operator has accepted that the best log of a bare majority may lack committed entries.
     pub forced: bool,
@@ -242,9 +242,9 @@ impl Recovery {
         reports.values().all(is_new) && self.seeds.iter().any(is_empty)
     }
 
-    /// A lone seed on a new machine looks just like one that starts for the first time. Only its peers know better.
+    /// Seeds on new machines look just like those that start for the first time. Only their peers know better.
     fn may_found(&self, reports: &VoterReports) -> bool {
-        let peers = self.peers.iter().filter(|_| self.seeds.len() == 1 && !self.forced);
+        let peers = self.peers.iter().filter(|_| !self.forced);
         self.seeds.contains(&self.me) && self.seeds.iter().chain(peers).all(|node| reports.contains_key(node))
     }
 }

@@ -31,6 +31,8 @@ const GRACE: Duration = Duration::from_millis(50);
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
 /// How many silent nodes the leader calls at a time.
 const INTRODUCTIONS: usize = 16;
+const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no permission to found a new cluster. \
+                             See \"A seed that founds no cluster\" in the runbook";
 
 impl Voter {
     /// Runs a recovery to its end and sets the target. Returns the voter that is best placed to campaign, or
@@ -54,6 +56,7 @@ impl Voter {
             recovery.remember(request, &reports);
             match step {
                 None => self.wait_for_more(&recovery, &reports, &strangers).await,
+                Some(RecoveryStep::Found) if !config.may_found => self.wait_for(NOT_PERMITTED.into()).await,
                 Some(RecoveryStep::Found) => self.found().await,
                 Some(RecoveryStep::Ask(next)) => request = next,
                 Some(RecoveryStep::Outside) => break None,
@@ -209,7 +212,7 @@ impl Voter {
         if recovery.has_gone_back(reports) {
             reason += "; none has all the changes that were seen before. Start the voter or put back the disk \
                        that has them, or see \"A log that has gone back\" in the runbook";
-        } else if recovery.seeds.len() == 1 && reports.values().all(|report| report.tip.is_none()) {
+        } else if !recovery.peers.is_empty() && reports.values().all(|report| report.tip.is_none()) {
             let peers: Vec<u32> = recovery.peers.iter().map(|node| node.0).collect();
             reason +=
                 &format!("; no cluster is founded until nodes {peers:?} have said that they know of none");
@@ -218,6 +221,11 @@ impl Voter {
             let strangers: Vec<u32> = strangers.iter().map(|node| node.0).collect();
             reason += &format!("; nodes {strangers:?} have the disks of another cluster");
         }
+        self.wait_for(reason).await;
+    }
+
+    /// Says what the recovery is waiting for, and pauses before its next round.
+    async fn wait_for(&self, reason: String) {
         if self.state.lock().recovering.replace(reason.clone()).as_ref() != Some(&reason) {
             tracing::info!("waiting for {reason}");
         }

@@ -31,6 +31,7 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
         seeds: [(me, String::new())].into(),
         voters: 3,
         peers: Default::default(),
+        may_found: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),
     };

@@ -109,6 +109,8 @@ pub struct Cluster {
     founders: u32,
     /// The other nodes that the configuration names.
     pub peers: Vec<u32>,
+    /// The nodes that have lost their permission to found the cluster, with the machine that they first had.
+    pub replaced: BTreeSet<u32>,
     pub voters: usize,
     pub settings: Settings,
     /// What the nodes that start from now on support.
@@ -125,6 +127,7 @@ impl Cluster {
             network_state: Default::default(),
             founders,
             peers: Vec::new(),
+            replaced: BTreeSet::new(),
             voters: founders as usize,
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
@@ -149,6 +152,7 @@ impl Cluster {
             me: NodeSpec { id, machine: name.clone(), name, ..NodeSpec::default() },
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             peers: self.peers.iter().map(|&peer| (NodeId(peer), String::new())).collect(),
+            may_found: !self.replaced.contains(&node),
             voters: self.voters,
             bootstrap_disk: Arc::new(self.bootstrap_disk.entry(node).or_default().clone()),
             settings: Settings { versions: self.versions, ..self.settings.clone() },

@@ -46,6 +46,13 @@ impl Cluster {
         self.bootstrap_disk.insert(node, marks);
     }
 
+    /// Stops the node, and gives it a new machine with nothing but its configuration. A seed that gets empty
+    /// folders from [`Self::put_back`] is a copy from before its first start, and so may still found a cluster.
+    fn replace(&mut self, node: u32) {
+        self.put_back(node, Image::default());
+        self.replaced.insert(node);
+    }
+
     fn start_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
         nodes.into_iter().for_each(|node| self.start(node));
     }
@@ -311,11 +318,10 @@ async fn a_replaced_lone_seed_founds_no_second_cluster() {
 
 /// A cluster that an earlier program grew from one node has no `peers.toml`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it serves an empty cluster")]
 async fn a_replaced_lone_seed_that_knows_no_peers_serves_nothing_before_it_meets_them() {
     let mut cluster = named(1, 2, 0).await;
     cluster.cut_off(&[1]);
-    cluster.put_back(1, Image::default());
+    cluster.replace(1);
     cluster.start(1);
     sleep(MARKING).await;
     assert!(cluster.log(1).read_index().await.is_err(), "it serves an empty cluster");
@@ -539,13 +545,30 @@ async fn voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away(
     cluster.expect_all_or_nothing(1, 11).await;
 }
 
-/// A known issue: see the README. To the seed, this is its first start.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves without a write")]
 async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_all_are_away() {
     let (mut cluster, _) = grown(0).await;
     cluster.cut_off(&[1]);
-    cluster.put_back(1, Image::default());
+    cluster.replace(1);
     cluster.start(1);
     cluster.expect_all_or_nothing(1, 2).await;
+    cluster.log(1).force_recovery();
+    cluster.expect_refusal([1], "no permission to found").await;
+    cluster.cut_off(&[]);
+    cluster.expect_collections(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn seeds_that_are_all_replaced_found_nothing_while_the_other_nodes_are_away() {
+    for (has_first_folders, words) in [(false, "no permission to found"), (true, "until nodes [4] have said")]
+    {
+        let mut cluster = named(3, 4, 0).await;
+        cluster.cut_off(&[4]);
+        (1..=3).for_each(|seed| cluster.replace(seed));
+        if has_first_folders {
+            (cluster.peers, cluster.replaced) = (vec![4], Default::default());
+        }
+        cluster.start_all(1..=3);
+        cluster.expect_refusal(1..=3, words).await;
+    }
 }

@@ -106,6 +106,7 @@ fn config(id: NodeId, engine: Engine) -> Config {
         seeds: [(NodeId(1), "n1".into())].into(),
         voters: 1,
         peers: Default::default(),
+        may_found: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine,
         settings,

@@ -294,6 +294,7 @@ fn start_node(
         seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
         voters: 3,
         peers: Default::default(),
+        may_found: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings { log, search: tideline_search::Settings::small(), ..Settings::default() },

@@ -179,7 +179,15 @@ impl Cluster {
         let log = Log::start(
             env.clone(),
             network.clone(),
-            Config { me, seeds, peers: Default::default(), voters: 1, bootstrap_disk, settings },
+            Config {
+                me,
+                seeds,
+                peers: Default::default(),
+                may_found: true,
+                voters: 1,
+                bootstrap_disk,
+                settings,
+            },
         );
         let replication = Replication::start(env.clone(), network, log.clone(), self.settings.clone());
         self.network_state
