@@ -21,7 +21,7 @@ One of 1,400 new seeds of `lost-disks` then showed that the evidence was compare
 everything thus hid two old disks, and the next leader overwrote committed entries. Now only the voters' logs count
 (`a_learner_that_has_the_last_entries_does_not_hide_that_the_voters_have_lost_them`).
 
-**Still open.** `voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away` is expected to fail. Those voters see
+**Open at first,** and [since cured](bug-a-absent-witness.md). `voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away` is expected to fail. Those voters see
 exactly what they would after a power cut that one other node didn't survive, from which they must recover by themselves.
 
 **Cost.** Five voters with one dead need force if two restart together, as after a power cut. A start without a running

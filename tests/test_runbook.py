@@ -99,6 +99,23 @@ def test_a_majority_that_comes_back_needs_no_operator(own_cluster):
     assert own_cluster.client().rerun(answer.receipt).hits == answer.hits
 
 
+def test_a_node_that_is_missing_after_a_power_cut(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        cases, answer = load(cluster)
+        for index in range(4):
+            cluster.stop(index)
+        for index in range(3):
+            cluster.start(index)
+        eventually("the wait", lambda: "nodes [4] to answer" in cluster.run("status"))
+        for url in cluster.urls[:3]:
+            cluster.spawn("cluster", "force-recovery", "--accept-data-loss", "--url", url).communicate()
+        cluster.wait_until_ready(0, 1, 2)
+        assert cluster.client().rerun(answer.receipt).hits == answer.hits
+        cluster.start(3)
+        cluster.wait_until_ready()
+        assert cases.ranking().count == 100
+
+
 def test_a_lost_majority_and_what_forcing_loses(own_cluster):
     cases, kept = load(own_cluster)
     own_cluster.run("key", "create", "leaver", "--role=read")

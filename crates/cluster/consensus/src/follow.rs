@@ -56,7 +56,8 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     // The announcement is read before the update, because whoever accepts it must have at least the cluster
     // state that it was issued with.
     let announcement = context.liveness.announcement().filter(is_news);
-    Followed { update: context.tail.update_from(follow.position), announcement }
+    let absent = context.tail.witness.absent.lock().clone();
+    Followed { update: context.tail.update_from(follow.position), announcement, absent }
 }
 
 /// Fetches the commands that `source` has and this node lacks, without waiting for news. Returns whether
@@ -186,10 +187,14 @@ impl Follower {
         }
         let edition = liveness.announcement().map(|announcement| announcement.edition);
         let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard });
-        let Ok(Followed { update, announcement }) = self.context.ask(source, request, POLL_TIMEOUT).await
+        let Ok(Followed { update, announcement, absent }) =
+            self.context.ask(source, request, POLL_TIMEOUT).await
         else {
             return false;
         };
+        if announcement.is_some() || self.context.contacts().contains(&source) {
+            *tail.witness.absent_elsewhere.lock() = absent;
+        }
         let had_commands = !update.is_empty();
         // A starting node takes no cluster state while there is no leader. A forced recovery may yet abandon
         // that state, and the node would then have to start again.

@@ -171,10 +171,11 @@ impl Log {
         }
     }
 
-    /// Lets this voter's recovery go on from the best log of a bare majority. Only an operator may ask for this.
+    /// Lets this voter's recovery go on from the best log of a bare majority, and without the nodes that don't
+    /// answer. Only an operator may ask for this.
     ///
-    /// Acknowledged writes may be lost, so the nodes that kept running through the outage stop, and rejoin
-    /// when they are started again.
+    /// If voters or their entries are missing, acknowledged writes may be lost. The nodes that kept running through
+    /// the outage then stop, and rejoin when they are started again.
     pub fn force_recovery(&self) {
         if let Some(voter) = self.voter.get() {
             voter.force();
@@ -252,7 +253,10 @@ impl Log {
             // If this node's own disk is holding the recovery up, say so. The recovery itself would blame the
             // other voters.
             let recovering = voter.recovering().map(|reason| voter.obstacle().unwrap_or(reason));
-            let reason = recovering.unwrap_or_else(|| "a leader of the log".into());
+            let reason = recovering.unwrap_or_else(|| match &witness.absent_elsewhere.lock()[..] {
+                [] => "a leader of the log".into(),
+                absent => witness::absence(absent),
+            });
             return Some(match *witness.stranger.lock() {
                 Some(node) => {
                     format!("{reason}; node {node} belongs to another cluster than this node's disk")

@@ -17,6 +17,7 @@ use crate::recovery::{RecoveryRequest, VoterReport};
 use crate::store::marks::Objection;
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
+use crate::witness::Roll;
 
 /// A call to `Service::Log`.
 #[derive(Serialize, Deserialize)]
@@ -94,6 +95,9 @@ pub struct Followed {
     pub update: LogUpdate,
     #[serde(rename = "advice")]
     pub announcement: Option<Arc<Announcement>>,
+    /// The nodes that the parent's recovery is waiting for, so that the child can name them too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<NodeId>,
 }
 
 /// Asks for whatever comes after `position`, from a node that is far behind.
@@ -146,6 +150,9 @@ pub struct RecoveryReply {
     pub membership: Membership,
     #[serde(default)]
     pub cluster: Option<ClusterId>,
+    /// Only a member of the Raft group sends one, and only for a survey.
+    #[serde(default)]
+    pub roll: Option<Arc<Roll>>,
 }
 
 /// What voters ask of each other: Raft's own messages, and a few that replace a late leader sooner.

@@ -3,11 +3,14 @@
 //! Every node is a witness, whether or not it votes. `tail` compares what arrives with what is kept here, and
 //! `voter::mark` keeps it on disk and tells the other nodes.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use tideline_model::NodeId;
+use serde::{Deserialize, Serialize};
+use tideline_model::{Lineage, NodeId, Snapshot};
+use tideline_state::ClusterState;
 use tokio::sync::watch;
 
 use crate::store::marks::{Mark, Objection};
@@ -24,6 +27,10 @@ pub struct Witness {
     pub has_marked: AtomicBool,
     /// The last node that answered for another cluster.
     pub stranger: Mutex<Option<NodeId>>,
+    /// The nodes that this node's recovery is waiting to hear from.
+    pub absent: Mutex<Vec<NodeId>>,
+    /// The same, as the last voter that this one polled has said of its own recovery.
+    pub absent_elsewhere: Mutex<Vec<NodeId>>,
     /// The objection to the latest lineage that has met one.
     pub objection: watch::Sender<Option<Objection>>,
 }
@@ -39,4 +46,33 @@ impl Witness {
             is_news
         });
     }
+}
+
+/// The nodes that voters which have all restarted must hear from, with their addresses, according to one cluster state.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Roll {
+    /// Where that state is in the log. The latest roll counts, since an earlier one may have removed nodes.
+    pub at: (Lineage, Snapshot),
+    pub nodes: BTreeMap<NodeId, String>,
+}
+
+impl Roll {
+    /// A draining node is left out, because its operator has said that it may go.
+    pub fn of(lineage: Lineage, cluster_state: &ClusterState) -> Self {
+        let staying = cluster_state.nodes().filter(|node| !node.draining);
+        let nodes = staying.map(|node| (node.spec.id, node.spec.address.clone())).collect();
+        Self { at: (lineage, cluster_state.position()), nodes }
+    }
+}
+
+/// Says that the voters are waiting for these nodes, and what an operator can do about it.
+pub fn absence(absent: &[NodeId]) -> String {
+    const NAMED: usize = 16;
+    let named: Vec<u32> = absent.iter().take(NAMED).map(|node| node.0).collect();
+    let more =
+        if absent.len() > NAMED { format!(" and {} more", absent.len() - NAMED) } else { String::new() };
+    format!(
+        "nodes {named:?}{more} to answer: most voters have restarted, and can't tell alone whether they have lost \
+         writes. Start those nodes, or force a recovery: see \"A node is missing after a restart\" in the runbook"
+    )
 }

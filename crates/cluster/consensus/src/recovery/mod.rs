@@ -259,14 +259,13 @@ fn best_of_voters(best: &VoterReport, reports: &VoterReports) -> Option<Tip> {
     best.configs.iter().flatten().filter_map(|voter| reports.get(voter)?.tip).max()
 }
 
-/// Whether a majority of the voters are known to have forgotten nothing, so that no other node can add to
-/// what they say.
+/// Whether every majority of the voters has one that is known to have forgotten nothing, so that no other node
+/// can add to what they say.
 pub fn is_conclusive(reports: &VoterReports) -> bool {
     let is_verified =
         |voter: &&NodeId| reports.get(voter).is_some_and(|it| it.integrity == Integrity::Verified);
-    let has_majority =
-        |voters: &BTreeSet<NodeId>| voters.iter().filter(is_verified).count() > voters.len() / 2;
-    best_log(reports).is_some_and(|best| best.configs.iter().all(has_majority))
+    let has_half = |voters: &BTreeSet<NodeId>| 2 * voters.iter().filter(is_verified).count() >= voters.len();
+    best_log(reports).is_some_and(|best| best.configs.iter().all(has_half))
 }
 
 /// Whether the nodes that answered include, from every majority of `voters`, at least one that has forgotten

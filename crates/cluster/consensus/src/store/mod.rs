@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tideline_codec::stored::encode;
 use tideline_model::{Error, Lineage};
 use tideline_runtime::{Disk, Env, File};
-use tideline_state::{ClusterId, Command, Reign};
+use tideline_state::{ClusterId, ClusterState, Command, Reign};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -170,6 +170,24 @@ impl Store {
         let names =
             |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if *it.command() == naming);
         Ok(compacted == Some(cluster) || entries.iter().any(names))
+    }
+
+    /// The cluster state that the whole log leads to, whether or not its last entries were committed.
+    pub async fn replay(&self) -> io::Result<ClusterState> {
+        let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));
+        let replay = move || {
+            let covered = snapshot.as_ref().and_then(|it| it.meta.last_log_id).map(|id| id.index);
+            let contents = snapshot.map(|it| raft_snapshot::read_contents(&it.snapshot)).transpose()?;
+            let raft_snapshot::Contents { mut cluster_state, mut keys } = contents.unwrap_or_default();
+            for entry in entries.into_iter().filter(|entry| Some(entry.log_id.index) > covered) {
+                if let EntryPayload::Normal(proposal) = entry.payload {
+                    let at = cluster_state.position_of(entry.log_id.index);
+                    _ = keys.apply(&mut cluster_state, at, &proposal.command());
+                }
+            }
+            Ok(cluster_state)
+        };
+        self.0.env.blocking(replay).await
     }
 
     /// Empties the log, and keeps copies of its files as `log/*.abandoned`. Raft must not be running.

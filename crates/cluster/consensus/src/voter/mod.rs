@@ -13,6 +13,7 @@ mod listen;
 mod mark;
 mod outbound;
 mod recover;
+mod roll_call;
 mod timing;
 
 use std::io;
@@ -35,6 +36,7 @@ use crate::recovery::{RecoveryTarget, Tip};
 use crate::state_machine::{Raft, StateMachine};
 use crate::store::{JournalRecord, Store};
 use crate::types::{LogId, Runtime, Types, members};
+use crate::witness::Roll;
 
 /// Heartbeats are most of what an idle leader does, so they are not frequent. Three in a row must be lost
 /// before an election starts.
@@ -73,6 +75,10 @@ struct State {
     /// Whether the log has reached a recovery target since this process started.
     is_verified: bool,
     is_forced: bool,
+    /// Whether a recovery has set a target since this process started. A later one calls no roll, because this
+    /// node has forgotten nothing since.
+    has_recovered: bool,
+    replayed_roll: Option<Arc<Roll>>,
     /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
     /// a name, since a node on an old disk may lead in it twice.
     reign: Option<(u64, Reign)>,

@@ -14,6 +14,7 @@ use tideline_model::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
+use super::roll_call::RollCall;
 use crate::context::Context;
 use crate::liveness::CUT_OFF_AFTER;
 use crate::message::{LogRequest, RaftRequest, RecoveryReply};
@@ -22,6 +23,7 @@ use crate::recovery::{
 };
 use crate::store::{DISK_RETRY, JournalRecord};
 use crate::types::{Entry, LogId, Membership, NOBODY, Vote, members};
+use crate::witness::absence;
 
 /// A survey writes nothing, so it can have a short timeout. The other rounds must allow for a few syncs of a slow disk.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,17 +46,26 @@ impl Voter {
         let mut recovery =
             Recovery { me: *me, seeds, peers, witnessed: self.witnessed(), ..Recovery::default() };
         let mut strangers = BTreeSet::new();
+        let mut call = RollCall::default();
         let mut request = RecoveryRequest::Survey;
         let best = loop {
             recovery.forced = self.state.lock().is_forced;
-            let reports = self.round(&recovery, request, &mut strangers).await;
+            let reports = self.round(&recovery, request, &mut strangers, &mut call).await;
             if self.is_misplaced() {
                 break None;
             }
             let step =
                 recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
             recovery.remember(request, &reports);
+            let absent = match (request, step) {
+                (RecoveryRequest::Survey, Some(RecoveryStep::Ask(_))) => {
+                    self.absent_nodes(&mut call, &reports).await
+                }
+                _ => Vec::new(),
+            };
+            self.context.tail.witness.absent.lock().clone_from(&absent);
             match step {
+                _ if !absent.is_empty() => self.wait_for(absence(&absent)).await,
                 None => self.wait_for_more(&recovery, &reports, &strangers).await,
                 Some(RecoveryStep::Found) if !config.may_found => self.wait_for(NOT_PERMITTED.into()).await,
                 Some(RecoveryStep::Found) => self.found().await,
@@ -63,6 +74,7 @@ impl Voter {
                 Some(RecoveryStep::Start(target)) => {
                     self.record_founding().await;
                     self.state.lock().target = Some(target);
+                    self.state.lock().has_recovered = true;
                     break self.best_candidate(&reports);
                 }
             }
@@ -72,6 +84,7 @@ impl Voter {
     }
 
     pub(super) fn end_recovery(&self) {
+        self.context.tail.witness.absent.lock().clear();
         let mut state = self.state.lock();
         state.recovering = None;
         state.is_forced = false;
@@ -123,13 +136,14 @@ impl Voter {
         recovery: &Recovery,
         request: RecoveryRequest,
         strangers: &mut BTreeSet<NodeId>,
+        call: &mut RollCall,
     ) -> VoterReports {
         let is_survey = request == RecoveryRequest::Survey;
         let limit = if is_survey && !recovery.forced { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
         asked.insert(self.context.me);
         if is_survey {
-            asked.extend(self.context.bystanders());
+            asked.extend(self.context.bystanders().into_iter().chain(self.next_to_call(call)));
             strangers.clear();
         }
         let mut answers: FuturesUnordered<_> =
@@ -148,6 +162,8 @@ impl Voter {
             self.context.learn_members(&reply.membership);
             named.extend(reply.cluster.filter(|_| node != self.context.me).map(|_| reply.report.clone()));
             reports.insert(node, reply.report);
+            call.note_answer(node);
+            call.hear_of(reply.roll);
             // Any node that is still to answer may be the only one that remembers the last entries. After the
             // survey that is true only of voters, and only a forced round goes on without some of those.
             let is_enough = is_conclusive(&reports) || !is_survey && !recovery.forced;
@@ -279,7 +295,7 @@ impl Voter {
         match request {
             _ if self.is_misplaced() => return None,
             RecoveryRequest::Survey if self.store.bootstrap_state().get().is_some() => {
-                return Some(self.report());
+                return Some(RecoveryReply { roll: self.roll(), ..self.report() });
             }
             // The founders go on as soon as all report the first entry, so it must be durable before this
             // node reports it.
@@ -340,6 +356,7 @@ impl Voter {
             report,
             membership: self.latest_membership(),
             cluster: self.context.tail.cluster_id(),
+            roll: None,
         }
     }
 }

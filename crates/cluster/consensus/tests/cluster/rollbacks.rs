@@ -281,6 +281,8 @@ async fn a_follower_that_comes_back_having_seen_more_stops_the_cluster_until_it_
         cluster.cut_off(&[4]);
         cluster.start_all(1..=3);
         sleep(A_WHILE / 3).await;
+        (1..=3).for_each(|node| cluster.log(node).force_recovery());
+        sleep(A_WHILE / 3).await;
         cluster.create_many(1, "other", others).await;
         if is_restarted {
             cluster.crash(4);
@@ -535,14 +537,116 @@ async fn a_second_cluster_is_stopped_even_if_its_lone_seed_has_restarted() {
     cluster.expect_refusal([1], "node 2 has seen changes").await;
 }
 
-/// A known issue: see the README. To the voters, this is a power cut after which node 4 is dead.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves without a write")]
 async fn voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away() {
     let mut cluster = rolled_back_but_for_node_4().await;
     cluster.cut_off(&[4]);
     cluster.start_all(1..=3);
     cluster.expect_all_or_nothing(1, 11).await;
+    cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+    cluster.cut_off(&[]);
+    cluster.expect_refusal(1..=3, "none has all the changes").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_without_marks_wait_for_a_witness_that_only_their_logs_name() {
+    let mut cluster = rolled_back_but_for_node_4().await;
+    (1..=3).for_each(|node| _ = cluster.bootstrap_disk.insert(node, MemoryDisk::default()));
+    cluster.cut_off(&[4]);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_voters_that_go_back_whole_wait_for_a_witness_although_the_third_kept_running() {
+    let mut cluster = named(3, 4, 0).await;
+    let old = [1, 2].map(|node| cluster.image(node));
+    cluster.cut_off(&[3]);
+    sleep(MARKING).await;
+    cluster.create(4, "late").await.unwrap();
+    sleep(MARKING).await;
+    (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
+    cluster.cut_off(&[4]);
+    cluster.start_all(1..=2);
+    cluster.expect_all_or_nothing(3, 2).await;
+    cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_voters_hear_every_one_of_hundreds_of_nodes() {
+    const NODES: u32 = 200;
+    let mut cluster = Cluster::new(3, 0);
+    cluster.settings = Default::default();
+    cluster.start_all(1..=NODES);
+    cluster.wait_ready().await;
+    cluster.crash_all(1..=3);
+    // The dead nodes are more than one survey asks, and come before the others.
+    cluster.crash_all(21..=170);
+    cluster.start_all(1..=3);
+    sleep(A_WHILE / 3).await;
+    let error = cluster.log(NODES).read_index().await.unwrap_err();
+    assert!(error.message.contains("35, 36] and 134 more to answer"), "{error}");
+    cluster.start_all(21..=170);
+    cluster.wait_ready().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_voters_wait_for_no_node_that_was_drained_or_removed_or_never_started() {
+    let mut cluster = named(3, 5, 0).await;
+    cluster.peers = vec![6];
+    // Voter 3 never learns of either change.
+    cluster.crash(3);
+    sleep(MARKING).await;
+    let nodes = [4, 5].map(NodeId);
+    cluster
+        .log(1)
+        .commit(Command::DropCollection(cluster.log(1).cluster_state().collection("early").unwrap().id))
+        .await
+        .unwrap()
+        .unwrap();
+    cluster.log(1).commit(Command::DrainNode { node: nodes[0], draining: true }).await.unwrap().unwrap();
+    cluster.log(1).commit(Command::RemoveNode(nodes[1])).await.unwrap().unwrap();
+    cluster.crash_all([1, 2, 4, 5]);
+    cluster.start_all(1..=3);
+    cluster.expect_collections(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_restart_one_at_a_time_wait_for_no_other_node() {
+    let mut cluster = named(3, 4, 0).await;
+    cluster.crash(4);
+    for node in 1..=3 {
+        cluster.restart_on(node, cluster.disks[&node].copy());
+        cluster.expect_collections(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn going_on_without_an_absent_node_loses_nothing_and_stops_no_other() {
+    let mut cluster = named(3, 5, 0).await;
+    cluster.crash_all(1..=4);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal([1, 2, 3, 5], "nodes [4] to answer").await;
+    (1..=3).for_each(|node| cluster.log(node).force_recovery());
+    cluster.expect_collections(1).await;
+    cluster.start(4);
+    cluster.expect_collections(1).await;
+    assert!(cluster.logs().iter().all(|log| log.lineage() == Lineage(0)));
+}
+
+/// A known issue: see the README. To the voters, this is a power cut after which every node is back.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves without a write")]
+async fn machines_that_all_go_back_to_before_a_node_joined_serve_nothing_while_it_is_away() {
+    let mut cluster = named(3, 3, 0).await;
+    let old = [1, 2, 3].map(|node| cluster.image(node));
+    cluster.start(4);
+    cluster.wait_ready().await;
+    cluster.create(4, "late").await.unwrap();
+    (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
+    cluster.cut_off(&[4]);
+    cluster.start_all(1..=3);
+    cluster.expect_all_or_nothing(1, 2).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -571,4 +675,18 @@ async fn seeds_that_are_all_replaced_found_nothing_while_the_other_nodes_are_awa
         cluster.start_all(1..=3);
         cluster.expect_refusal(1..=3, words).await;
     }
+}
+
+/// A known issue: see the README. To the voters, this is a power cut after a drained node was switched off.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves without a write")]
+async fn machines_that_all_go_back_serve_nothing_while_a_draining_witness_is_away() {
+    let mut cluster = named(3, 4, 0).await;
+    cluster.move_vote_off(4, 1).await;
+    let old = [1, 2, 3].map(|node| cluster.image(node));
+    cluster.create(4, "late").await.unwrap();
+    (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
+    cluster.cut_off(&[4]);
+    cluster.start_all(1..=3);
+    cluster.expect_all_or_nothing(1, 2).await;
 }

@@ -1,0 +1,99 @@
+//! Voters that have all restarted may all have gone back, marks included, and then only another node knows of the
+//! later writes. So unless enough voters kept running, a recovery waits until every node has answered its survey.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tideline_model::NodeId;
+
+use super::Voter;
+use crate::recovery::{Tip, VoterReports, is_conclusive};
+use crate::types::members;
+use crate::witness::Roll;
+
+/// How many of the absent nodes one survey asks, so that a large cluster needs no burst of connections.
+const ASKED_AT_ONCE: usize = 128;
+
+/// Who has answered the surveys of one recovery. One answer is enough, since the recovery remembers what it said.
+#[derive(Default)]
+pub struct RollCall {
+    roll: Arc<Roll>,
+    answered: BTreeSet<NodeId>,
+    /// The last node that was asked. The next survey goes on from there, so that dead nodes crowd no others out.
+    asked_last: NodeId,
+    /// Whether the last survey had to wait for absent nodes.
+    is_open: bool,
+}
+
+impl RollCall {
+    pub fn hear_of(&mut self, roll: Option<Arc<Roll>>) {
+        if let Some(roll) = roll.filter(|roll| roll.at > self.roll.at) {
+            self.roll = roll;
+        }
+    }
+
+    pub fn note_answer(&mut self, node: NodeId) {
+        self.answered.insert(node);
+    }
+
+    fn absent(&self) -> Vec<NodeId> {
+        self.roll.nodes.keys().filter(|node| !self.answered.contains(node)).copied().collect()
+    }
+}
+
+impl Voter {
+    /// The latest roll that this node has, if it is a member of the Raft group.
+    pub(super) fn roll(&self) -> Option<Arc<Roll>> {
+        let is_member = self.store.read(|image| members(&image.membership()).contains(&self.context.me));
+        let (lineage, cluster_state) = is_member.then(|| self.context.tail.whole())?;
+        let replayed = self.state.lock().replayed_roll.clone();
+        let replayed = replayed.filter(|roll| roll.at > (lineage, cluster_state.position()));
+        Some(replayed.unwrap_or_else(|| Arc::new(Roll::of(lineage, &cluster_state))))
+    }
+
+    /// The nodes that must still answer before a survey with these reports may end.
+    pub(super) async fn absent_nodes(&self, call: &mut RollCall, reports: &VoterReports) -> Vec<NodeId> {
+        let is_settled = {
+            let state = self.state.lock();
+            state.has_recovered || state.is_forced
+        };
+        let stays_alone = self.context.config.voters == 1 && self.context.bystanders().is_empty();
+        call.is_open = !is_settled && !stays_alone && !is_conclusive(reports);
+        if !call.is_open {
+            return Vec::new();
+        }
+        self.replay_roll().await;
+        call.hear_of(self.roll());
+        call.absent()
+    }
+
+    /// Finds the roll at the end of this node's log. Raft applies nothing until the recovery is over, and the
+    /// marks name only a few nodes, and may be gone.
+    async fn replay_roll(&self) {
+        let tip = self.store.read(|image| image.last()).map(Tip::from);
+        let is_due = {
+            let state = self.state.lock();
+            tip > Some(Tip::FIRST) && state.replayed_roll.is_none() && !state.is_unnamed
+        };
+        if is_due {
+            // A snapshot that can't be decoded also keeps Raft from starting, which reports it.
+            let cluster_state = self.store.replay().await.unwrap_or_default();
+            let roll = Roll::of(tip.map(Tip::lineage).unwrap_or_default(), &cluster_state);
+            self.state.lock().replayed_roll = Some(Arc::new(roll));
+        }
+    }
+
+    /// Chooses the absent nodes that the next survey asks, and tells the network where they are.
+    pub(super) fn next_to_call(&self, call: &mut RollCall) -> Vec<NodeId> {
+        let mut nodes = if call.is_open { call.absent() } else { Vec::new() };
+        let asked = nodes.partition_point(|node| *node <= call.asked_last);
+        nodes.rotate_left(asked);
+        nodes.truncate(ASKED_AT_ONCE);
+        call.asked_last = nodes.last().copied().unwrap_or_default();
+        let known = &self.context.contacts() | &self.context.bystanders();
+        for node in nodes.iter().filter(|node| !known.contains(node)) {
+            self.context.router.network().introduce(*node, &call.roll.nodes[node]);
+        }
+        nodes
+    }
+}
