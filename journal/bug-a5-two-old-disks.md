@@ -21,8 +21,7 @@ One of 1,400 new seeds of `lost-disks` then showed that the evidence was compare
 everything thus hid two old disks, and the next leader overwrote committed entries. Now only the voters' logs count
 (`a_learner_that_has_the_last_entries_does_not_hide_that_the_voters_have_lost_them`).
 
-**Open at first,** and [since cured](bug-a-absent-witness.md). `voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away` is expected to fail. Those voters see
-exactly what they would after a power cut that one other node didn't survive, from which they must recover by themselves.
+Voters that went back whole still served while the only witness was away. [That was cured later](bug-a-absent-witness.md).
 
 **Cost.** Five voters with one dead need force if two restart together, as after a power cut. A start without a running
 majority waits up to a second for nodes that are silent. Each sync of the log has one more small write and sync, and each term that

@@ -87,6 +87,20 @@ def test_a_lost_disk(own_cluster):
     assert cases.ranking().count == 101
 
 
+def test_a_cluster_of_two_outlasts_either_machine(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=2) as cluster:
+        cases, answer = load(cluster)
+        for index in (0, 1):
+            cases.write([{"id": f"just before {index}"}])
+            cluster.stop(index)
+            cluster.wipe(index)
+            shutil.rmtree(cluster.folder / f"n{index + 1}/marks")
+            cluster.start(index)
+            cluster.wait_until_ready()
+        assert cluster.client().rerun(answer.receipt).hits == answer.hits
+        assert cases.ranking().count == 102
+
+
 def test_a_majority_that_comes_back_needs_no_operator(own_cluster):
     cases, answer = load(own_cluster)
     for index in (1, 2):

@@ -247,10 +247,11 @@ fn name_of(index: usize) -> String {
 }
 
 /// The number of voters. An even number tolerates no more failures than the odd number below it,
-/// and more than five would only slow each commit down.
+/// and more than five would only slow each commit down. But both of two nodes vote, so that the log
+/// outlasts either disk.
 fn voters_among(nodes: usize) -> usize {
     match nodes {
-        ..=2 => 1,
+        ..=2 => nodes,
         3..=4 => 3,
         _ => 5,
     }
@@ -340,7 +341,8 @@ mod tests {
     #[test]
     fn a_seed_and_a_new_node_are_told_of_the_nodes_that_are_no_seeds() {
         let root = tempfile::tempdir().unwrap();
-        let mut folder = ClusterFolder::found(root.path(), &[site(0), site(1)], Security::Loopback).unwrap();
+        let mut folder = ClusterFolder::found(root.path(), &[site(0)], Security::Loopback).unwrap();
+        folder.add(&site(1)).unwrap();
         let peers = |name| crate::read_peers(&root.path().join(name)).unwrap();
         let ids = |name| peers(name).iter().map(|peer| peer.id.0).collect::<Vec<_>>();
         assert_eq!([ids("n1"), ids("n2")], [vec![2], vec![]]);

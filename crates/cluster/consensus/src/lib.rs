@@ -1,6 +1,6 @@
 //! The one log that orders all of a cluster's changes, and the cluster state that every node derives from it.
 //!
-//! One, three or five nodes are *voters*, and run Raft. All other nodes only follow the committed commands.
+//! Up to five nodes are *voters*, and run Raft. All other nodes only follow the committed commands.
 //! Any node can commit a command ([`Log::commit`]) or get an up-to-date cluster state ([`Log::read_index`]).
 //!
 //! - `voter`, `store` and `state_machine` run openraft, and [`recovery`] is what a voter does first, because

@@ -11,7 +11,7 @@ use tideline_model::{NodeId, Version};
 use crate::placement::crowding;
 use crate::{ClusterState, Command, Move, Placer, ReplicaAssignment, ShardRef, ShardState};
 
-/// With fewer voters than this, the loss of one voter's disk stops the cluster.
+/// With fewer voters than this, the cluster stops while any one of them is down.
 pub const SAFE_VOTERS: usize = 3;
 
 /// What the leader has heard of a node.
@@ -26,7 +26,7 @@ pub enum Health {
 }
 
 /// Returns the set of voters to change to next. At most one voter that is dead or leaving is replaced, and
-/// the set grows to `count`, or else to three, if there are enough live nodes. If nobody can replace a voter
+/// the set grows to `count`, or else to three or two, if there are enough live nodes. If nobody can replace a voter
 /// that has left, the set shrinks.
 ///
 /// Before version 4 a lone voter stays alone. If it came back with an old disk, an earlier program would
@@ -52,11 +52,11 @@ pub fn plan_voters(
         }
         Some(BTreeSet::from_iter(chosen))
     };
-    let planned = [count, SAFE_VOTERS, 0].into_iter().find_map(|size| fill(size.max(voters.len())));
+    let planned = [count, SAFE_VOTERS, 2, 0].into_iter().find_map(|size| fill(size.max(voters.len())));
     planned.or_else(|| without_a_leaver(state, &health, voters)).unwrap_or_else(|| voters.clone())
 }
 
-/// Takes the vote from one node that has been removed, or that has been drained and is not needed to make three.
+/// Takes the vote from one node that has been removed, or that has been drained and is not one of exactly three.
 /// The change could never be committed unless a majority of the rest are alive.
 fn without_a_leaver(
     state: &ClusterState,
@@ -65,7 +65,7 @@ fn without_a_leaver(
 ) -> Option<BTreeSet<NodeId>> {
     let is_drained = |id| is_leaving(state, id) && state.shards_on(id).next().is_none();
     let has_left =
-        |&&id: &&NodeId| state.removed_nodes.contains(&id) || voters.len() > SAFE_VOTERS && is_drained(id);
+        |&&id: &&NodeId| state.removed_nodes.contains(&id) || voters.len() != SAFE_VOTERS && is_drained(id);
     let leaver = voters.iter().filter(has_left).max_by_key(|&&id| health(id))?;
     let rest = voters - &BTreeSet::from([*leaver]);
     let alive = rest.iter().filter(|&&id| health(id) == Health::Alive).count();

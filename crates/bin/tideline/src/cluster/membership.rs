@@ -67,7 +67,7 @@ pub async fn drain(Drain { node, cancel, connection }: Drain) -> Result<()> {
 fn is_vote_moving(cluster: &ClusterBody, node: &str) -> bool {
     let voters = || cluster.nodes.iter().filter(|status| status.voter);
     let has_heir = cluster.nodes.iter().any(|status| !status.voter && status.alive && !status.draining);
-    let can_move = has_heir || voters().count() > SAFE_VOTERS;
+    let can_move = has_heir || ![1, SAFE_VOTERS].contains(&voters().count());
     cluster.version >= Version::V4.0
         && can_move
         && voters().any(|status| status.name == node && status.draining)

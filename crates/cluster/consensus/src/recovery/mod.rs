@@ -282,7 +282,11 @@ fn is_quorum(
     let majority = voters.len() / 2 + 1;
     let lost = with(Integrity::Lost);
     let doubtful = (with(Integrity::Unverified) + lost).min(voters.len() - majority);
-    answers.count() >= majority + if forced { 0 } else { doubtful.max(lost) }
+    if forced {
+        answers.count() >= majority
+    } else {
+        lost < majority && answers.count() >= majority + doubtful
+    }
 }
 
 /// Whether a majority of `voters` may once have held an entry beyond `best`, and one of them surely did.

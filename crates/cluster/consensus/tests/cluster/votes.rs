@@ -1,6 +1,7 @@
 //! The set of voters follows the cluster as it grows and shrinks.
 
 use tideline_model::{NodeId, Version};
+use tideline_runtime::MemoryDisk;
 use tideline_state::Command;
 
 use crate::harness::Cluster;
@@ -53,4 +54,59 @@ async fn the_only_voter_hands_its_vote_on_when_it_is_drained() {
     cluster.crash(2);
     cluster.start(2);
     cluster.expect_collections(1).await;
+}
+
+/// A cluster of two that was founded on this many nodes.
+async fn pair(founders: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(founders, seed);
+    cluster.voters = 3;
+    (1..=founders.max(2)).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    cluster.raise_version(Version::V4).await;
+    if founders == 3 {
+        cluster.log(1).commit(Command::RemoveNode(NodeId(3))).await.unwrap().unwrap();
+    }
+    await_voters(&cluster, &[1, 2]).await;
+    if founders == 3 {
+        cluster.crash(3);
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_of_two_outlasts_the_loss_of_either_disk_or_machine() {
+    for (founders, seed) in (1..=3).flat_map(|founders| (0..crate::SEEDS).map(move |seed| (founders, seed))) {
+        let mut cluster = pair(founders, seed).await;
+        for round in 0..6 {
+            let node = round as u32 % 2 + 1;
+            let old = cluster.disks[&node].copy();
+            cluster.create(node, round).await.unwrap();
+            cluster.crash(node);
+            cluster.disks.insert(node, if round < 2 { old } else { MemoryDisk::default() });
+            if round >= 4 {
+                cluster.bootstrap_disk.remove(&node);
+                cluster.replaced.insert(node);
+            }
+            cluster.start(node);
+            cluster.expect_collections(round + 1).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_and_an_empty_one_stop_a_cluster_of_two() {
+    let mut cluster = pair(2, 0).await;
+    let old = cluster.disks[&1].copy();
+    cluster.create(1, "late").await.unwrap();
+    cluster.restart_on(1, old);
+    cluster.restart_on(2, MemoryDisk::default());
+    tokio::time::sleep(crate::A_WHILE).await;
+    assert!(cluster.log(1).read_index().await.unwrap_err().message.contains("none has all the changes"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_voters_gives_up_its_vote_when_it_is_drained() {
+    let cluster = pair(2, 0).await;
+    cluster.log(2).commit(Command::DrainNode { node: NodeId(1), draining: true }).await.unwrap().unwrap();
+    await_voters(&cluster, &[2]).await;
 }
