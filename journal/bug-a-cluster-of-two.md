@@ -11,6 +11,7 @@ acknowledged writes. The leader plans the voters and earlier programs already ru
 
 **Tests.** `a_cluster_of_two_outlasts_the_loss_of_either_disk_or_machine`, `an_old_disk_and_an_empty_one_stop_a_cluster_of_two`,
 `one_of_two_voters_gives_up_its_vote_when_it_is_drained`, `test_a_cluster_of_two_outlasts_either_machine`.
+Two tests of cancellation paused the node of a pair that had no vote, to get a search stuck. They now pause the fourth of four, and assert the same.
 
 **Cost.** A cluster of two answers nothing while either node is down, also during its upgrade. Before, searches went on without n2, and so did writes to shards that n2 didn't hold.
 Each commit waits for both disks. A second node that is added gets its vote a few seconds after it is ready, and until then the log has one copy.

@@ -154,7 +154,9 @@ impl Follower {
         // A voter or a seed finds the others by its recovery. A follower might hand it a history that is about
         // to be abandoned.
         if leader.is_none() && !self.context.contacts().contains(me) {
-            sources.extend(self.context.bystanders());
+            // The voters have every other turn, since the other nodes may all be waiting for them too.
+            let voters = sources.clone().into_iter().cycle();
+            sources.extend(self.context.bystanders().into_iter().zip(voters).flat_map(<[_; 2]>::from));
         }
         sources.retain(|source| source != me);
         if let Some((_, rest)) = sources.split_first_mut() {

@@ -23,15 +23,15 @@ async fn await_metric(client: &Client, name: &str, value: f64) {
 
 #[tokio::test]
 async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
-    // n1 is the only voter, so with n2 paused a search gets its snapshot and then waits for shards.
-    let (_folder, cluster) = cluster_of(2).await;
+    // n4 has no vote, so with it paused a search gets its snapshot and then waits for shards.
+    let (_folder, cluster) = cluster_of(4).await;
     let client = cluster.client(0);
     let mut adversary = Adversary::new(1);
     let mut record = Record::create(&client, "cases", adversary.schema(), 4, 1).await;
     record.write(&client, &adversary.write()).await;
     let search = Search::top(10, Ranking::Listing);
     record.verify(&client, &search).await;
-    cluster.pause(1);
+    cluster.pause(3);
 
     let hasty = SearchOptions { timeout: Some(Duration::from_millis(500)), ..SearchOptions::default() };
     let Err(Failure::Refused(late)) = client.search("cases", &search, &hasty).await else { panic!("served") };
@@ -53,7 +53,7 @@ async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
         () = await_metric(&client, "tideline_searches_running", 1.0) => {}
     }
     await_metric(&client, "tideline_searches_running", 0.0).await;
-    cluster.resume(1);
+    cluster.resume(3);
     record.verify(&client, &search).await;
 }
 

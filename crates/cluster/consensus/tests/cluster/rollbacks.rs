@@ -591,6 +591,17 @@ async fn restarted_voters_hear_every_one_of_hundreds_of_nodes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_that_start_before_the_voters_find_them_soon() {
+    let mut cluster = named(3, 24, 0).await;
+    cluster.crash_all(1..=24);
+    cluster.start_all(4..=24);
+    sleep(A_WHILE / 3).await;
+    cluster.start_all(1..=3);
+    sleep(A_WHILE / 3).await;
+    assert!(cluster.logs().iter().all(|log| log.is_ready()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn restarted_voters_wait_for_no_node_that_was_drained_or_removed_or_never_started() {
     let mut cluster = named(3, 5, 0).await;
     cluster.peers = vec![6];

@@ -92,14 +92,14 @@ async fn of_keys_that_race_for_an_id_exactly_one_gets_it() {
 
 #[tokio::test]
 async fn a_search_is_cancelled_only_by_the_key_that_sent_it() {
-    // n1 is the only voter, so with n2 paused a search gets its snapshot and then waits for shards.
-    let secure = SecureCluster::start(2).await;
+    // n4 has no vote, so with it paused a search gets its snapshot and then waits for shards.
+    let secure = SecureCluster::start(4).await;
     let mine = secure.key_for("m1").await;
     let theirs = secure.key_for("m2").await;
     let settings = json!({"replicas": 1, "attributes": {"matter": "keyword"}});
     secure.ok(&secure.root, "PUT /v1/collections/thin", settings).await;
     secure.ok(&mine, "POST /v1/collections/thin/search", json!({})).await;
-    secure.cluster.pause(1);
+    secure.cluster.pause(3);
 
     let body = json!({"request_id": "r", "timeout_ms": 600_000});
     let cancel = async |key| secure.send_to(0, key, "DELETE /v1/searches/r", &body).await.status;
