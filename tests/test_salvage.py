@@ -113,13 +113,16 @@ def test_documents_come_out_after_a_forced_recovery_from_logs_that_went_back(own
     assert contents(load(own_cluster, *salvaged)) == expected
 
 
-def test_documents_come_out_of_the_other_node_when_the_only_voter_is_replaced(tmp_path):
+def test_documents_come_out_of_the_other_node_when_both_logs_are_lost(tmp_path):
     with Cluster(tmp_path / "old", nodes=2) as old:
         expected = review(old, create(old))
-        old.stop(0)
+        for index in (0, 1):
+            old.stop(index)
         old.wipe(0)
         shutil.rmtree(old.folder / "n1/marks")
-        old.start(0)
+        shutil.rmtree(old.folder / "n2/data/log")
+        for index in (0, 1):
+            old.start(index)
         eventually("the refusal", lambda: "none has all the changes" in old.run("status"))
         old.stop(1)
         salvaged = salvage(old, 1)
