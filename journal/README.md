@@ -139,6 +139,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A11: A forced recovery discarded the best log](bug-a11-distant-survivor.md)
 - [A12: Removed nodes kept their votes](bug-a12-removed-voters.md)
 - [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
+- [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
+- [A: A cluster of two stopped for good when its voter's disk was lost](bug-a-cluster-of-two.md)
 - [A: A disk from more than 64 starts ago kept purged content](bug-a-disk-of-many-starts-ago.md)
 - [A: Documents that only the replicas still had could not be got out](bug-a-documents-only-in-replicas.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
@@ -152,7 +154,9 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
+- [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
+- [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
