@@ -11,5 +11,5 @@ snapshot or a journal, whichever is larger.
 
 **Tests.** `a_mapped_journal_gives_up_its_room_when_it_is_rewritten`, `the_spare_file_leaves_room_to_compact_the_log`.
 
-**Cost.** Such a start decodes the journal once more. On a tight disk a voter goes without a full spare file sooner. The spare file still
-counts against the reserve, so writes are refused as much earlier as the journal is long.
+**Cost.** Such a start decodes the journal once more. On a tight disk a voter goes without a full spare file sooner. The spare file
+also [got writes refused](bug-a-spare-file-gets-writes-refused.md).

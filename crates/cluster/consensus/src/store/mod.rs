@@ -156,6 +156,12 @@ impl Store {
         self.0.state.lock().failure.clone()
     }
 
+    /// Whether the log should be compacted early, to free the disk. See [`spare::is_in_the_way`].
+    pub async fn is_in_the_way(&self) -> bool {
+        let disk = self.0.env.disk.clone();
+        self.0.env.blocking(move || spare::is_in_the_way(&*disk)).await
+    }
+
     /// Where the log ended before the disk lost some of it, if that has happened since it was last whole.
     pub fn forgotten(&self) -> Option<Tip> {
         self.0.state.lock().forgotten

@@ -14,6 +14,8 @@ const FILE: &str = "log/spare";
 const MARGIN_BYTES: u64 = 64 << 10;
 /// The file grows only while this much is free, so that it doesn't take back the room that it has given up.
 const AMPLE_BYTES: u64 = 16 << 20;
+/// With less than this free, writes are close to being refused. It is twice the disk's reserve.
+const TIGHT_BYTES: u64 = 256 << 20;
 
 /// Makes the file large enough for a journal of this length, if there is room. Returns the length of journal
 /// up to which it need not be called again.
@@ -30,6 +32,12 @@ pub fn grow(disk: &dyn Disk, journal_bytes: u64) -> io::Result<u64> {
         disk.reopen(FILE, wanted)?;
     }
     Ok(covered)
+}
+
+/// Whether writes need the room that a long journal and this file take, and there is enough left to compact the log.
+pub fn is_in_the_way(disk: &dyn Disk) -> bool {
+    let to_compact = disk.length(SNAPSHOT).unwrap_or(0) + AMPLE_BYTES;
+    disk.free_bytes().is_ok_and(|free| (to_compact..TIGHT_BYTES).contains(&free))
 }
 
 pub fn give_up(disk: &dyn Disk) -> io::Result<()> {

@@ -15,9 +15,12 @@ use tokio::time::sleep;
 use super::Voter;
 use crate::message::KeysWanted;
 use crate::state_machine::Raft;
+use crate::store::Image;
 
 /// The least time between two looks at the log's size, since each reads every entry.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How large the log may grow on a disk that has little room left.
+const TIGHT_LOG_BYTES: usize = 1 << 20;
 /// Keys get a write refused only if they take more than the memory limit divided by this.
 const LIMIT_PER_KEY_BYTE: u64 = 4;
 
@@ -50,12 +53,12 @@ impl Voter {
         Ok(())
     }
 
-    /// Asks for a snapshot or a purge whenever the entries take too much memory. It returns if Raft stops.
+    /// Asks for a snapshot or a purge whenever the entries take too much memory or disk. It returns if Raft stops.
     pub(super) async fn keep_compacting(&self, raft: &Raft) {
-        let max_bytes = self.context.config.settings.raft_snapshot_bytes;
         let mut changes = raft.data_metrics();
         while changes.changed().await.is_ok() {
             sleep(CHECK_INTERVAL).await;
+            let max_bytes = self.max_log_bytes().await;
             if self.store.read(|image| image.bytes_after_snapshot()) > max_bytes {
                 _ = raft.trigger().snapshot().await;
             }
@@ -63,5 +66,18 @@ impl Voter {
                 _ = raft.trigger().purge_log(index).await;
             }
         }
+    }
+
+    /// The journal takes its room twice, because of the spare file. If that gets writes refused, the log stops
+    /// growing, and would never become due for compaction.
+    async fn max_log_bytes(&self) -> usize {
+        let usual = self.context.config.settings.raft_snapshot_bytes;
+        let is_long = |image: &Image| {
+            image.excess_behind_snapshot(TIGHT_LOG_BYTES).is_some()
+                || image.bytes_after_snapshot() > TIGHT_LOG_BYTES
+        };
+        let is_tight =
+            usual > TIGHT_LOG_BYTES && self.store.read(is_long) && self.store.is_in_the_way().await;
+        if is_tight { TIGHT_LOG_BYTES } else { usual }
     }
 }

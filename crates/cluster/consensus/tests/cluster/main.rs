@@ -5,6 +5,7 @@ mod harness;
 mod late_copies;
 mod rollbacks;
 mod slow_links;
+mod tight_disks;
 mod upgrades;
 mod votes;
 
