@@ -147,3 +147,18 @@ async fn a_disk_from_very_many_starts_ago_still_gives_up_what_was_purged() {
     assert!(contents(&old, "").iter().all(|file| !segments.contains(file)), "purged content is kept");
     assert_eq!(cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases")), [].into());
 }
+
+/// The next leader's first entry is no command, so its reign begins only after the position of the registration.
+#[tokio::test(start_paused = true)]
+async fn a_log_that_ends_just_before_a_registration_explains_nothing_of_that_start() {
+    let checkpoint_age = Duration::from_secs(3600);
+    let mut cluster = Cluster::with(Settings { checkpoint_age, ..Settings::small() }, 3).await;
+    sleep(Duration::from_secs(10)).await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    cluster.replace_disk(1, cluster.node(1).disk.copy()).await;
+    cluster.write(1).await;
+    sleep(Duration::from_secs(2)).await;
+    let parts = contents(&cluster.node(1).disk, "parts/");
+    restart_with_log(&cluster, old_log).await;
+    assert_kept(&cluster.node(1).disk, &parts);
+}
