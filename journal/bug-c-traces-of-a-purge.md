@@ -17,7 +17,7 @@ the few seconds in which a part is overdue.
 **A bug of the fix.** On such a shard, a write whose check always took over five seconds was expired by its own parts in
 every round, and ended as `overloaded`. The test of slow writes had used another shard than the purge's. A part that is
 stored again now keeps its grace, unless a purge came after it
-(`a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_parts`). When it was stored is reckoned from its
-expiry, so after a second expiry a part that is then abandoned may have the grace although a purge followed.
+(`a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_parts`). That had
+[a gap of its own](bug-c-part-that-was-expired-twice.md).
 
 Purged vectors also stayed in a shard's basis, which has [an entry of its own](bug-c-basis-after-a-purge.md).

@@ -119,7 +119,8 @@ fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_its_shard_has_had_a_p
     let overdue_at = Instant::now();
     let expiring = |cluster_state, began: u64, free_bytes, now| {
         let expires = Snapshot(began + settings.part_lifetime);
-        let parts = [Uncommitted { shard: SHARD, expires, bytes: 100, overdue_at }];
+        let parts =
+            [Uncommitted { shard: SHARD, expires, stored_after: Snapshot(began), bytes: 100, overdue_at }];
         worth_expiring(&parts, cluster_state, settings.reserve_bytes + free_bytes, now, &settings).is_some()
     };
     let (plain, purged) = (cluster_state(), cluster_state_after_purge());
@@ -143,7 +144,16 @@ fn overdue_parts_have_no_grace_if_they_are_so_many_that_memory_is_short() {
     let now = Instant::now();
     let expires = Snapshot(20 + settings.part_lifetime);
     let expiring = |count| {
-        let parts = vec![Uncommitted { shard: SHARD, expires, bytes: 100, overdue_at: now }; count];
+        let parts = vec![
+            Uncommitted {
+                shard: SHARD,
+                expires,
+                stored_after: Snapshot(20),
+                bytes: 100,
+                overdue_at: now
+            };
+            count
+        ];
         worth_expiring(&parts, &cluster_state(), u64::MAX, now, &settings).is_some()
     };
     assert_eq!([1000, 100_000].map(expiring), [false, true]);

@@ -25,6 +25,8 @@ const MEMORY_BYTES_PER_PART: u64 = 1024;
 pub(crate) struct Uncommitted {
     pub shard: ShardRef,
     pub expires: Snapshot,
+    /// A position that the log had reached before the part was stored.
+    pub stored_after: Snapshot,
     pub bytes: u64,
     /// The time by which its coordinator will have stopped waiting for a call of this size.
     pub overdue_at: Instant,
@@ -50,7 +52,8 @@ pub(crate) fn worth_expiring(
     let is_memory_short = parts.len() as u64 * MEMORY_BYTES_PER_PART > settings.memory_bytes;
     let may_hold_purged = |part: &Uncommitted| {
         let is_stored_again = part.expires > cluster_state.expiry_after(settings.part_lifetime);
-        let began = part.expires.0.saturating_sub(2 * settings.part_lifetime);
+        // Each further expiry adds a lifetime, so the expiry alone may make a part look younger than it is.
+        let began = part.expires.0.saturating_sub(2 * settings.part_lifetime).min(part.stored_after.0);
         let harmless_through = Snapshot(if is_stored_again { began } else { 0 });
         cluster_state.shard(part.shard).is_some_and(|it| it.last_purge > harmless_through)
     };

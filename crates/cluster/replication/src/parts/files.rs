@@ -68,6 +68,8 @@ struct Catalog {
     has_copied_kept: bool,
     /// The cluster state's `discarded_at` when the files were last known to hold no purged documents.
     swept_at: Snapshot,
+    /// The position of the cluster state at the last garbage collection.
+    reviewed_at: Snapshot,
 }
 
 /// Where one part is stored, and for how long.
@@ -80,6 +82,8 @@ struct Entry {
     lease: Lease,
     /// See [`Uncommitted::overdue_at`].
     overdue_at: Instant,
+    /// See [`Uncommitted::stored_after`].
+    stored_after: Snapshot,
 }
 
 impl PartFiles {
@@ -119,8 +123,10 @@ impl PartFiles {
 
     /// The parts that no commit named when the last garbage collection ran.
     pub fn uncommitted(&self) -> Vec<Uncommitted> {
-        let describe = |&Entry { shard, length, lease, overdue_at, .. }: &Entry| match lease {
-            Lease::Until(expires) => Some(Uncommitted { shard, expires, bytes: length as u64, overdue_at }),
+        let describe = |&Entry { shard, length, lease, overdue_at, stored_after, .. }: &Entry| match lease {
+            Lease::Until(expires) => {
+                Some(Uncommitted { shard, expires, stored_after, bytes: length as u64, overdue_at })
+            }
             Lease::Committed(_) => None,
         };
         self.catalog.lock().entries.values().filter_map(describe).collect()
@@ -270,6 +276,7 @@ impl PartFiles {
             Some(file) => file,
             None => self.begin_file(tail)?,
         };
+        let stored_after = self.catalog.lock().reviewed_at;
         let mut records = Vec::new();
         let mut entries = Vec::new();
         for (part, lease) in parts {
@@ -278,7 +285,15 @@ impl PartFiles {
             let length = part.bytes.len();
             entries.push((
                 part.name,
-                Entry { shard: part.shard, file: tail.number, offset, length, lease: *lease, overdue_at },
+                Entry {
+                    shard: part.shard,
+                    file: tail.number,
+                    offset,
+                    length,
+                    lease: *lease,
+                    overdue_at,
+                    stored_after,
+                },
             ));
             records.extend_from_slice(&part.bytes);
         }
@@ -293,8 +308,8 @@ impl PartFiles {
             let old = catalog.entries.get(&name).copied().unwrap_or(entry);
             let lease = old.lease.extended(entry.lease);
             // A part that is merely moved, or delivered twice, keeps its old deadline.
-            let overdue_at = if lease == old.lease { old.overdue_at } else { overdue_at };
-            catalog.entries.insert(name, Entry { lease, overdue_at, ..entry });
+            let Entry { overdue_at, stored_after, .. } = if lease == old.lease { old } else { entry };
+            catalog.entries.insert(name, Entry { lease, overdue_at, stored_after, ..entry });
         }
         Ok(())
     }
@@ -350,6 +365,7 @@ impl Catalog {
 
     /// Drops the entries whose leases are over. Returns how many bytes are still needed in each file that has any.
     fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
+        self.reviewed_at = cluster_state.position();
         let mut needed_bytes = BTreeMap::new();
         self.entries.retain(|&name, entry| {
             let Some(lease) = entry.lease.reviewed(entry.shard, name, cluster_state) else {
@@ -479,8 +495,8 @@ fn scan(file: u64, content: &mut FileReader) -> io::Result<Vec<(Digest, Entry)>>
             continue;
         };
         let offset = (at + HEADER_BYTES) as u64;
-        let lease = Lease::Until(Snapshot(0));
-        entries.push((name, Entry { shard, file, offset, length, lease, overdue_at: Instant::now() }));
+        let (lease, overdue_at, stored_after) = (Lease::Until(Snapshot(0)), Instant::now(), Snapshot(0));
+        entries.push((name, Entry { shard, file, offset, length, lease, overdue_at, stored_after }));
         at += HEADER_BYTES + length;
     }
     Ok(entries)

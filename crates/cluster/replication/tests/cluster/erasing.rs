@@ -1,14 +1,16 @@
 //! Where purged content can linger, and whether the collection's `erasing` says so.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tideline_model::{Change, Digest, Document, NodeId, Write};
+use tideline_model::{Change, Digest, Document, Error, NodeId, Snapshot, Write};
 use tideline_replication::Settings;
 use tideline_state::Command;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SPARE, until};
+use crate::harness::{Cluster, SPARE, VOTER, until};
 
 /// A document whose text doesn't compress.
 fn upsert(id: u64) -> Write {
@@ -158,4 +160,29 @@ async fn a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_
     cluster.node(1).replication.write("cases", purge(0), None).await.unwrap();
     let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
     cluster.node(2).replication.write_if("cases", upsert(0), None, Some(&slow_check)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_is_abandoned_after_two_expiries_leaves_the_disks_with_the_purge() {
+    let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
+    let mut cluster =
+        Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
+    let (log, rounds) = (cluster.node(VOTER).log.clone(), AtomicU64::new(0));
+    let check = |_| {
+        let (log, round) = (log.clone(), rounds.fetch_add(1, Relaxed) + 1);
+        let expire_or_refuse = async move {
+            if round > 2 {
+                return Err(Error::invalid("refused"));
+            }
+            let position = log.cluster_state().position().0;
+            log.commit(Command::Expire(Snapshot(position + round * part_lifetime + 5))).await??;
+            Ok(None)
+        };
+        expire_or_refuse.boxed()
+    };
+    cluster.node(2).replication.write_if("cases", upsert(0), None, Some(&check)).await.unwrap_err();
+    cluster.try_write(upsert(0), None).await.unwrap();
+    cluster.try_write(purge(0), None).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.node(1).replication.status().part_bytes == 0, "the purged document is still in a part");
 }
