@@ -128,3 +128,16 @@ def test_documents_come_out_of_the_other_node_when_both_logs_are_lost(tmp_path):
         salvaged = salvage(old, 1)
     with Cluster(tmp_path / "new", nodes=1) as new:
         assert contents(load(new, *salvaged)) == expected
+
+
+def test_the_folders_of_two_clusters_are_not_mixed(tmp_path):
+    folders = []
+    for name in ("one", "other"):
+        with Cluster(tmp_path / name, nodes=1) as cluster:
+            create(cluster).write([{"id": name, "text": name}])
+            folders.append(Path(cluster.nodes[0]["data"]))
+            # In a cluster's first second, the folder still has nil for its name.
+            eventually("the name", lambda: b"cluster\xc0" not in (folders[-1] / "identity").read_bytes())
+            cluster.stop(0)
+    assert "of another cluster" in cluster.refuse("salvage", *folders, "-o", "salvaged")
+    assert not Path("salvaged").exists()

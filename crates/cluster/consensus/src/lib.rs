@@ -52,6 +52,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
+pub use store::marks::cluster_of;
 
 use context::Context;
 use liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use tideline_index::{ShardStore as Index, View};
 use tideline_model::{Change, Digest, DocId, Document, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::Disk;
-use tideline_state::ShardRef;
+use tideline_state::{ClusterId, ShardRef};
 
-use crate::parts::{KEPT, Record, records_on};
+use crate::parts::{KEPT, Record, ShardChanges, records_on};
 use crate::{replica, unexplained};
 
 const PAGE_BYTES: usize = 64 << 20;
@@ -32,7 +32,9 @@ pub enum Salvaged {
 #[derive(Default)]
 pub struct Salvage {
     shards: BTreeMap<ShardRef, Vec<Holding>>,
-    /// What could not be read, and so is missing from the result.
+    /// The cluster that the folders name, and the first of them that did.
+    cluster: Option<(ClusterId, String)>,
+    /// What could not be read or is of another history, and so is missing from the result.
     pub damage: Vec<String>,
 }
 
@@ -53,14 +55,15 @@ struct Checkpoint {
     view: View,
     /// The digest of each write's changes.
     writes: BTreeMap<Snapshot, Digest>,
-    ids: BTreeSet<DocId>,
+    /// The ids that have had a document, each with the last write that touched it.
+    ids: BTreeMap<DocId, Snapshot>,
     purges: BTreeSet<(DocId, Snapshot)>,
     /// The digests of the changes whose content has been purged.
     erased: BTreeSet<Digest>,
 }
 
 impl Salvage {
-    /// Adds a data folder. `name` stands for it in [`Self::damage`].
+    /// Adds a data folder, unless it is of another cluster. `name` stands for it in [`Self::damage`].
     pub fn add(&mut self, name: &str, disk: Arc<dyn Disk>) -> io::Result<()> {
         let mut found = BTreeMap::<ShardRef, (Vec<_>, Vec<_>)>::new();
         for folder in disk.list(replica::FOLDER)? {
@@ -71,11 +74,23 @@ impl Salvage {
         let (records, damaged) = records_on(&*disk)?;
         self.damage.extend(damaged.iter().map(|path| format!("{name}: {path} is torn or damaged")));
         records.into_iter().for_each(|record| found.entry(record.shard()).or_default().1.push(record));
+        if !found.is_empty() {
+            self.require_same_cluster(name, &*disk)?;
+        }
         for (shard, (replicas, parts)) in found {
             let holding = Holding { name: name.into(), disk: disk.clone(), replicas, parts };
             self.shards.entry(shard).or_default().push(holding);
         }
         Ok(())
+    }
+
+    /// Two clusters use the same numbers for their collections.
+    fn require_same_cluster(&mut self, name: &str, disk: &dyn Disk) -> io::Result<()> {
+        let Ok(Some(cluster)) = tideline_consensus::cluster_of(disk) else { return Ok(()) };
+        match self.cluster.get_or_insert_with(|| (cluster, name.into())) {
+            (first, _) if *first == cluster => Ok(()),
+            (_, other) => Err(io::Error::other(format!("it is of another cluster than {other}"))),
+        }
     }
 
     pub fn shards(&self) -> Vec<ShardRef> {
@@ -92,12 +107,16 @@ impl Salvage {
         let holdings = self.shards.remove(&shard).unwrap_or_default();
         let checkpoints = self.open_checkpoints(&holdings);
         let best = best_of(&checkpoints);
+        if let Some(best) = best {
+            let name = |it: &Checkpoint| format!("{} is of another history than {}", it.path, best.path);
+            self.damage.extend(checkpoints.iter().filter(|it| !it.leads_to(best)).map(name));
+        }
         let mut unsaved = self.unsaved_changes(&holdings, &checkpoints, best);
         let purges = checkpoints.iter().flat_map(|checkpoint| &checkpoint.purges);
         let foreign = purges.filter(|purge| best.is_none_or(|best| !best.purges.contains(purge)));
         let mut withheld: BTreeSet<DocId> = foreign.map(|purge| purge.0.clone()).collect();
         withheld.append(&mut unsaved.purged);
-        let mut ids: BTreeSet<&DocId> = best.iter().flat_map(|best| &best.ids).collect();
+        let mut ids: BTreeSet<&DocId> = best.iter().flat_map(|best| best.ids.keys()).collect();
         ids.extend(unsaved.changes.keys().chain(&withheld));
         for id in ids {
             let saved = match best.map_or(Ok(None), |best| best.view.document(id)) {
@@ -143,7 +162,7 @@ impl Salvage {
         let writes = best.iter().flat_map(|best| &best.writes);
         let numbers: BTreeMap<Digest, Snapshot> = writes.map(|(&number, &digest)| (digest, number)).collect();
         let mut parts = BTreeMap::new();
-        let mut saved = BTreeSet::new();
+        let mut in_parts = BTreeSet::<Snapshot>::new();
         let mut orders = Vec::new();
         for (place, holding) in holdings.iter().enumerate() {
             let stored = self.read_parts(holding, &numbers);
@@ -151,18 +170,22 @@ impl Salvage {
                 .iter()
                 .filter(|it| it.holding == place && best.is_some_and(|best| it.leads_to(best)));
             let own = own.map(Checkpoint::last_write).max().unwrap_or_default();
-            saved.extend(saved_among(&stored, own));
+            let saved: BTreeSet<Digest> = saved_among(&stored, own).collect();
             orders.push(stored.iter().map(|part| part.name).collect());
             for part in stored {
-                let (_, newest) = parts.entry(part.name).or_insert((part, own));
-                *newest = own.max(*newest);
+                in_parts.extend(part.numbers.iter().flatten());
+                // A node that is behind takes a repeat for the write itself, so the furthest one decides.
+                let verdict = (own, saved.contains(&part.name));
+                let (_, furthest) = parts.entry(part.name).or_insert((part, verdict));
+                *furthest = verdict.max(*furthest);
             }
         }
         let mut unsaved = Unsaved::default();
-        for (part, own) in merged(orders).iter().filter_map(|name| parts.remove(name)) {
+        for (part, (own, is_saved)) in merged(orders).iter().filter_map(|name| parts.remove(name)) {
+            let is_saved = is_saved && best.is_some_and(|best| !best.is_repeated_by(&part, own, &in_parts));
             for change in part.changes {
                 let is_purged = best.is_some_and(|best| best.may_have_purged(&change, own));
-                unsaved.add(change, saved.contains(&part.name), is_purged);
+                unsaved.add(change, is_saved, is_purged);
             }
         }
         unsaved
@@ -175,9 +198,10 @@ impl Salvage {
         for record in &holding.parts {
             match record.read(&*holding.disk).and_then(|part| Ok((part.name, part.shares()?))) {
                 Ok((name, shares)) if seen.insert(name) => {
-                    let number = shares.last().and_then(|it| numbers.get(&digest_of(&it.changes))).copied();
+                    let number_of = |share: &ShardChanges| numbers.get(&digest_of(&share.changes)).copied();
+                    let numbers = shares.iter().map(number_of).collect();
                     let changes = shares.into_iter().flat_map(|share| share.changes).collect();
-                    parts.push(StoredPart { name, number, changes });
+                    parts.push(StoredPart { name, numbers, changes });
                 }
                 Ok(_) => {}
                 Err(error) => self.damage.push(format!("{}: {error}", holding.name)),
@@ -203,11 +227,13 @@ impl Checkpoint {
     fn note(&mut self, number: Snapshot, changes: &[Change]) {
         self.writes.insert(number, digest_of(changes));
         for change in changes {
+            if change.document().is_some() || self.ids.contains_key(change.id()) {
+                self.ids.insert(change.id().clone(), number);
+            }
             match change {
-                Change::Upsert(document) => self.ids.insert(document.id.clone()),
                 Change::Purge(id) => self.purges.insert((id.clone(), number)),
                 Change::Erased { .. } | Change::ErasedPatch { .. } => self.erased.insert(change.digest()),
-                Change::Delete(_) | Change::Patch(_) => continue,
+                Change::Upsert(_) | Change::Delete(_) | Change::Patch(_) => continue,
             };
         }
     }
@@ -221,6 +247,14 @@ impl Checkpoint {
     fn may_have_purged(&self, change: &Change, own: Snapshot) -> bool {
         let [from, to] = [own.0 + 1, u64::MAX].map(|number| (change.id().clone(), Snapshot(number)));
         self.erased.contains(&change.digest()) || self.purges.range(from..=to).next().is_some()
+    }
+
+    /// Whether a part that looks like a saved write is a repeat of it. Parts are freed oldest first. So it is one
+    /// if its node has saved a later write to one of its ids, and that write is no longer `in_parts`.
+    fn is_repeated_by(&self, part: &StoredPart, own: Snapshot, in_parts: &BTreeSet<Snapshot>) -> bool {
+        let is_freed =
+            |&last: &Snapshot| Some(last) > part.number() && last <= own && !in_parts.contains(&last);
+        !part.has_patch() && part.changes.iter().filter_map(|change| self.ids.get(change.id())).any(is_freed)
     }
 
     /// Whether `other` is of the same history, and has got at least as far.
@@ -239,9 +273,19 @@ fn best_of(checkpoints: &[Checkpoint]) -> Option<&Checkpoint> {
 
 struct StoredPart {
     name: Digest,
-    /// The last write in the best checkpoint that made exactly these changes.
-    number: Option<Snapshot>,
+    /// For each of its shares, the last write in the best checkpoint that made exactly those changes.
+    numbers: Vec<Option<Snapshot>>,
     changes: Vec<Change>,
+}
+
+impl StoredPart {
+    fn number(&self) -> Option<Snapshot> {
+        *self.numbers.last()?
+    }
+
+    fn has_patch(&self) -> bool {
+        self.changes.iter().any(|change| change.patch().is_some())
+    }
 }
 
 /// The names of those of a node's parts that the best checkpoint holds. The node's own ends at `own`.
@@ -249,10 +293,9 @@ struct StoredPart {
 /// A client may repeat an earlier write exactly, such as a delete. So a part that looks like a saved write
 /// counts as a new one if it was stored after the part of `own`. Patches are salted, and so are never repeated.
 fn saved_among(parts: &[StoredPart], own: Snapshot) -> impl Iterator<Item = Digest> {
-    let end = parts.iter().position(|part| part.number == Some(own));
+    let end = parts.iter().position(|part| part.number() == Some(own));
     let is_saved = move |(place, part): &(usize, &StoredPart)| {
-        let has_patch = || part.changes.iter().any(|change| change.patch().is_some());
-        part.number.is_some_and(|number| number > own || Some(*place) <= end || has_patch())
+        part.number().is_some_and(|number| number > own || Some(*place) <= end || part.has_patch())
     };
     parts.iter().enumerate().filter(is_saved).map(|(_, part)| part.name)
 }

@@ -62,6 +62,11 @@ pub fn read<T: Stored>(disk: &dyn Disk, path: &str) -> io::Result<Option<T>> {
     Ok(disk.read(path)?.and_then(|file| decode(frame::open(0, &file)?.0).ok()))
 }
 
+/// The cluster whose data folder this is, if the folder says so.
+pub fn cluster_of(data: &dyn Disk) -> io::Result<Option<ClusterId>> {
+    Ok(read::<Identity>(data, IDENTITY)?.and_then(|identity| identity.cluster))
+}
+
 pub fn write(disk: &dyn Disk, path: &str, value: &impl Serialize) -> io::Result<()> {
     disk.replace(path, &frame::seal(0, &encode(value)))
 }

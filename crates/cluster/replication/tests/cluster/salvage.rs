@@ -163,3 +163,48 @@ async fn damage_is_named_and_another_copy_is_read() {
     let (documents, damage) = salvage(&disks);
     assert_eq!((documents, damage.len()), (acknowledged(&cluster), 2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_purge_or_write_counts_although_one_node_has_lost_its_checkpoint() {
+    let mut cluster = cluster().await;
+    let repeated = [Change::Purge("a".into()), upsert("b", "privileged")];
+    write(&mut cluster, repeated.clone().into_iter().chain([upsert("a", "secret"), upsert("b", "")])).await;
+    cluster.await_collection_of_parts().await;
+    // The disks are taken before any replica learns of the commits, and so saves the purge.
+    [1, 2, 3].into_iter().for_each(|node| cluster.hold(node, [VOTER, SPARE], Service::Log));
+    cluster.hold(VOTER, [1, 2, 3], Service::Log);
+    write(&mut cluster, repeated.into_iter().rev()).await;
+    let disks = disks(&cluster);
+    for (path, bytes) in disks[0].files().into_iter().filter(|(path, _)| path.ends_with("manifest")) {
+        disks[0].flip_bit(&path, 8 * bytes - 1);
+    }
+    assert_eq!(salvage(&disks).0, acknowledged(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_of_another_history_is_named() {
+    let mut cluster = cluster().await;
+    let old = [1, 2, 3, SPARE, VOTER].map(|node| cluster.node(node).disk.copy());
+    write(&mut cluster, [upsert("a", "lost")]).await;
+    cluster.await_collection_of_parts().await;
+    let witness = cluster.node(1).disk.copy();
+    (1..=VOTER).for_each(|node| _ = cluster.kill(node));
+    (1..).zip(old).for_each(|(node, disk)| cluster.start(node, disk));
+    sleep(CHECKPOINT_AGE).await;
+    write(&mut cluster, [upsert("a", "new")]).await;
+    cluster.await_collection_of_parts().await;
+    let (_, damage) = salvage(&[vec![witness], disks(&cluster)].concat());
+    assert!(matches!(&damage[..], [it] if it.contains("another history")), "{damage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_write_counts_although_the_last_saved_one_is_repeated_after_it() {
+    let mut cluster = cluster().await;
+    let ids = (0..20).map(|number| DocId::from(format!("z{number}")));
+    let neighbour = ids.into_iter().find(|id| id.shard(2) == DocId::from("a").shard(2)).unwrap();
+    let [first, last] = [upsert("a", "privileged"), Change::Delete(neighbour)];
+    write(&mut cluster, [first.clone(), upsert("a", ""), last.clone()]).await;
+    cluster.await_collection_of_parts().await;
+    write(&mut cluster, [first, last]).await;
+    assert_eq!(salvage(&disks(&cluster)).0, acknowledged(&cluster));
+}
