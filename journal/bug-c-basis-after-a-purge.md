@@ -13,4 +13,5 @@ and `a_basis_from_before_samples_were_recorded_is_replaced_once`. The test that 
 
 **Cost.** A search rotates its query once for each shard, not for each node: about 25 µs each. A shard of under 98,304 vectors borrows no basis. A file
 grows by up to 150 KB. A purge that hits the sample, which one document of a million does once in 60 times, rewrites the shard twice, and searches are slower in between.
+The replica reports no checkpoint during the first rewrite, so a shard that gets 16,384 writes meanwhile refuses more until it ends.
 The upgrade rewrites every rotated file once. None of this was timed. The rows have a new field, which older programs skip.

@@ -17,11 +17,13 @@ are now no larger than the files.
 
 **A second fix.** A collection with smaller files could still take the room, so a write now counts the largest file of all. Only if an erasure
 is waiting, for room that is gone whatever is refused, do other collections go on, as `an_erasure_waits_for_room_and_leaves_the_reserve_alone` demands.
-With less than 8 GiB free, each write looks at all of the node's replicas.
+With less than 8 GiB free, each write looks at all of the node's replicas. With 10,000 collections, a small write then took about 6 ms of CPU instead of 2, on a busy machine.
 The test is `writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_needs`. See also [small erasures](bug-c-small-erasure.md) and
 [merges](bug-c-merge-outgrows-the-room.md).
 
 **What is open.** A node can refuse to store a write, but must follow it if a majority has taken it. So a disk that fills before its peers' do
 still loses the room. Letting that replica fall behind is no cure, since the purge then waits behind the writes that it lacks, and failing the write
 would let one full disk stop the cluster. Copies of shards, the audit log and other programs can take the room too.
+The node could delete its replica once the others have erased, and copy theirs. But a copy needs the margin that such a disk lacks, so the shard would stay a
+replica short, and only a replica that serves can report and so end `erasing`. That was not built.
 `a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs` is expected to fail.

@@ -15,12 +15,11 @@ between the rotation and the listing also took the chain out of the list, and a 
 **The second fix.** The shards know the chain after every write, so the list now has a digest of each, up to the last rotation or the end
 of a restored archive (`api/src/known_history.rs`). A retired key's seal must end at one of them, since an invented purge could take a hit away.
 It must have the collection's settings, which no chain covers. A retired key's receipt must have the chain of its snapshot, or it could pass
-an old answer off as a later one. Where the list has no history, `verify` refuses.
+an old answer off as a later one. Where the list has no history, `verify` fails as [undecided](bug-c-honest-backup-after-a-drop.md).
 
 **What can't be cured.** A list from before the rotation shows the stolen key as one in use. A list from 0.3.0 or earlier has nothing by
 which to tell an invented old backup from an honest one, and those must go on verifying, so the verdict is then `VERIFIED ONLY IF`, with exit
-code 0. The state knows only the last rotation, so after a second one a thief can put a false name and time on a *true* answer for a snapshot
-between the two, as for any earlier one. The verdict has always said that those are the key's word.
+code 0. [A second rotation](bug-c-second-rotation.md) has an entry of its own.
 
 **Tests.** `a_retired_key_vouches_only_for_what_it_could_have_signed`, `a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old`,
 `later_writes_and_rotations_let_a_retired_key_invent_nothing`, `a_key_that_came_with_an_archive_invents_no_older_one` and

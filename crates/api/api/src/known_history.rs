@@ -47,35 +47,58 @@ impl KnownHistory {
         self.collection == name_digest(collection)
     }
 
-    /// Fails with the reason unless the seal has the collection's settings and ends at one of its writes.
-    /// The end counts even for an earlier receipt, since an invented purge could take a hit away.
-    pub(crate) fn confirm_seal(&self, seal: &Seal) -> Result<(), &'static str> {
+    /// Fails unless the seal has the collection's settings and ends at one of its writes. The end counts
+    /// even for an earlier receipt, since an invented purge could take a hit away.
+    pub(crate) fn confirm_seal(&self, seal: &Seal) -> Result<(), Doubt> {
+        self.confirm(seal.last_write, &seal.chain)?;
         let settings = settings_digests(&seal.collection, &seal.settings.clone().into_schema());
         if !settings.iter().all(|digest| self.settings.contains(digest)) {
-            return Err("it sealed settings that the cluster doesn't have");
+            self.require_kept(seal.through)?;
+            return Err(Doubt::Contradicted("it sealed settings that the cluster doesn't have"));
         }
-        self.confirm(seal.last_write, &seal.chain)
+        Ok(())
     }
 
-    /// Fails with the reason unless the receipt has the chain that its snapshot had.
-    pub(crate) fn confirm_receipt(&self, receipt: &Receipt) -> Result<(), &'static str> {
-        if is_among(receipt.snapshot, &self.lost) {
-            return Err("it signed for a snapshot that the cluster doesn't have");
-        }
+    /// Fails unless the receipt has the chain that its snapshot had.
+    pub(crate) fn confirm_receipt(&self, receipt: &Receipt) -> Result<(), Doubt> {
+        self.require_kept(receipt.snapshot)?;
         self.confirm(receipt.snapshot, &receipt.chain)
     }
 
-    fn confirm(&self, at: Snapshot, chain: &str) -> Result<(), &'static str> {
+    fn confirm(&self, at: Snapshot, chain: &str) -> Result<(), Doubt> {
         if at < self.since {
-            return Err("the list doesn't reach back that far. Ask for a newer list, or for a new backup");
+            return Err(Doubt::Unknown(
+                "the list doesn't reach back that far. Ask for a newer list, or for a new backup",
+            ));
         }
         let before_any = chain_digest(&Digest::default().to_string());
         let last = self.writes.iter().rfind(|(number, _)| *number <= at);
         if at > self.through || chain_digest(chain) != *last.map_or(&before_any, |(_, digest)| digest) {
-            return Err("it vouches for a history that the cluster doesn't have");
+            self.require_kept(at)?;
+            return Err(Doubt::Contradicted("it vouches for a history that the cluster doesn't have"));
         }
         Ok(())
     }
+
+    /// Fails if the collection may have had other writes at that snapshot than the cluster now knows of.
+    fn require_kept(&self, at: Snapshot) -> Result<(), Doubt> {
+        if at > self.through || is_among(at, &self.lost) { Err(Doubt::GONE) } else { Ok(()) }
+    }
+}
+
+/// Why a list doesn't confirm what a retired key has signed.
+#[derive(Clone, Copy)]
+pub(crate) enum Doubt {
+    Contradicted(&'static str),
+    /// An honest backup and an invented one look the same to this list.
+    Unknown(&'static str),
+}
+
+impl Doubt {
+    pub const GONE: Self = Self::Unknown(
+        "the list has no such collection at that snapshot, as happens after a drop. Use the last list from \
+         before the drop, or ask the operator to restore a backup that they trust and then take a new list",
+    );
 }
 
 pub(crate) fn is_among(at: Snapshot, ranges: &[(Snapshot, Snapshot)]) -> bool {

@@ -60,7 +60,7 @@ pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use score_bits::ScoreBits;
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;
-pub use signers::{HistoryEnd, SignerBody, SignerList};
+pub use signers::{Confirmation, HistoryEnd, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Result, Snapshot};
 use utoipa::ToSchema;
 
-use crate::known_history::{is_among, name_digest};
+use crate::known_history::{Doubt, is_among, name_digest};
 use crate::{KnownHistory, Receipt, Seal};
 
 /// The public keys that sign this cluster's receipts, or that once did.
@@ -59,9 +59,20 @@ impl HistoryEnd {
         self.collection == name_digest(collection)
     }
 
-    fn contradicts(&self, seal: &Seal) -> bool {
-        self.is_of(&seal.collection) && seal.through >= self.since && seal.chain != self.chain
+    fn contradicts(&self, collection: &str, at: Snapshot, chain: &str) -> bool {
+        self.is_of(collection) && at >= self.since && chain != self.chain
     }
+}
+
+/// What a list says of the part of a receipt and a seal that rests on a retired key alone.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Confirmation {
+    /// The cluster had those writes and settings, or nothing rests on such a key.
+    Confirmed,
+    /// The list is from a version that confirmed no histories.
+    ListTooOld,
+    /// The list can neither confirm nor refute it, for this reason.
+    Undecided(&'static str),
 }
 
 impl SignerList {
@@ -78,33 +89,52 @@ impl SignerList {
             SignerBody { retired: true, .. } => &self.unchanged,
             SignerBody { retired: false, .. } => &[],
         };
-        if ends.iter().any(|end| end.contradicts(seal)) {
+        if ends.iter().any(|end| end.contradicts(&seal.collection, seal.through, &seal.chain)) {
             return Err(untrusted("archive", &seal.signer, "it sealed writes that the cluster doesn't have"));
         }
         Ok(signer)
     }
 
-    /// Fails unless the cluster confirms all that rests on a retired key alone, since that may have been
-    /// stolen. Returns false if something does, and the list is from a version that could not confirm it.
-    pub fn check_history(&self, receipt: &Receipt, seal: &Seal) -> Result<bool> {
+    /// Compares all that rests on a retired key alone with the cluster's past, since the key may have been
+    /// stolen. It fails if the two contradict each other.
+    pub fn check_history(&self, receipt: &Receipt, seal: &Seal) -> Result<Confirmation> {
+        self.check_inherited(receipt)?;
         let is_retired = |key: &str| self.signers.iter().any(|signer| signer.key == key && signer.retired);
         let doubts_seal = is_retired(&seal.signer);
         let is_sealed = receipt.snapshot <= seal.through && !is_among(receipt.snapshot, &seal.lost);
         let doubts_receipt = is_retired(&receipt.signer) && (doubts_seal || !is_sealed);
-        let Some(histories) = &self.histories else { return Ok(!doubts_seal && !doubts_receipt) };
-        let history = histories.iter().find(|history| history.is_of(&seal.collection)).ok_or(
-            "it is no longer in use, and the list has no such collection from its time. \
-             Ask for a new backup, or use a list from when the key was in use",
-        );
-        if doubts_seal {
-            let confirmed = history.and_then(|history| history.confirm_seal(seal));
-            confirmed.map_err(|reason| untrusted("archive", &seal.signer, reason))?;
+        if !doubts_seal && !doubts_receipt {
+            return Ok(Confirmation::Confirmed);
         }
-        if doubts_receipt {
-            let confirmed = history.and_then(|history| history.confirm_receipt(receipt));
-            confirmed.map_err(|reason| untrusted("receipt", &receipt.signer, reason))?;
+        let Some(histories) = &self.histories else { return Ok(Confirmation::ListTooOld) };
+        let history = histories.iter().find(|history| history.is_of(&seal.collection)).ok_or(Doubt::GONE);
+        let checks = [
+            doubts_seal.then(|| ("archive", &seal.signer, history.and_then(|it| it.confirm_seal(seal)))),
+            doubts_receipt
+                .then(|| ("receipt", &receipt.signer, history.and_then(|it| it.confirm_receipt(receipt)))),
+        ];
+        let mut confirmation = Confirmation::Confirmed;
+        for (what, key, outcome) in checks.into_iter().flatten() {
+            match outcome {
+                Ok(()) => {}
+                Err(Doubt::Contradicted(reason)) => return Err(untrusted(what, key, reason)),
+                Err(Doubt::Unknown(reason)) => confirmation = Confirmation::Undecided(reason),
+            }
         }
-        Ok(true)
+        Ok(confirmation)
+    }
+
+    /// Fails if the receipt's key came with an archive, and the receipt is for later writes than that had.
+    fn check_inherited(
+        &self,
+        Receipt { signer: key, collection, snapshot, chain, .. }: &Receipt,
+    ) -> Result<()> {
+        let mut ends = self.signers.iter().filter(|signer| signer.key == *key).flat_map(|it| &it.came_with);
+        if ends.any(|end| end.contradicts(collection, *snapshot, chain)) {
+            let reason = "it came with an archive, and signed for writes after that archive";
+            return Err(untrusted("receipt", key, reason));
+        }
+        Ok(())
     }
 
     fn signer(&self, what: &str, key: &str, collection: &str, at: Snapshot) -> Result<&SignerBody> {

@@ -10,7 +10,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use tideline_api::{HitBody, Receipt, Seal, SignerList};
+use tideline_api::{Confirmation, HitBody, Receipt, Seal, SignerList};
 use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
 use tideline_reference::{
     Analyzed, HitCollector, HitFamilies, RelatedCollector, ReportCounter, StatisticsCollector,
@@ -46,7 +46,7 @@ pub async fn verify(
         seal.signers.contains(&receipt.signer),
         "the archive does not know the receipt's key, which may be newer"
     );
-    let keys = trusted.map_or(Ok(KeyTrust::Unchecked), |list| trust_in(list, receipt, seal))?;
+    let keys = trusted.map_or(Ok(Ok(KeyTrust::Unchecked)), |list| trust_in(list, receipt, seal))?;
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
     let corpus = SnapshotReader { archive, manifest: &manifest, receipt, scope: None, readings };
@@ -58,20 +58,32 @@ pub async fn verify(
         ensure!(counts.purged == 0, purged(receipt, counts));
         anyhow::bail!("the archive gives another answer than the one that the receipt was issued for");
     };
+    let keys = keys.map_err(|reason| anyhow::anyhow!(undecided(reason)))?;
     let receipt = receipt.clone();
     let seal = manifest.seal.clone();
     let location = archive.location.clone();
     Ok(Verdict { receipt, seal, location, counts, outcome, keys, had_hits: hits.is_some() })
 }
 
-fn trust_in(list: &SignerList, receipt: &Receipt, seal: &Seal) -> Result<KeyTrust> {
+/// Fails if the list refutes a signature. The inner error says why the list can't decide, which counts only
+/// once all other checks have passed.
+fn trust_in(list: &SignerList, receipt: &Receipt, seal: &Seal) -> Result<Result<KeyTrust, &'static str>> {
     list.check_receipt(receipt)?;
     let is_retired = list.check_seal(seal)?.retired;
     Ok(match list.check_history(receipt, seal)? {
-        false => KeyTrust::Unconfirmed,
-        true if is_retired => KeyTrust::RetiredSeal,
-        true => KeyTrust::Listed,
+        Confirmation::Undecided(reason) => Err(reason),
+        Confirmation::ListTooOld => Ok(KeyTrust::Unconfirmed),
+        Confirmation::Confirmed if is_retired => Ok(KeyTrust::RetiredSeal),
+        Confirmation::Confirmed => Ok(KeyTrust::Listed),
     })
+}
+
+fn undecided(reason: &str) -> String {
+    format!(
+        "undecided: the archive gives the receipt's answer, both keys are in the list, and nothing was found \
+         to be false. But a key is no longer in use, and this list can't tell an honest backup from one that \
+         a thief of that key made up: {reason}"
+    )
 }
 
 impl SnapshotReader<'_> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde_json::{Value, json};
-use tideline_api::{Receipt, Seal, SignerList};
+use tideline_api::{Confirmation, Receipt, Seal, SignerList};
 use tideline_model::{Change, DocId, Document, Schema, Snapshot, Write};
 use tideline_signature::SecretKey;
 
@@ -191,6 +191,79 @@ async fn a_key_that_came_with_an_archive_invents_no_older_one() {
 }
 
 #[tokio::test]
+async fn an_honest_backup_of_writes_that_are_gone_is_undecided_and_not_called_false() {
+    let (folder, firm) = Serve::in_new_folder().await;
+    let [early, late] = ["early", "late"].map(|it| folder.path().join(it));
+    fill(&firm, "cases", "breakfast").await;
+    back_up(&firm, &early).await;
+    let honest = fill(&firm, "cases", "lunch").await;
+    back_up(&firm, &late).await;
+    let altered = Receipt { count: Some(7), ..receipt_of(&honest) }.signed(&signing_key(folder.path()));
+    firm.client.rotate_signers().await.unwrap();
+    let before_the_drop = signers(&firm).await;
+    let assert_undecided = async || {
+        let list = signers(&firm).await;
+        let refusal = verify(&honest, &late, &list).await.unwrap_err();
+        assert!(refusal.contains("undecided") && !refusal.contains("not a trusted one"), "{refusal}");
+        assert!(!verify(&json!(altered), &late, &list).await.unwrap_err().contains("undecided"));
+    };
+    let drop = async || firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    let restore = async |archive: &Path| {
+        tideline(&format!("restore --archive {} --url {}", archive.display(), firm.url)).await.unwrap()
+    };
+
+    drop().await;
+    assert_undecided().await;
+    firm.ok("PUT /v1/collections/cases", json!({"dimensions": 2})).await;
+    firm.client.rotate_signers().await.unwrap();
+    assert_undecided().await;
+    drop().await;
+    restore(&early).await;
+    assert_undecided().await;
+
+    // These are the two ways out that the refusal names.
+    assert!(verify(&honest, &late, &before_the_drop).await.unwrap().starts_with("VERIFIED: "));
+    drop().await;
+    restore(&late).await;
+    assert!(verify(&honest, &late, &signers(&firm).await).await.unwrap().starts_with("VERIFIED: "));
+}
+
+#[tokio::test]
+async fn a_key_that_came_with_an_archive_signs_for_no_snapshot_after_it() {
+    let ((folder, firm), (keys, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let [handed_over, new] = ["handed-over", "new"].map(|it| folder.path().join(it));
+    let honest = fill(&other, "cases", "breakfast").await;
+    back_up(&other, &handed_over).await;
+    tideline(&format!("restore --archive {} --url {}", handed_over.display(), firm.url)).await.unwrap();
+    let later = receipt_of(&fill(&firm, "cases", "lunch").await);
+    let forged = Receipt { asked_by: Some("the judge".into()), ..later }.signed(&signing_key(keys.path()));
+    for _ in 0..2 {
+        back_up(&firm, &new).await;
+        let list = signers(&firm).await;
+        verify(&honest, &new, &list).await.unwrap();
+        assert!(verify(&json!(forged), &new, &list).await.unwrap_err().contains("after that archive"));
+        firm.client.rotate_signers().await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a key signed for a snapshot after its retirement")]
+async fn a_second_rotation_gives_a_retired_key_no_more_snapshots_to_sign_for() {
+    let (folder, firm) = Serve::in_new_folder().await;
+    let archive = folder.path().join("archive");
+    fill(&firm, "cases", "breakfast").await;
+    let stolen = signing_key(folder.path());
+    firm.client.rotate_signers().await.unwrap();
+    let between = receipt_of(&fill(&firm, "cases", "lunch").await);
+    let forged = json!(Receipt { asked_by: Some("the judge".into()), ..between }.signed(&stolen));
+    back_up(&firm, &archive).await;
+    assert!(verify(&forged, &archive, &signers(&firm).await).await.unwrap_err().contains("was retired"));
+    firm.client.rotate_signers().await.unwrap();
+    let verdict = verify(&forged, &archive, &signers(&firm).await).await;
+    assert!(verdict.is_err(), "a key signed for a snapshot after its retirement");
+}
+
+#[tokio::test]
 async fn the_list_confirms_every_old_write_of_a_cluster() {
     let (_folder, cluster) = small_cluster().await;
     let clients = cluster.clients();
@@ -214,7 +287,7 @@ async fn the_list_confirms_every_old_write_of_a_cluster() {
         for seal in &seals {
             let Seal { signer, chain, through: snapshot, .. } = seal.clone();
             let receipt = Receipt { signer, chain, snapshot, ..Receipt::default() };
-            assert!(list.check_history(&receipt, seal).unwrap());
+            assert_eq!(list.check_history(&receipt, seal).unwrap(), Confirmation::Confirmed);
         }
     }
 }
