@@ -154,9 +154,13 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
+- [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
+- [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
+- [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
 - [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
+- [A: The spare file got writes refused for good](bug-a-spare-file-gets-writes-refused.md)
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
@@ -238,15 +242,19 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: one seal could make all later backups unrestorable](bug-c-highest-seal.md)
+- [C: an honest backup of a dropped collection was refused as if it were forged](bug-c-honest-backup-after-a-drop.md)
+- [C: a key that came with an archive could sign for later writes](bug-c-inherited-key-signs-later.md)
 - [C: the keys of an archive could take a leader past its memory limit](bug-c-keys-of-an-archive-fill-a-leader.md)
 - [C: a large patch was refused for as long as purges went on](bug-c-large-patch-beside-purges.md)
 - [C: a restore of all collections failed on lost+found](bug-c-lost-and-found.md)
 - [C: a merge made a file that the disk had no room to erase from](bug-c-merge-outgrows-the-room.md)
 - [C: an erasure waits for ever on a disk that writes have filled (partly open)](bug-c-no-room-to-erase.md)
+- [C: Purged content stayed in a part that had been expired twice](bug-c-part-that-was-expired-twice.md)
 - [C: a purge was abandoned if its client hung up](bug-c-purge-hang-up.md)
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
+- [C: a second rotation lets a stolen key sign for more snapshots (open)](bug-c-second-rotation.md)
 - [C: a purge took the room of its own erasure](bug-c-small-erasure.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
 - [C: purged content stayed in a resent part](bug-c-traces-of-a-purge.md)
