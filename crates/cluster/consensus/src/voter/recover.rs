@@ -65,7 +65,7 @@ impl Voter {
             };
             self.context.tail.witness.absent.lock().clone_from(&absent);
             match step {
-                _ if !absent.is_empty() => self.wait_for(absence(&absent)).await,
+                _ if !absent.is_empty() => self.wait_for(absence(&absent) + &foreign_disks(&strangers)).await,
                 None => self.wait_for_more(&recovery, &reports, &strangers).await,
                 Some(RecoveryStep::Found) if !config.may_found => self.wait_for(NOT_PERMITTED.into()).await,
                 Some(RecoveryStep::Found) => self.found().await,
@@ -233,11 +233,7 @@ impl Voter {
             reason +=
                 &format!("; no cluster is founded until nodes {peers:?} have said that they know of none");
         }
-        if !strangers.is_empty() {
-            let strangers: Vec<u32> = strangers.iter().map(|node| node.0).collect();
-            reason += &format!("; nodes {strangers:?} have the disks of another cluster");
-        }
-        self.wait_for(reason).await;
+        self.wait_for(reason + &foreign_disks(strangers)).await;
     }
 
     /// Says what the recovery is waiting for, and pauses before its next round.
@@ -359,4 +355,13 @@ impl Voter {
             roll: None,
         }
     }
+}
+
+/// What to add to the reason for a wait, if some nodes have answered for another cluster.
+fn foreign_disks(strangers: &BTreeSet<NodeId>) -> String {
+    if strangers.is_empty() {
+        return String::new();
+    }
+    let strangers: Vec<u32> = strangers.iter().map(|node| node.0).collect();
+    format!("; nodes {strangers:?} have the disks of another cluster")
 }

@@ -178,6 +178,19 @@ async fn a_disk_of_another_cluster_is_refused_by_name_and_harms_no_other_node() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_roll_call_names_the_follower_that_has_another_cluster_s_disk() {
+    let foreign = named(3, 4, 1).await.image(4);
+    let mut cluster = named(3, 4, 0).await;
+    cluster.crash_all(1..=3);
+    cluster.put_back(4, foreign);
+    cluster.start_all(1..=4);
+    cluster.expect_refusal(1..=3, "nodes [4] have the disks of another cluster").await;
+    cluster.replace(4);
+    cluster.start(4);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_disk_of_another_node_is_refused_by_name() {
     let mut cluster = named(3, 3, 0).await;
     cluster.restart_on(1, cluster.disks[&2].copy());
