@@ -79,8 +79,9 @@ pub struct Clients {
     clients: Vec<Client>,
     adversary: Adversary,
     rng: SeededRng,
-    record: Record,
+    pub record: Record,
     pub created: bool,
+    pub may_add_attributes: bool,
     keys_used: u64,
     /// `Some` after the faults: the nodes that have since served the whole collection.
     audited: Option<BTreeSet<NodeId>>,
@@ -109,6 +110,7 @@ impl Clients {
             rng,
             record: Record::new(schema),
             created: false,
+            may_add_attributes: true,
             keys_used: 0,
             audited: None,
             unaudited: Some(NodeId(1)),
@@ -119,6 +121,16 @@ impl Clients {
     /// No new writes begin, and searchers ask each node in turn for everything.
     pub fn wind_down(&mut self) {
         self.audited = Some(BTreeSet::new());
+    }
+
+    /// Undoes [`Self::wind_down`].
+    pub fn resume(&mut self) {
+        (self.audited, self.unaudited) = (None, Some(NodeId(1)));
+    }
+
+    /// Forgets the searches that are under way.
+    pub fn hang_up(&mut self) {
+        self.clients[WRITERS..].fill_with(Client::default);
     }
 
     pub fn unsettled(&self) -> Option<String> {
@@ -136,7 +148,7 @@ impl Clients {
 
     pub fn step(&mut self, cluster: &Cluster) -> Result<(), String> {
         if let Some(audited) = &self.audited {
-            self.unaudited = cluster.machines.keys().copied().find(|id| !audited.contains(id));
+            self.unaudited = cluster.ids().into_iter().find(|id| !audited.contains(id));
         }
         for index in 0..self.clients.len() {
             if self.clients[index].call.is_some() {
@@ -191,7 +203,7 @@ impl Clients {
                 None => Request::Write { key, write, began_ms },
             });
         }
-        if self.rng.percent(3) {
+        if self.rng.percent(3) && self.may_add_attributes {
             return Some(Request::AddAttributes(self.adversary.attributes_to_add()));
         }
         self.keys_used += 1;

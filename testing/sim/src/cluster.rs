@@ -59,17 +59,18 @@ impl Cluster {
         self.machines.len().min(3) as u32
     }
 
+    /// The machines that are not away.
     pub fn ids(&self) -> Vec<NodeId> {
-        self.machines.keys().copied().collect()
+        self.machines.iter().filter(|(_, machine)| !machine.is_away).map(|(&id, _)| id).collect()
     }
 
     pub fn machine(&mut self, id: NodeId) -> &mut Machine {
         self.machines.get_mut(&id).expect("machines are never taken away")
     }
 
-    /// Does nothing if the node is running.
+    /// Does nothing if the node is running or away.
     pub fn start(&mut self, id: NodeId) {
-        if self.machines[&id].process.is_none() {
+        if self.machines[&id].process.is_none() && !self.machines[&id].is_away {
             let port = self.network.port(id);
             let seeds = self.seeds.clone();
             let seed = self.rng.next_u64();
@@ -86,7 +87,7 @@ impl Cluster {
 
     /// Describes a node that is not ready or a replica that is still moving, if there is one.
     pub fn unsettled(&self) -> Option<String> {
-        self.machines.iter().find_map(|(id, machine)| {
+        self.machines.iter().filter(|(_, machine)| !machine.is_away).find_map(|(id, machine)| {
             if !machine.is_ready() {
                 return machine.inspect(|node| format!("node {id} is not ready: {:?}", node.log.status()));
             }

@@ -110,6 +110,11 @@ impl Faults {
         self.data_loss = DataLoss::Permanent;
     }
 
+    /// Leaves it to some other source of faults to add and drain nodes.
+    pub fn spare_the_shape(&mut self) {
+        self.kinds.retain(|(fault, _)| !matches!(fault, Fault::Drain | Fault::NewNode));
+    }
+
     pub fn step(&mut self, cluster: &mut Cluster) {
         let now_ms = cluster.now_ms;
         let _span = tracing::error_span!("at", ms = now_ms).entered();

@@ -8,6 +8,7 @@ mod clients;
 mod cluster;
 mod faults;
 mod holds;
+mod incidents;
 mod links;
 mod load;
 mod lost_disks;
@@ -65,6 +66,18 @@ pub enum Scenario {
     RefusedDrops,
     /// Machines are replaced or go back whole, disks are mixed up, and two voters lose entries at once.
     LostDisks,
+    /// Nodes get the folders of an earlier cluster on the same machines.
+    ForeignDisks,
+    /// The seeds lose their votes, and after a power cut they start first, on old disks or new machines.
+    FormerVoters,
+    /// Nodes are removed until three or two are left, which then lose power and disks.
+    Shrinking,
+    /// Most voters lose their disks, an operator forces a recovery, and then the disks are found.
+    FoundDisks,
+    /// All nodes but one go back whole while that one is away.
+    AbsentWitness,
+    /// The same, but an operator forces the voters on before the witness is back.
+    LateWitness,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -81,6 +94,12 @@ pub fn run(seed: u64, scenario: Scenario) -> Result<Summary, String> {
 fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     let rng = SeededRng::new(&[seed, 0]);
     let mut cluster = match scenario {
+        Scenario::ForeignDisks => return incidents::foreign_disks(seed),
+        Scenario::FormerVoters => return incidents::former_voters(seed),
+        Scenario::Shrinking => return incidents::shrinking(seed),
+        Scenario::FoundDisks => return incidents::found_disks(seed),
+        Scenario::AbsentWitness => return incidents::absent_witness(seed),
+        Scenario::LateWitness => return incidents::late_witness(seed),
         Scenario::Shortages => shortages::limited_cluster(rng),
         _ => Cluster::new(rng, Settings::small()),
     };

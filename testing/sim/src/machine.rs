@@ -21,6 +21,11 @@ pub struct Machine {
     pub bootstrap_disk: MemoryDisk,
     pub process: Option<Process>,
     pub paused: bool,
+    /// Whether an operator keeps it switched off. Nothing starts it, and no client or fault picks it.
+    pub is_away: bool,
+    pub may_found: bool,
+    /// How many voters the cluster should grow to, if that is more than it has seeds.
+    pub voters: usize,
     /// How fast its clock runs, in percent.
     pub clock_rate: u64,
     /// Time that has passed but is less than the millisecond that timers count in.
@@ -48,6 +53,9 @@ impl Machine {
             bootstrap_disk: MemoryDisk::default(),
             process: None,
             paused: false,
+            is_away: false,
+            may_found: true,
+            voters: 0,
             clock_rate: 100,
             remainder_us: 0,
             settings,
@@ -71,10 +79,10 @@ impl Machine {
         }
         let config = Config {
             me: self.spec.clone(),
-            voters: seeds.len(),
+            voters: self.voters.max(seeds.len()),
             seeds,
             peers: Default::default(),
-            may_found: true,
+            may_found: self.may_found,
             bootstrap_disk: Arc::new(self.bootstrap_disk.clone()),
             engine: (self.engine)(),
             settings,

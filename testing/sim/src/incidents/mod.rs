@@ -1,0 +1,13 @@
+//! Incidents that take several steps in order, which random faults would hardly ever bring about.
+//!
+//! Each is a script, in which an operator does what the runbook says. The seed decides its details, and the
+//! ordinary faults come in between and on top. Clients write and search throughout, and every answer is checked.
+
+mod disks;
+mod forced;
+mod run;
+mod voters;
+
+pub use disks::{absent_witness, foreign_disks};
+pub use forced::{found_disks, late_witness};
+pub use voters::{former_voters, shrinking};
