@@ -203,7 +203,9 @@ impl Voter {
     pub fn hear_claim(&self, node: NodeId) {
         let Context { tail, config, .. } = &*self.context;
         let (lineage, cluster_state) = tail.whole();
-        let is_alone = cluster_state.nodes().all(|node| config.seeds.contains_key(&node.spec.id));
+        // A node that is starting has yet to learn who has joined.
+        let is_alone = tail.witness.is_reassured.load(SeqCst)
+            && cluster_state.nodes().all(|node| config.seeds.contains_key(&node.spec.id));
         let may_be_second = self.state.lock().has_founded || config.seeds.len() == 1;
         if may_be_second && is_alone && !config.seeds.contains_key(&node) {
             tail.witness.hear_of(Objection { lineage, node });

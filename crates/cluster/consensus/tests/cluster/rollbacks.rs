@@ -191,6 +191,22 @@ async fn a_roll_call_names_the_follower_that_has_another_cluster_s_disk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_foreign_disk_does_not_make_a_restarting_seed_take_its_cluster_for_a_second_one() {
+    let (earlier, mut cluster) = (named(1, 3, 1).await, named(1, 3, 0).await);
+    sleep(A_WHILE).await;
+    let own = cluster.image(2);
+    cluster.crash(3);
+    cluster.put_back(2, earlier.image(2));
+    cluster.start(2);
+    sleep(A_WHILE).await;
+    cluster.restart_on(1, cluster.disks[&1].copy());
+    sleep(A_WHILE).await;
+    cluster.put_back(2, own);
+    cluster.start_all(2..=3);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_disk_of_another_node_is_refused_by_name() {
     let mut cluster = named(3, 3, 0).await;
     cluster.restart_on(1, cluster.disks[&2].copy());
