@@ -4,23 +4,27 @@ use std::collections::BTreeMap;
 
 use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
-use tideline_runtime::MemoryDisk;
+use tideline_runtime::{Disk, MemoryDisk};
 
 use super::run::{Folders, MARKING_MS, Outcome, Run, Shape};
 use crate::Summary;
 
-/// One node after another gets the data of an earlier cluster, with its own marks, those of that cluster, or none.
+/// One or two nodes get the data of an earlier cluster, with their own marks, those of that cluster, or none.
 pub fn foreign_disks(seed: u64) -> Outcome<Summary> {
     let (nodes, seeds) = *SeededRng::new(&[seed, 0]).pick(&[(3, 3), (3, 3), (4, 3), (5, 5), (3, 1)]);
     let shape = Shape { nodes, seeds, replicas: 3 };
     let earlier = earlier_cluster(!seed, shape)?;
     let mut run = Run::begin(seed, shape)?;
+    let new = Folders::default();
     for _ in 0..2 {
-        let id = *run.rng.pick(&run.cluster.ids());
-        let (own, foreign, new) = (run.folders(id), &earlier[&id], Folders::default());
-        let marks = *run.rng.pick(&[&own.marks, &foreign.marks, &new.marks]);
-        run.put(id, &foreign.data, marks);
-        run.cluster.start(id);
+        let own = run.all_folders();
+        let mut victims = run.shuffled(run.cluster.ids());
+        victims.truncate(if run.rng.percent(25) { 2 } else { 1 });
+        for id in &victims {
+            let marks = *run.rng.pick(&[&own[id].marks, &earlier[id].marks, &new.marks]);
+            run.put(*id, &earlier[id].data, marks);
+            run.cluster.start(*id);
+        }
         if run.rng.percent(40) {
             run.restart_all();
         }
@@ -30,13 +34,31 @@ pub fn foreign_disks(seed: u64) -> Outcome<Summary> {
         run.until("no node says that a disk is foreign", |run| {
             earlier.keys().any(|&id| run.says(id, "another cluster"))
         })?;
-        require_replicas_kept(&foreign.data, &run.folders(id).data)?;
-        let right = *run.rng.pick(&[&own, &new]);
-        run.put(id, &right.data, &right.marks);
-        run.cluster.start(id);
+        for id in &victims {
+            require_replicas_kept(&earlier[id].data, &run.folders(*id).data)?;
+            let right = if victims.len() == 1 && run.rng.percent(50) { &new } else { &own[id] };
+            run.put(*id, &right.data, &right.marks);
+            run.cluster.start(*id);
+        }
         run.settle()?;
     }
+    lend_a_nameless_disk(&mut run, &earlier)?;
     run.end()
+}
+
+/// A foreign disk that doesn't say whose it is may be refused or taken into use, but nothing on it may be served.
+fn lend_a_nameless_disk(run: &mut Run, earlier: &BTreeMap<NodeId, Folders>) -> Outcome {
+    let id = *run.rng.pick(&run.cluster.ids());
+    let (data, marks) = (earlier[&id].data.copy(), run.folders(id).marks);
+    data.remove("identity").expect("a copy has no faults");
+    run.put(id, &data, &marks);
+    run.cluster.start(id);
+    run.pass(2 * MARKING_MS)?;
+    if run.says(id, "its own disk") {
+        run.put(id, &MemoryDisk::default(), &marks);
+        run.cluster.start(id);
+    }
+    Ok(())
 }
 
 /// The folders of a cluster whose restarts have given its log high terms.
@@ -45,6 +67,7 @@ fn earlier_cluster(seed: u64, shape: Shape) -> Outcome<BTreeMap<NodeId, Folders>
     for _ in 0..run.rng.below(4) {
         run.restart_all();
         run.settle()?;
+        run.pass_up_to(2_000)?;
     }
     Ok(run.all_folders())
 }

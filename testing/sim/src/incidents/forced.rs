@@ -13,6 +13,7 @@ use crate::Summary;
 pub fn found_disks(seed: u64) -> Outcome<Summary> {
     let (nodes, seeds) = *SeededRng::new(&[seed, 0]).pick(&[(3, 3), (3, 3), (4, 3), (5, 5)]);
     let mut run = Run::begin(seed, Shape { nodes, seeds, replicas: nodes })?;
+    let old = run.all_folders();
     run.stir(6_000);
     let kept = last_writes_to_keep(&mut run)?;
     let voters = run.shuffled(run.voters());
@@ -25,6 +26,11 @@ pub fn found_disks(seed: u64) -> Outcome<Summary> {
         let marks = if run.rng.percent(50) { found[&id].marks.copy() } else { MemoryDisk::default() };
         run.put(id, &MemoryDisk::default(), &marks);
     }
+    // Of five voters, a second may have a log, though a worse one.
+    if let Some(id) = victims.get(3).filter(|_| run.rng.percent(60)) {
+        run.put(*id, &old[id].data, &old[id].marks);
+    }
+    let voters = run.shuffled(voters.iter().copied());
     force(&mut run, &voters)?;
     (1..=nodes).for_each(|id| run.bring_back(NodeId(id)));
     for &id in victims.iter().take(2) {
