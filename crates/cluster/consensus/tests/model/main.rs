@@ -1,12 +1,13 @@
 //! An exhaustive check of voter recovery in small clusters. It also shows that each rule of recovery is needed.
 
+mod late_copies;
 mod node;
 mod scope;
 mod world;
 
 use stateright::{Checker, Model};
 
-use scope::Disk::{Empty, Old, OldWithMarks, Replaced, Same};
+use scope::Disk::{Empty, Foreign, Found, Old, OldWithMarks, Replaced, Same};
 use scope::{Rule, Scope};
 use world::{RECOVERS, SAFE};
 
@@ -18,6 +19,8 @@ const ONE_OLD: Scope = Scope {
     candidates: &[0, 1, 2],
     campaigns: 3,
     rounds: &[],
+    witness: None,
+    forced: false,
     without: None,
 };
 const TWO_OLD_IN_TURN: Scope = Scope { restarts: &[(0, Old), (0, Same), (1, Old)], campaigns: 2, ..ONE_OLD };
@@ -37,6 +40,8 @@ const FIVE: Scope = Scope {
     candidates: &[3, 4],
     campaigns: 2,
     rounds: &[0b01111, 0b10000],
+    witness: None,
+    forced: false,
     without: None,
 };
 /// Like `FIVE`, but it is a learner, node 5, that recovers first. A voter in its place would be doubtful, and
@@ -67,6 +72,8 @@ const REPLACED: Scope = Scope {
     candidates: &[0, 1, 2, 3],
     campaigns: 2,
     rounds: &[0b0111, 0b1011, 0b1111],
+    witness: None,
+    forced: false,
     without: None,
 };
 /// The voter that is on its way out and one that stays take the lead from each other.
@@ -80,6 +87,33 @@ const GROWN: Scope = Scope {
     candidates: &[1, 3],
     rounds: &[0b00111, 0b01111, 0b11011, 0b11101],
     ..REPLACED
+};
+/// Node 2 is removed and answers no recovery, and then one of the two that are left loses its disk.
+const SHRUNK: Scope = Scope {
+    groups: &[0b111, 0b011],
+    restarts: &[(0, Replaced), (1, Old)],
+    candidates: &[0, 1, 2],
+    campaigns: 3,
+    rounds: &[0b011],
+    ..REPLACED
+};
+const FOREIGN: Scope = Scope { restarts: &[(0, Foreign), (0, Empty)], ..ALL_WIPED };
+/// All the voters go back whole, and only a learner remembers.
+const ALL_BACK: Scope = Scope {
+    groups: &[0b0111, 0b1111],
+    restarts: &[(0, OldWithMarks), (1, OldWithMarks), (2, OldWithMarks)],
+    witness: Some(3),
+    candidates: &[0, 1],
+    rounds: &[0b0111, 0b1111],
+    ..TWO_OLD_AT_ONCE
+};
+const FOUND: Scope = Scope {
+    restarts: &[(0, Same), (1, Empty), (2, Empty), (2, Found)],
+    forced: true,
+    candidates: &[0, 1],
+    campaigns: 3,
+    rounds: &[0b111],
+    ..TWO_OLD_AT_ONCE
 };
 
 fn check(scope: Scope) -> impl Checker<Scope> {
@@ -221,4 +255,32 @@ fn a_voter_must_note_where_its_log_ends() {
 fn every_doubtful_voter_must_be_counted() {
     breaks(TWO_OF_FIVE, Rule::CountEveryDoubtfulVoter);
     breaks(OLD_AND_REPLACED_OF_FIVE, Rule::CountEveryDoubtfulVoter);
+}
+
+#[test]
+fn two_voters_that_are_left_survive_the_loss_of_either_disk() {
+    holds(SHRUNK);
+}
+
+#[test]
+fn a_removed_node_must_lose_its_vote() {
+    check(Scope { changes_voters: false, ..SHRUNK }).assert_no_discovery(RECOVERS);
+}
+
+#[test]
+fn a_disk_must_name_its_cluster() {
+    holds(FOREIGN);
+    breaks(FOREIGN, Rule::NameTheCluster);
+}
+
+#[test]
+fn voters_that_restart_together_must_call_the_roll() {
+    holds(ALL_BACK);
+    breaks(ALL_BACK, Rule::CallTheRoll);
+}
+
+#[test]
+fn a_disk_that_is_found_after_a_force_must_give_up_its_snapshot() {
+    holds(FOUND);
+    breaks(FOUND, Rule::AbandonOldSnapshots);
 }

@@ -1,11 +1,11 @@
 //! One node of the model, and what it tells a voter that recovers.
 
 use tideline_consensus::recovery::{
-    Era, Integrity, RecoveryRequest, RecoveryTarget, Tip, VoterReport, VoterReports,
+    Era, Integrity, Recovery, RecoveryRequest, RecoveryTarget, Tip, VoterReport, VoterReports,
 };
-use tideline_model::NodeId;
+use tideline_model::{Lineage, NodeId};
 
-use crate::scope::{Nodes, Rule, Scope, Stage, ids};
+use crate::scope::{Nodes, Rule, Scope, Stage, id, ids};
 
 /// A term and its candidate, ordered as in openraft.
 pub type Vote = (u64, u8);
@@ -18,17 +18,38 @@ pub struct Entry {
     pub stage: Stage,
 }
 
+impl Entry {
+    pub fn lineage(self) -> Lineage {
+        Era::of(self.vote.0).lineage()
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Store {
     pub vote: Vote,
     pub reserved: Era,
     pub whole: bool,
     pub log: Vec<Entry>,
+    /// How many entries are in a snapshot, which Raft never questions.
+    pub compacted: usize,
+    pub is_foreign: bool,
 }
 
 impl Store {
     pub fn founded() -> Self {
         Self { whole: true, log: vec![Entry::default()], ..Self::default() }
+    }
+
+    pub fn foreign() -> Self {
+        let vote = (9, 1);
+        let log = vec![Entry::default(), Entry { vote, reign: usize::MAX, stage: 0 }];
+        Self { vote, log, is_foreign: true, ..Self::founded() }
+    }
+
+    /// Takes a leader's log, except for the entries that are in the snapshot.
+    pub fn follow(&mut self, leader: &Store) {
+        self.log.truncate(self.compacted);
+        self.log.extend(leader.log.iter().skip(self.compacted));
     }
 
     pub fn tip(&self) -> Option<Tip> {
@@ -72,11 +93,42 @@ pub struct Node {
     pub target: Option<RecoveryTarget>,
     /// Used only when [`Rule::ReadLogsAfterFence`] is out.
     pub surveyed_tip: Option<Tip>,
+    /// The last commit that the scope's witness has seen, or that a recovery has heard of from it.
+    pub witnessed: Option<Tip>,
+    /// What a forced recovery remembers of its first and its last survey.
+    pub surveyed: Option<(Lineage, Lineage)>,
 }
 
 impl Node {
     pub fn new(store: Store, committed_membership: Option<Tip>, role: Role) -> Self {
-        Self { store, committed_membership, forgotten: None, role, target: None, surveyed_tip: None }
+        Self {
+            store,
+            committed_membership,
+            forgotten: None,
+            role,
+            target: None,
+            surveyed_tip: None,
+            witnessed: None,
+            surveyed: None,
+        }
+    }
+
+    pub fn recovery(&self, me: usize, scope: &Scope) -> Recovery {
+        Recovery {
+            me: id(me),
+            seeds: ids(scope.groups[0]),
+            witnessed: self.witnessed,
+            first_surveyed: self.surveyed.map(|(first, _)| first),
+            surveyed: self.surveyed.map(|(_, last)| last).unwrap_or_default(),
+            ..Recovery::default()
+        }
+    }
+
+    /// Sets the log aside if it has a snapshot that a forced recovery may have abandoned.
+    pub fn abandon_other_history(&mut self, target: RecoveryTarget) {
+        if self.store.compacted > 0 && self.store.tip().is_some_and(|tip| tip.lineage() < target.lineage()) {
+            self.store = Store { vote: self.store.vote, reserved: self.store.reserved, ..Store::default() };
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -152,7 +204,7 @@ impl Node {
             tip: self.surveyed_tip.or(self.store.tip()),
             learners: ids(groups.iter().fold(scope.members(self.store.stage()), |rest, group| rest & !group)),
             configs: groups.into_iter().map(ids).collect(),
-            witnessed: None,
+            witnessed: self.witnessed,
             forgotten: self.forgotten.filter(|_| scope.keeps_marks()),
         }
     }

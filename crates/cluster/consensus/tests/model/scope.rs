@@ -21,6 +21,9 @@ pub enum Rule {
     RecordChanges,
     CountEveryDoubtfulVoter,
     NoteWhereTheLogEnds,
+    NameTheCluster,
+    CallTheRoll,
+    AbandonOldSnapshots,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +36,10 @@ pub enum Disk {
     OldWithMarks,
     /// A new machine, which has neither data nor marks.
     Replaced,
+    /// The disk of another cluster, whose log has higher terms.
+    Foreign,
+    /// The disk that the node lost at an earlier restart, with its whole log in a snapshot if that was committed.
+    Found,
 }
 
 /// A set of nodes, with a bit for each.
@@ -57,6 +64,10 @@ pub struct Scope {
     /// The sets of nodes that a round of recovery may reach in one step. If there are none, a round reaches
     /// one node at a time, and any other step may come in between.
     pub rounds: &'static [Nodes],
+    /// A node that keeps running, and knows of every commit, when all the restarts happen in one step.
+    pub witness: Option<usize>,
+    /// Whether an operator forces every recovery until the cluster has committed something in a new lineage.
+    pub forced: bool,
     pub without: Option<Rule>,
 }
 

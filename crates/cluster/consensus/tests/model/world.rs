@@ -7,10 +7,13 @@
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
-use tideline_consensus::recovery::{Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReports};
+use tideline_consensus::recovery::{
+    Integrity, RecoveryRequest, RecoveryStep, Tip, VoterReports, is_conclusive,
+};
+use tideline_model::Lineage;
 
 use crate::node::{Entry, Node, Role, Store};
-use crate::scope::{Disk, Nodes, Rule, Scope, Stage, each, has, id, ids};
+use crate::scope::{Disk, Nodes, Rule, Scope, Stage, each, has, id};
 
 pub const SAFE: &str = "no committed entry is lost";
 pub const RECOVERS: &str = "a node that forgot takes part in a commit of the last group of voters";
@@ -24,6 +27,10 @@ pub struct World {
     elected: BTreeSet<Vec<Entry>>,
     committed: BTreeSet<Vec<Entry>>,
     has_recovered: bool,
+    /// Whether some node has acknowledged a log that it doesn't hold.
+    has_forked: bool,
+    /// The last disk that was lost, if the scope may find it again.
+    lost_disk: Option<Store>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +46,12 @@ pub enum Action {
 }
 
 impl Scope {
+    fn restart_together(&self, world: &mut World, witness: usize) -> Option<()> {
+        let is_seen = |log: &Vec<Entry>| world.nodes[witness].witnessed >= tip_of(log);
+        world.committed.iter().all(is_seen).then_some(())?;
+        self.restarts.iter().try_for_each(|_| self.restart(world))
+    }
+
     fn restart(&self, world: &mut World) -> Option<()> {
         let &(node, disk) = self.restarts.get(world.restarts)?;
         // The fault model: while a voter with an old disk is catching up, no other voter may have forgotten
@@ -54,12 +67,21 @@ impl Scope {
         {
             return None;
         }
+        if disk == Disk::Found && world.lineage() == Lineage(0) {
+            return None;
+        }
         let node = &mut world.nodes[node];
         let store = match disk {
+            Disk::Foreign => Store::foreign(),
+            Disk::Found => world.lost_disk.take()?,
             Disk::Same => node.store.clone(),
             Disk::Old | Disk::OldWithMarks => Store::founded(),
             Disk::Empty | Disk::Replaced => Store::default(),
         };
+        if self.forced && disk == Disk::Empty {
+            let compacted = if world.committed.contains(&node.store.log) { node.store.log.len() } else { 0 };
+            world.lost_disk = Some(Store { compacted, ..node.store.clone() });
+        }
         let (membership, held) = match disk {
             Disk::OldWithMarks => (Some(Tip::FIRST), None),
             Disk::Replaced => (None, None),
@@ -74,6 +96,9 @@ impl Scope {
     fn ask(&self, world: &mut World, asker: usize, reached: Nodes) -> Option<()> {
         let Role::Recovering(ask, mut reports) = world.nodes[asker].role.clone() else { return None };
         for node in each(reached) {
+            if self.are_strangers(&world.nodes[asker], &world.nodes[node]) {
+                continue;
+            }
             if reports.insert(id(node), world.nodes[node].answer(ask, self)).is_some() {
                 return None;
             }
@@ -84,10 +109,16 @@ impl Scope {
             doubtful.sort_by_key(|report| report.integrity != Integrity::Lost);
             doubtful.into_iter().skip(1).for_each(|report| report.integrity = Integrity::Verified);
         }
-        let recovery = Recovery { me: id(asker), seeds: ids(self.groups[0]), ..Recovery::default() };
+        let mut recovery = world.nodes[asker].recovery(asker, self);
+        recovery.forced = self.forced && world.lineage() == Lineage(0);
+        let step = recovery.next(ask, &reports).filter(|_| !self.misses_the_witness(ask, &reports));
+        recovery.remember(ask, &reports);
         let is_open = self.rounds.is_empty() && reports.len() < self.node_count();
         let node = &mut world.nodes[asker];
-        node.role = match recovery.next(ask, &reports) {
+        node.witnessed = recovery.witnessed;
+        node.surveyed =
+            recovery.first_surveyed.filter(|_| self.forced).map(|first| (first, recovery.surveyed));
+        node.role = match step {
             None if is_open => Role::Recovering(ask, reports),
             // A node that is not a member starts again, as a real one does whenever another node treats it as a member.
             None | Some(RecoveryStep::Outside) => Role::Recovering(ask, VoterReports::new()),
@@ -98,12 +129,28 @@ impl Scope {
             }
             Some(RecoveryStep::Start(target)) => {
                 node.committed_membership.get_or_insert(Tip::FIRST);
+                if self.keeps(Rule::AbandonOldSnapshots) {
+                    node.abandon_other_history(target);
+                }
                 node.target = Some(target);
                 node.settle();
                 Role::Follower
             }
         };
         Some(())
+    }
+
+    fn are_strangers(&self, one: &Node, other: &Node) -> bool {
+        one.store.is_foreign != other.store.is_foreign && self.keeps(Rule::NameTheCluster)
+    }
+
+    /// Whether a survey must go on because of the roll call.
+    fn misses_the_witness(&self, ask: RecoveryRequest, reports: &VoterReports) -> bool {
+        let is_absent = self.witness.is_some_and(|witness| !reports.contains_key(&id(witness)));
+        is_absent
+            && ask == RecoveryRequest::Survey
+            && !is_conclusive(reports)
+            && self.keeps(Rule::CallTheRoll)
     }
 
     fn campaign(&self, world: &mut World, candidate: usize) -> Option<()> {
@@ -124,7 +171,7 @@ impl Scope {
         let vote = sender.store.vote;
         let tip = sender.store.tip();
         let stage = sender.store.stage();
-        if !receiver.is_running() || receiver.store.vote > vote {
+        if !receiver.is_running() || receiver.store.vote > vote || self.are_strangers(sender, receiver) {
             return None;
         }
         receiver.raise_vote(vote);
@@ -141,11 +188,15 @@ impl Scope {
             }
             Role::Leader(acks) if has(self.members(stage), to) => {
                 *acks |= 1 << to;
-                receiver.store.log.clone_from(&sender.store.log);
+                receiver.store.follow(&sender.store);
+                world.has_forked |= receiver.store.log != sender.store.log;
                 receiver.record_the_change_before_last();
                 receiver.settle();
                 if self.is_majority(*acks, stage) {
                     world.committed.insert(sender.store.log.clone());
+                    if self.witness == Some(to) {
+                        receiver.witnessed = tip;
+                    }
                     let restarts = &self.restarts[..world.restarts];
                     let forgot = restarts.iter().any(|&(node, disk)| node == to && disk != Disk::Same);
                     world.has_recovered |= forgot && stage == self.last_stage();
@@ -168,20 +219,38 @@ impl Scope {
     }
 }
 
+fn tip_of(log: &[Entry]) -> Option<Tip> {
+    Store { log: log.to_vec(), ..Store::default() }.tip()
+}
+
 impl World {
     fn committed_stage(&self) -> Stage {
         self.committed.iter().flatten().map(|entry| entry.stage).max().unwrap_or(0)
     }
 
-    /// Every later leader has what was committed, and no two committed logs disagree.
+    /// The latest lineage in which anything was committed.
+    fn lineage(&self) -> Lineage {
+        self.committed.iter().flatten().map(|entry| entry.lineage()).max().unwrap_or_default()
+    }
+
+    /// Every later leader has what was committed, and no two committed logs disagree. A forced recovery may give
+    /// up the commits of earlier lineages.
     fn is_safe(&self) -> bool {
         let author = |log: &[Entry]| log.last().map(|last| (last.vote, last.reign)).unwrap_or_default();
-        self.committed.iter().all(|committed| {
-            let is_earlier = |log| author(log).0 < author(committed).0 || author(log) == author(committed);
-            let agrees = |log| is_earlier(log) && committed.starts_with(log);
-            self.elected.iter().all(|log| log.starts_with(committed) || is_earlier(log))
-                && self.committed.iter().all(|log| log.starts_with(committed) || agrees(log))
-        })
+        let lineage = |log: &[Entry]| log.last().map(|last| last.lineage());
+        !self.has_forked
+            && self.committed.iter().all(|committed| {
+                let is_kin = |log: &&Vec<Entry>| lineage(log) == lineage(committed);
+                let is_earlier =
+                    |log| author(log).0 < author(committed).0 || author(log) == author(committed);
+                let agrees = |log| is_earlier(log) && committed.starts_with(log);
+                self.elected.iter().filter(is_kin).all(|log| log.starts_with(committed) || is_earlier(log))
+                    && self
+                        .committed
+                        .iter()
+                        .filter(is_kin)
+                        .all(|log| log.starts_with(committed) || agrees(log))
+            })
     }
 }
 
@@ -198,6 +267,8 @@ impl Model for Scope {
             elected: Default::default(),
             committed: Default::default(),
             has_recovered: false,
+            has_forked: false,
+            lost_disk: None,
         }]
     }
 
@@ -225,7 +296,10 @@ impl Model for Scope {
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut world = world.clone();
         match action {
-            Action::Restart => self.restart(&mut world),
+            Action::Restart => match self.witness {
+                Some(witness) => self.restart_together(&mut world, witness),
+                None => self.restart(&mut world),
+            },
             Action::Ask(asker, reached) => self.ask(&mut world, asker, reached),
             Action::Campaign(candidate) => self.campaign(&mut world, candidate),
             Action::Send(from, to) => self.send(&mut world, from, to),
