@@ -50,7 +50,9 @@ impl Voter {
         let mut mark = mark.unwrap_or_default();
         self.state.lock().is_unnamed = is_unnamed;
         mark.identity.cluster = marked.or(data.cluster);
-        self.state.lock().is_unchecked = mark.identity.cluster.is_none() && tip > Some(Tip::FIRST);
+        // A mark may name the cluster before it names any commit, and then it can't tell an old log from a foreign one.
+        let is_doubtful = is_unnamed || mark.identity.cluster.is_none();
+        self.state.lock().is_unchecked = is_doubtful && tip > Some(Tip::FIRST);
         self.context.learn_members(&self.store.read(|image| image.membership()));
         self.context.learn_members(&mark.membership);
         for (&node, address) in mark.addresses.iter().filter(|(node, _)| !config.seeds.contains_key(node)) {
@@ -61,8 +63,7 @@ impl Voter {
         Ok(())
     }
 
-    /// Does for a node without a name what [`Self::read_marks`] does for one whose mark has it. `named` are the
-    /// reports of the other nodes of `cluster`.
+    /// Checks a log that the node's marks could not vouch for. `named` are the reports of the other nodes of `cluster`.
     pub(super) async fn check_log_against(&self, cluster: ClusterId, named: &[VoterReport]) {
         // Only a node that has seen the named cluster commit is sure to have got as far as the name.
         let has_seen_name = named.iter().any(|report| report.witnessed.is_some_and(|tip| tip.term > 0));

@@ -86,7 +86,7 @@ struct State {
     has_founded: bool,
     /// Whether the log lacks the name that the node's cluster has. It is then old, or another cluster's.
     is_unnamed: bool,
-    /// Whether the node started with a log but without a cluster's name, and has yet to compare the two.
+    /// Whether the node started with a log that may be another cluster's, and has yet to compare it with other nodes'.
     is_unchecked: bool,
     /// The last node that took this one for a voter of a cluster that exists.
     caller: Option<NodeId>,

@@ -7,13 +7,14 @@ use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, Env, MemoryDisk};
-use tideline_state::NodeSpec;
+use tideline_state::{ClusterId, NodeSpec};
 use tideline_transport::{LocalHub, decode, encode};
 
 use super::*;
 use crate::liveness::Announcement;
 use crate::message::Chunk;
 use crate::recovery::{Era, Recovery, RecoveryRequest, RecoveryStep};
+use crate::store::marks::{self, Identity, MARK, Mark};
 use crate::store::raft_snapshot;
 use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
 use crate::{Config, Settings};
@@ -141,4 +142,24 @@ async fn a_snapshot_is_taken_only_without_gaps_and_from_the_latest_leader() {
         assert_eq!(send(2, offset, end).await, Some(2));
     }
     assert_eq!(voter.store.read(|image| image.snapshot.as_ref()?.meta.last_log_id), Some(log_id(9)));
+}
+
+/// A node that has just fetched the whole cluster state may write such a mark.
+#[tokio::test(start_paused = true)]
+async fn a_log_without_the_name_is_checked_although_the_mark_names_no_commit() {
+    let (earlier, disk) = new_voter().await;
+    let entry = |index| JournalRecord::Entry(Entry { log_id: log_id(index), payload: EntryPayload::Blank });
+    earlier.store.write((0..8).map(entry));
+    earlier.store.flush().await;
+    let (config, cluster) = (earlier.context.config.clone(), ClusterId(1));
+    let mark = Mark { identity: Identity { node: NodeId(1), cluster: Some(cluster) }, ..Mark::default() };
+    marks::write(&*config.bootstrap_disk, MARK, &mark).unwrap();
+
+    let env = Env::simulated(Arc::new(disk.copy()), 0);
+    let context = Context::new(env, LocalHub::default().join(NodeId(1)), config);
+    let voter = Voter::open(Arc::new(context)).await.unwrap();
+    let mut report = voter.answer(RecoveryRequest::Survey).await.unwrap().report;
+    (report.tip, report.witnessed) = (Some(log_id(5).into()), Some(log_id(5).into()));
+    voter.check_log_against(cluster, &[report]).await;
+    assert!(voter.is_misplaced(), "the longest log would be elected");
 }
