@@ -36,6 +36,42 @@ fn replaced_machines_and_several_old_logs_break_no_promise() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+fn pass_first_seeds(scenario: Scenario) {
+    let failures: Vec<String> =
+        (0..20).into_par_iter().filter_map(|seed| run(seed, scenario).err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn foreign_disks_are_named_and_do_no_harm() {
+    pass_first_seeds(Scenario::ForeignDisks);
+}
+
+#[test]
+fn former_voters_that_forget_neither_found_nor_revive_a_cluster() {
+    pass_first_seeds(Scenario::FormerVoters);
+}
+
+#[test]
+fn a_shrunk_cluster_outlasts_power_cuts_and_lost_disks() {
+    pass_first_seeds(Scenario::Shrinking);
+}
+
+#[test]
+fn disks_that_are_found_after_a_force_fork_nothing() {
+    pass_first_seeds(Scenario::FoundDisks);
+}
+
+#[test]
+fn voters_that_go_back_whole_serve_nothing_while_the_witness_is_away() {
+    pass_first_seeds(Scenario::AbsentWitness);
+}
+
+#[test]
+fn a_late_witness_stops_the_cluster_until_it_is_forced() {
+    pass_first_seeds(Scenario::LateWitness);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| {
