@@ -85,7 +85,10 @@ fn require_replicas_kept(before: &MemoryDisk, after: &MemoryDisk) -> Outcome {
 /// The voters must serve nothing, whether the witness is away or back, until they have their newest disks again.
 pub fn absent_witness(seed: u64) -> Outcome<Summary> {
     let (mut run, witness) = with_a_witness(seed)?;
-    let old = run.all_folders();
+    let mut old = run.all_folders();
+    if run.rng.percent(30) {
+        old.insert(*run.rng.pick(&run.cluster.ids()), Folders::default());
+    }
     run.pass(2 * MARKING_MS)?;
     run.take_away(witness);
     run.pass_up_to(1_000)?;
