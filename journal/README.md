@@ -140,6 +140,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A12: Removed nodes kept their votes](bug-a12-removed-voters.md)
 - [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
 - [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
+- [A: A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md)
 - [A: A cluster of two stopped for good when its voter's disk was lost](bug-a-cluster-of-two.md)
 - [A: A disk from more than 64 starts ago kept purged content](bug-a-disk-of-many-starts-ago.md)
 - [A: Documents that only the replicas still had could not be got out](bug-a-documents-only-in-replicas.md)
@@ -147,6 +148,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
 - [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
 - [A: Forcing the last voter could end the others](bug-a-forced-twice.md)
+- [A: A foreign log without a name was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md)
 - [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
@@ -157,6 +159,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
+- [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
 - [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
 - [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
