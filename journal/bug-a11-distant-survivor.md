@@ -7,6 +7,6 @@
 **Fix.** A forced round waits for every voter, for up to three seconds. A voter that has begun to recover again now gives
 that up when its log reaches the target, since it would otherwise need a second force.
 
-**Tests.** `a_forced_recovery_waits_for_a_distant_voter`.
+**Tests.** `a_forced_recovery_waits_for_a_distant_voter` and `voters_that_are_forced_long_before_the_others_need_no_second_force`.
 
 **Cost.** A forced recovery takes up to nine seconds longer if a voter is silent.

@@ -137,7 +137,7 @@ pub enum RecoveryStep {
     Found,
     /// Go on to this round.
     Ask(RecoveryRequest),
-    /// Don't run Raft, because the best log doesn't name this node as a member.
+    /// Don't run Raft, because the best log doesn't name this node as a member, and the voters don't need it.
     Outside,
     /// The recovery is over. Start Raft with this target.
     Start(RecoveryTarget),
@@ -170,7 +170,8 @@ impl Recovery {
                 .then_some(RecoveryStep::Found);
         }
         let best = best_log(reports)?;
-        if !best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me)) {
+        let is_member = best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me));
+        if !is_member && !is_still_needed(mine, best_of_voters(best, reports), request) {
             return Some(RecoveryStep::Outside);
         }
         let has_quorum =
@@ -257,6 +258,14 @@ fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
 /// a target taken from it might never be reached, and the next leader would overwrite what only it has.
 fn best_of_voters(best: &VoterReport, reports: &VoterReports) -> Option<Tip> {
     best.configs.iter().flatten().filter_map(|voter| reports.get(voter)?.tip).max()
+}
+
+/// Whether a node that is no member must run Raft all the same, because its log is ahead of the `voters`. It may
+/// have led, and be the only one with the entry that removes it. They then can't elect anyone without it.
+///
+/// Once the survey has let the node go on, it waits for a voter's answer, since its own log may not name it yet.
+fn is_still_needed(mine: &VoterReport, voters: Option<Tip>, request: RecoveryRequest) -> bool {
+    mine.tip > voters && (voters.is_some() || request != RecoveryRequest::Survey)
 }
 
 /// Whether every majority of the voters has one that is known to have forgotten nothing, so that no other node

@@ -143,6 +143,20 @@ async fn nodes_find_their_cluster_when_the_seeds_are_gone() {
     cluster.expect_collections(1).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_the_others_have_forgotten_tells_them_who_votes() {
+    let mut cluster = named(3, 3, 0).await;
+    let old = cluster.image(2);
+    cluster.start(4);
+    cluster.wait_ready().await;
+    cluster.move_vote_off(3, 4).await;
+    cluster.crash(3);
+    cluster.put_back(1, Image::default());
+    cluster.put_back(2, old);
+    cluster.start_all(1..=2);
+    cluster.expect_collections(1).await;
+}
+
 /// A node's folders from a cluster whose log is longer and has higher terms than that of a new one.
 async fn foreign_image(is_named: bool) -> Image {
     let mut earlier = Cluster::ready(3, 3, 1).await;
@@ -428,6 +442,21 @@ async fn a_forced_recovery_waits_for_a_distant_voter() {
         sleep(Duration::from_secs(3)).await;
     }
     cluster.expect_collections(9).await;
+}
+
+/// While there is no leader, the voters that were forced first begin to recover again.
+#[tokio::test(start_paused = true)]
+async fn voters_that_are_forced_long_before_the_others_need_no_second_force() {
+    let mut cluster = named(3, 3, 0).await;
+    cluster.crash_all(1..=3);
+    (1..=2).for_each(|node| _ = cluster.disks.insert(node, MemoryDisk::default()));
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "more voters").await;
+    for node in 1..=3 {
+        cluster.log(node).force_recovery();
+        sleep(Duration::from_secs(20)).await;
+    }
+    cluster.expect_collections(1).await;
 }
 
 #[tokio::test(start_paused = true)]

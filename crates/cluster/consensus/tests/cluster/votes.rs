@@ -1,8 +1,12 @@
 //! The set of voters follows the cluster as it grows and shrinks.
 
+use std::time::Duration;
+
 use tideline_model::{NodeId, Version};
 use tideline_runtime::MemoryDisk;
 use tideline_state::Command;
+use tokio::runtime::Builder;
+use tokio::time::sleep;
 
 use crate::harness::Cluster;
 
@@ -109,4 +113,55 @@ async fn one_of_two_voters_gives_up_its_vote_when_it_is_drained() {
     let cluster = pair(2, 0).await;
     cluster.log(2).commit(Command::DrainNode { node: NodeId(1), draining: true }).await.unwrap().unwrap();
     await_voters(&cluster, &[2]).await;
+}
+
+/// Drains the leader of two nodes, whose messages are slow. `after` that it restarts the leader, the other
+/// node or both.
+async fn restart_while_the_vote_moves(founders: u32, after: Duration, restarts: [bool; 2]) {
+    let mut cluster = Cluster::new(founders, 0);
+    cluster.voters = 3;
+    (1..=2).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    cluster.raise_version(Version::V4).await;
+    let (leader, other) = (cluster.leader(), 3 - cluster.leader());
+    let drain = Command::DrainNode { node: NodeId(leader), draining: true };
+    cluster.log(other).commit(drain).await.unwrap().unwrap();
+    cluster.delay(leader, Duration::from_millis(150));
+    sleep(after).await;
+    for (node, _) in [leader, other].into_iter().zip(restarts).filter(|(_, restarts)| *restarts) {
+        cluster.crash(node);
+        cluster.start(node);
+    }
+    await_voters(&cluster, &[other]).await;
+    cluster.wait_ready().await;
+    cluster.create(other, "new").await.unwrap();
+    cluster.expect_collections(1).await;
+}
+
+/// Tries every tenth of a second, each on its own runtime, since the tasks of a crashed node keep running.
+fn restart_at_any_moment(founders: u32, restarts: [bool; 2]) {
+    for after in (0..6000).step_by(100).map(Duration::from_millis) {
+        println!("restarting {restarts:?} after {after:?}");
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(restart_while_the_vote_moves(founders, after, restarts));
+    }
+}
+
+/// At some moments only the leader has the entry that removes it.
+#[test]
+fn the_only_voter_may_restart_at_any_moment_while_it_hands_its_vote_on() {
+    restart_at_any_moment(1, [true, false]);
+}
+
+#[test]
+fn the_leader_of_two_voters_may_restart_at_any_moment_while_it_gives_up_its_vote() {
+    restart_at_any_moment(2, [true, false]);
+    restart_at_any_moment(2, [true, true]);
+}
+
+/// At some moments the new voter's log doesn't name it yet.
+#[test]
+fn a_node_may_restart_at_any_moment_while_it_gets_a_vote() {
+    restart_at_any_moment(1, [false, true]);
+    restart_at_any_moment(1, [true, true]);
 }
