@@ -21,13 +21,13 @@ def visit(browser):
     context, faults = browser.new_context(ignore_https_errors=True), []
     context.set_default_timeout(TIMEOUT_S * 1000)
 
-    def visit(cluster, collection=None):
+    def visit(cluster, collection=None, key=None):
         page, url = context.new_page(), cluster.urls[0]
         page.on("pageerror", faults.append)
         page.on("request", lambda request: url in request.url or faults.append(request.url))
         page.goto(url)
         expect(page.locator("#key-dialog")).to_be_visible()
-        page.fill("#key", cluster.key)
+        page.fill("#key", key or cluster.key)
         with page.expect_navigation():
             page.keyboard.press("Enter")
         if collection:
@@ -566,6 +566,40 @@ def test_nothing_is_exported_if_a_text_is_marked_and_then_replaced(visit, cluste
     page = visit(cluster, mail)
     mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
     mail.write([{"id": "M07", "text": "redacted"}])
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+
+
+def test_nothing_is_exported_if_a_document_is_replaced_out_of_the_keys_sight_at_the_end(visit, cluster, mail):
+    def replace(route):
+        mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
+        mail.write([{"id": "M07", "text": "redacted"}])
+        route.continue_()
+
+    mail.add_attributes({"privileged": "boolean"})
+    settings = {"role": "read", "filter": {"not": {"eq": {"privileged": True}}}}
+    made = cluster.http.put(f"{cluster.urls[0]}/v1/keys/{uuid.uuid4().hex}", json=settings)
+    page = visit(cluster, mail, made.json()["secret"])
+    page.route("**/versions", replace, times=1)
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("hidden from this key")
+
+
+def test_nothing_is_exported_if_a_document_is_hidden_just_while_its_versions_are_listed(visit, cluster, mail):
+    def seal(route):
+        mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
+        mail.write([{"id": "M07", "text": "redacted", "sealed": True}])
+        answer = route.fetch()
+        mail.write(patch=[{"id": "M07", "set": {"sealed": False}}])
+        route.fulfill(response=answer)
+
+    mail.add_attributes({"privileged": "boolean", "sealed": "boolean"})
+    settings = {"role": "read", "filter": {"not": {"eq": {"sealed": True}}}}
+    made = cluster.http.put(f"{cluster.urls[0]}/v1/keys/{uuid.uuid4().hex}", json=settings)
+    page = visit(cluster, mail, made.json()["secret"])
+    page.route("**/versions", seal, times=1)
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-dat")
     expect(page.locator("#search-error")).to_contain_text("M07 has gone")

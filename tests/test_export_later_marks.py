@@ -189,3 +189,23 @@ def test_many_requests_for_countless_versions_keep_a_node_within_its_memory_limi
         request = [node.key, f"POST {CASES}/versions", {"ids": ids, "since": 0}]
         statuses = set(pool.map(lambda _: node.ask(*request)[0], range(300)))
         assert node.peak_mib() < 256 and statuses <= {413, 429}
+
+
+def test_an_export_says_so_if_a_document_is_hidden_just_while_its_versions_are_listed(cluster, cases):
+    cases.add_attributes({"sealed": "boolean"})
+    key = new_key(cluster, filter={"not": {"eq": {"sealed": True}}})
+    flags = change(cases, MARK, upsert("redacted"))
+    # The check of later marks reads the schema again, finds the newest snapshot, and asks for the versions.
+    steps = [("/search", None), (cases.name, None), ("/search", True), ("/versions", False)]
+
+    def seal(path, _, answer):
+        if steps and path.endswith(steps[0][0]) and (is_sealed := steps.pop(0)[1]) is not None:
+            cases.write(patch=[{"id": "a", "set": {"sealed": is_sealed}}])
+        return answer
+
+    headers = {"Authorization": f"Bearer {key.removeprefix('--key=')}"}
+    with (
+        httpx.Client(headers=headers, verify=cluster.trust, trust_env=False, timeout=TIMEOUT_S) as http,
+        Proxy(SimpleNamespace(http=http, urls=cluster.urls), seal) as proxy,
+    ):
+        assert "can't be told" in refusal(cluster, cases, *flags, "--url", proxy.url) and not steps

@@ -108,9 +108,9 @@ async function refuseNewMarks(result, hits, warned, signal) {
 async function refuseDeleted({ collection, request: { scope, snapshot } }, hits, signal) {
   for (let at = 0; at < hits.length; at += PAGE) {
     const ids = hits.slice(at, at + PAGE).map(({ id }) => id);
-    const { versions } = await post(collection, "versions", { ids, since: snapshot }, signal);
+    const { versions, snapshot: listed } = await post(collection, "versions", { ids, since: snapshot }, signal);
     // A document that has been hidden from the key has no versions, and is missing from the page.
-    const page = await pageAfter(collection, { filter: { in: { _id: ids } }, scope, k: ids.length }, undefined, signal);
+    const page = await pageAfter(collection, { filter: { in: { _id: ids } }, scope, snapshot: listed, k: ids.length }, undefined, signal);
     const left = new Set(page.hits.map(({ id }) => id));
     const gone = ids.find((id) => Object.hasOwn(versions, id) || !left.has(id));
     if (gone) throw new Error(`Nothing was exported, because ${gone} has gone or been replaced since, and may have been marked first. Search again, or use “tideline export”.`);

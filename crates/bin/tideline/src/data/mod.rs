@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use tideline_api::{
     EmbedRequest, KeyBody, SearchRequest, SearchResponse, SnapshotRange, TextRole, Vector, VersionsRequest,
+    VersionsResponse,
 };
 use tideline_client::{CollectionBody, Failover};
 use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot};
@@ -102,7 +103,17 @@ impl Remote {
         ids: &[DocId],
         since: Snapshot,
     ) -> tideline_client::Result<Option<BTreeMap<DocId, Vec<SnapshotRange>>>> {
-        let mut versions = BTreeMap::new();
+        let lists = self.lists_of_versions(ids, since).await?;
+        Ok(lists.map(|lists| lists.into_iter().flat_map(|(_, list)| list.versions).collect()))
+    }
+
+    /// The node's answers behind [`Self::versions`], each with the ids that it is about.
+    async fn lists_of_versions<'a>(
+        &self,
+        ids: &'a [DocId],
+        since: Snapshot,
+    ) -> tideline_client::Result<Option<Vec<(&'a [DocId], VersionsResponse)>>> {
+        let mut lists = Vec::new();
         let mut groups = Vec::from_iter(ids.chunks(VersionsRequest::MAX_IDS));
         while let Some(ids) = groups.pop() {
             let request = &VersionsRequest { ids: ids.to_vec(), since };
@@ -115,10 +126,10 @@ impl Remote {
                 Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && ids.len() > 1 => {
                     groups.extend(ids.chunks(ids.len().div_ceil(2)));
                 }
-                answer => versions.extend(answer?.versions),
+                answer => lists.push((ids, answer?)),
             }
         }
-        Ok(Some(versions))
+        Ok(Some(lists))
     }
 
     async fn key(&self) -> tideline_client::Result<KeyBody> {

@@ -81,8 +81,8 @@ async fn last_sightings(remote: &Remote, exported: &Exported, newest: Snapshot) 
         return Ok(Vec::new());
     }
     let ids = Vec::from_iter(exported.documents.iter().cloned());
-    let versions = remote.versions(&ids, exported.snapshot).await?;
-    let versions = versions.context("the node's program is too old to list the versions of documents")?;
+    let lists = remote.lists_of_versions(&ids, exported.snapshot).await?;
+    let lists = lists.context("the node's program is too old to list the versions of documents")?;
     let key = remote.key().await?;
     if key.filter.is_some() || key.scopes.is_some() {
         // The node doesn't list a hidden or purged version, but either closes the export's snapshot to this key.
@@ -93,11 +93,13 @@ async fn last_sightings(remote: &Remote, exported: &Exported, newest: Snapshot) 
     let other_scopes = key.scopes.map_or(vec![None], |scopes| scopes.into_iter().map(Some).collect());
     let scopes = [vec![exported.scope.clone()], other_scopes].concat();
 
-    // The node lists no versions of a document that has been hidden from the key.
-    let unchanged = ids.into_iter().filter(|id| !versions.contains_key(id)).collect();
-    locate(remote, unchanged, &scopes[..1], newest).await?;
+    // The node lists no versions of a document that has been hidden from the key, if only for that moment.
+    for (ids, list) in &lists {
+        let unchanged = ids.iter().filter(|&id| !list.versions.contains_key(id)).cloned().collect();
+        locate(remote, unchanged, &scopes[..1], list.snapshot).await?;
+    }
     let mut by_snapshot = BTreeMap::<Snapshot, BTreeSet<DocId>>::new();
-    for (id, ranges) in versions {
+    for (id, ranges) in lists.into_iter().flat_map(|(_, list)| list.versions) {
         for range in ranges.iter().filter(|range| range.first <= newest) {
             by_snapshot.entry(range.last.unwrap_or(newest).min(newest)).or_default().insert(id.clone());
         }
