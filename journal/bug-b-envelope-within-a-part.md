@@ -10,4 +10,4 @@ It was found in the fix of [an envelope at the end of a line](bug-b-envelope-wit
 
 **Test.** `test_an_envelope_pasted_into_a_part_cuts_off_no_attachment`.
 
-**Cost.** A message without parts has no such line, and is still split there.
+**Cost.** A message without parts has no such line, and [may still be split there](bug-b-pasted-envelope-loses-words.md).

@@ -11,4 +11,4 @@ The flag that the refusal named also brought back the deleted mail of which the 
 
 **Test.** `test_a_key_with_a_filter_adds_a_new_custodian_and_leaves_out_what_it_saw_deleted`.
 
-**Cost.** Such an import [can again add](bug-b-removed-mail-and-confined-keys.md) mail that was hidden and then deleted, if none of its file is left.
+**Cost.** Such an import could again add mail that was hidden and then deleted, until [that was fixed](bug-b-removed-mail-and-confined-keys.md).

@@ -11,4 +11,4 @@ the collection has had a purge and has no trace of such a mailbox, a repeat or a
 
 **Cost.** In a collection that has had a purge, a new mailbox with a dot in its name needs `--bring-back purged` for such an import.
 
-**What it can't see.** A file that has changed since its one document was merely deleted [counts as new mail](bug-b-deleted-mailbox-has-changed.md).
+A file that has changed since its one document was merely deleted [is found in another way](bug-b-deleted-mailbox-has-changed.md).

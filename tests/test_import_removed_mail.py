@@ -36,10 +36,7 @@ def test_deleted_mail_stays_out_although_none_of_its_file_is_left(
     assert gone in texts(cases)
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key may not be told of that mail")
-
-
-@pytest.mark.parametrize("flags", [["--repeat"], pytest.param([], marks=UNTOLD)], ids=["repeat", "custodian"])
+@pytest.mark.parametrize("flags", [["--repeat"], []], ids=["repeat", "custodian"])
 def test_a_key_with_a_filter_brings_back_no_mail_that_was_hidden_and_deleted(cluster, cases, flags):
     cluster.run("import", cases.name, "lay", "--create", LAY)
     [gone] = texts(cases)
@@ -49,7 +46,6 @@ def test_a_key_with_a_filter_brings_back_no_mail_that_was_hidden_and_deleted(clu
     assert "can't tell" in cluster.refuse("import", cases.name, "lay", LAY, *flags, key) and not texts(cases)
 
 
-@UNTOLD
 def test_a_key_with_a_filter_brings_back_no_purged_mail_that_it_gives_as_new(cluster, cases):
     cluster.run("import", cases.name, "lay", "--create")
     cluster.run("purge", cases.name, *texts(cases), "--yes")
@@ -79,12 +75,47 @@ def test_a_key_with_a_filter_brings_mail_back_from_a_snapshot_that_is_closed_to_
     assert gone in texts(cases)
 
 
-def import_as_one_document(cluster, cases, content):
+def test_a_key_with_a_filter_brings_back_no_hidden_and_deleted_mail_that_it_gives_as_new(cluster, cases):
+    cluster.run("import", cases.name, "lay", "--create")
+    [gone] = texts(cases)
+    cases.write(patch=[{"id": gone, "set": {"privileged": True}}])
+    cases.write(delete=[gone])
+    command = ["import", cases.name, "lay", new_key(cluster, filter=UNMARKED)]
+    assert "--bring-back deleted to" in cluster.refuse(*command) and not texts(cases)
+    cluster.run(*command, "--bring-back=deleted")
+    assert gone in texts(cases)
+
+
+def test_what_a_key_is_told_of_deletions_depends_on_nothing_that_is_hidden(cluster, cases):
+    def is_deleted(key, **attributes):
+        sought = {"and": [{"eq": {name: value}} for name, value in attributes.items()]}
+        headers = {"Authorization": f"Bearer {key.removeprefix('--key=')}"}
+        url = f"{cluster.urls[0]}/v1/collections/{cases.name}/versions"
+        answer = cluster.http.post(url, json={"ids": [], "since": 0, "deleted": sought}, headers=headers)
+        return answer.json()["deleted"]
+
+    cases.add_attributes({"note": "keyword"})
+    key, reader = new_key(cluster, filter=UNMARKED), new_key(cluster, role="read")
+    cases.write([{"id": "a", "note": "a", "privileged": True}, *({"id": id, "note": id} for id in "bcde")])
+    cases.write([{"id": "d"}], delete=["a", "b", "e"])
+    cluster.run("purge", cases.name, "e", "--yes")
+    # The key could write a hidden document's id itself.
+    cases.write([{"id": "a"}])
+    assert [note for note in "abcdez" if is_deleted(reader, note=note)] == ["a", "b"]
+    assert [note for note in "abcdez" if is_deleted(key, note=note)] == ["b"]
+    cases.write(patch=[{"id": "c", "set": {"privileged": True}}])
+    assert not is_deleted(key, note="c")
+    for write in [{"delete": ["c"]}, {"upsert": [{"id": "c"}]}]:
+        cases.write(write.get("upsert", []), delete=write.get("delete", []))
+        assert all(is_deleted(key, note=note) for note in "abcdez") and not is_deleted(reader, note="z")
+
+
+def import_as_one_document(cluster, cases, content, flags=(LAY,)):
     """A file in a maildir is read as older versions read any with a dot in its name."""
     for folder in ["cur", "new", "tmp"]:
         Path("box", folder).mkdir()
     Path("box/new/U.S. v. Lay").write_bytes(content)
-    cluster.run("import", cases.name, "box", "--create", LAY)
+    cluster.run("import", cases.name, "box", "--create", *flags)
     Path("box/tmp").rmdir()
     [whole] = texts(cases)
     return whole
@@ -102,12 +133,50 @@ def test_a_mailbox_that_was_removed_as_one_document_stays_out(cluster, cases, re
     assert len(texts(cases)) == count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its old bytes lead to the deleted id")
 def test_a_mailbox_that_was_deleted_as_one_document_stays_out_after_it_has_grown(cluster, cases):
     cases.write(delete=[import_as_one_document(cluster, cases, messages(range(3)))])
     Path("box/new/U.S. v. Lay").write_bytes(messages(range(4)))
     cluster.spawn("import", cases.name, "box", LAY, "--repeat", "--rejects=rejects.jsonl").communicate()
     assert not any("Number 0" in it for it in texts(cases).values())
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [[LAY], [], ["--rename=source=path"], ["--ignore=source"]],
+    ids=["custodian", "plain", "renamed", "ignored"],
+)
+@pytest.mark.parametrize("start", [b"", ENVELOPE + b"X-Note: no message\n\n"], ids=["cut", "bad-start"])
+def test_a_mailbox_that_was_deleted_as_one_document_stays_out_however_it_has_changed(
+    cluster, cases, flags, start
+):
+    cases.write(delete=[import_as_one_document(cluster, cases, messages(range(3)), flags)])
+    Path("box/new/U.S. v. Lay").write_bytes(start + messages([1, 2, 3]))
+    command = ["import", cases.name, "box", *flags, "--batch-size=2", "--rejects=rejects.jsonl"]
+    cluster.run(*command)
+    assert not texts(cases) and sum("--bring-back deleted" in it["reason"] for it in rejects()) == 3
+    cluster.run(*command, "--bring-back=deleted")
+    assert len(texts(cases)) == 3
+
+
+def test_a_deleted_mailbox_keeps_out_none_of_another_name_or_custodian(cluster, cases):
+    cases.write(delete=[import_as_one_document(cluster, cases, messages(range(3)))])
+    cluster.run("import", cases.name, "box", "--set=custodian=skilling", new_key(cluster, filter=UNMARKED))
+    Path("box/new/U.S. v. Lay").rename("box/new/U.S. v. Fastow")
+    cluster.run("import", cases.name, "box", LAY)
+    assert len(texts(cases)) == 6
+
+
+@pytest.mark.parametrize("file", ["in.mbox", "in.eml"])
+@pytest.mark.parametrize(
+    "before, author, count",
+    [(b"It is: ", b"From: ken@enron.com\n", 1), (b"See ", b"", 1), (b"See ", b"From: ken@enron.com\n", 2)],
+)
+def test_an_envelope_pasted_into_a_plain_message_loses_no_words(cluster, cases, file, before, author, count):
+    pasted = b"From raptor@enron.com Fri Dec  7 13:14:00 2001\nReceived: by chewco\n" + author
+    Path(file).write_bytes(ENVELOPE + HEADERS + b"\nLook. " + before + pasted + b"\nWho sent it?\n")
+    cluster.run("import", cases.name, file, "--create")
+    assert all(texts(cases, text=word) for word in ["look", "raptor", "chewco", "who"])
+    assert len(texts(cases)) == count
 
 
 @pytest.mark.parametrize("file", ["in.mbox", "in.eml"])

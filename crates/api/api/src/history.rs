@@ -4,12 +4,15 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Change, Digest, DocId, ErasedScope, Error, PatchGroup, Result, Snapshot, Write};
+use tideline_model::{
+    AccessFilter, Change, Digest, DocId, ErasedScope, Error, Filter, PatchGroup, Result, Schema, Snapshot,
+    Syntax, Write,
+};
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
 use crate::json::object;
-use crate::{ArchivedPatches, Attribute, CollectionSettings, DocumentBody, Vector};
+use crate::{ArchivedPatches, Attribute, CollectionSettings, DocumentBody, FilterBody, Vector};
 
 /// The documents to erase from every snapshot, past ones included.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -59,11 +62,22 @@ pub struct VersionsRequest {
     pub ids: Vec<DocId>,
     #[schema(value_type = u64)]
     pub since: Snapshot,
+    /// Also asks whether a document that passed this filter has ever been deleted. It may test only attributes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted: Option<FilterBody>,
 }
 object!(VersionsRequest);
 
 impl VersionsRequest {
     pub const MAX_IDS: usize = 1000;
+
+    /// The filter in `deleted`, validated.
+    pub fn sought(&self, schema: &Schema) -> Result<Option<Filter>> {
+        let Some(body) = self.deleted.clone() else { return Ok(None) };
+        let filter = AccessFilter::new(body.into_filter("deleted", Syntax::Tideline)?)
+            .map_err(|_| Error::invalid("deleted: must test only attributes, and not be nested so deeply"))?;
+        schema.validate_filter(filter.filter().clone()).map(Some)
+    }
 }
 
 /// When documents were deleted or replaced.
@@ -75,6 +89,10 @@ pub struct VersionsResponse {
     /// For each such document, the snapshots that show each of its versions, from the one at `since` on.
     #[schema(value_type = BTreeMap<String, Vec<SnapshotRange>>)]
     pub versions: BTreeMap<DocId, Vec<SnapshotRange>>,
+    /// Whether a document that passed the request's `deleted` has been deleted. For a key with a filter or scopes it
+    /// is also true, whatever was asked, once any deleted document has been shown to the key and then hidden.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted: Option<bool>,
 }
 
 /// A node's signed statement of a collection's settings and hash chain at one moment. An archive's

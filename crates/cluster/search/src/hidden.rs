@@ -49,6 +49,17 @@ impl Searcher {
         };
         self.supervise(&trace, Options::default(), work).await
     }
+
+    /// See [`View::may_have_deleted`]. The filters must be validated.
+    pub async fn may_have_deleted(&self, collection: &str, sought: Filter, access: Filter) -> Result<bool> {
+        let trace = Trace::default();
+        let work = async {
+            let present = Coordinator::begin(self, &trace, collection, None).await?;
+            let task = Task::MayHaveDeleted(sought, access);
+            Ok(present.gather::<bool>(&task, present.every_shard()).await?.into_values().any(|it| it))
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
 }
 
 impl Coordinator<'_> {
@@ -87,4 +98,9 @@ impl Coordinator<'_> {
 pub(crate) async fn hides_any_of(env: &Env, view: View, earlier: Snapshot, filter: Filter) -> Result<bool> {
     let mut pace = Pacer::within(&env.memory.room_for_searches());
     in_turns(env, async move { view.hides_any_of(earlier, &filter, &mut pace).await }).await
+}
+
+pub(crate) async fn may_have_deleted(env: &Env, view: View, sought: Filter, access: Filter) -> Result<bool> {
+    let mut pace = Pacer::within(&env.memory.room_for_searches());
+    in_turns(env, async move { view.may_have_deleted(&sought, &access, &mut pace).await }).await
 }

@@ -330,6 +330,10 @@ impl LeafTask {
             Task::HidesAnyOf(earlier, filter) => {
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
+            Task::MayHaveDeleted(sought, access) => {
+                let _held = self.room.hold(view.bytes_to_judge_deletions())?;
+                encode(&hidden::may_have_deleted(&worker.env, view, sought.clone(), access.clone()).await?)
+            }
             Task::Chain if view.is_chain_in_memory() => encode(&view.chain()?),
             Task::Chain => encode(&worker.env.compute(0, move || view.chain()).await?),
             Task::Salvage(query) => encode(

@@ -11,7 +11,7 @@ use tideline_postings::{DocSet, Pacer};
 use crate::{View, purge};
 
 /// The effort of looking an id up in one segment, in the units of [`Pacer::spend`].
-const LOOK_UP_EFFORT: usize = 20;
+pub(crate) const LOOK_UP_EFFORT: usize = 20;
 
 impl View {
     /// Whether a version that passed `filter` at the snapshot `earlier` is hidden at this view's. It is if it
@@ -64,7 +64,7 @@ impl View {
     }
 
     /// Those of a segment's `versions` that pass the filter with the patches that they had at `snapshot`.
-    async fn passing_at(
+    pub(crate) async fn passing_at(
         &self,
         place: u32,
         versions: DocSet,

@@ -30,6 +30,7 @@
 
 mod copy;
 mod cost;
+mod deleted;
 mod file_check;
 mod filter;
 mod folder;

@@ -8,6 +8,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
 use tideline_model::{Digest, DocId};
 use walkdir::WalkDir;
 
@@ -41,6 +42,8 @@ pub struct Messages {
     joined_id: Option<String>,
     /// Those others that have yet to be read, each with its `source`.
     joined: VecDeque<(String, Vec<u8>)>,
+    /// Their envelopes and headers as text, until they have been read.
+    joined_headers: VecDeque<String>,
     /// Whether the last message was one of them.
     is_joined: bool,
     /// The file and number of the last message.
@@ -66,6 +69,7 @@ impl Messages {
             number: 0,
             joined_id: None,
             joined: VecDeque::new(),
+            joined_headers: VecDeque::new(),
             is_joined: false,
             source: String::new(),
             family: VecDeque::new(),
@@ -112,6 +116,7 @@ impl Messages {
             let later = message.pieces().zip(1..).skip(1);
             self.joined =
                 later.map(|(bytes, place)| (format!("{}.{place}", self.source), bytes.to_vec())).collect();
+            self.joined_headers = message.joined_headers().collect();
             self.joined_id = Some(id.clone());
             message.bytes.truncate(joint.start);
         }
@@ -194,9 +199,13 @@ impl Records for Messages {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         if self.family.is_empty() {
             let Some(message) = self.next_message()? else { return Ok(None) };
+            let headers = self.is_joined.then(|| self.joined_headers.pop_front()).flatten();
             match message.and_then(|(id, message)| family::records(&message, &id, &self.source)) {
                 Ok(family) => self.family = family.into(),
                 Err(reason) => return Ok(Some(Err(reason))),
+            }
+            if let (Some(headers), Some(Value::String(text))) = (headers, self.family[0].get_mut("text")) {
+                text.extend(["\n", &headers]);
             }
         }
         Ok(self.family.pop_front().map(Ok))
@@ -210,7 +219,7 @@ impl Records for Messages {
     }
 
     fn former_source(&self) -> Option<String> {
-        self.former_id_of_first().map(|_| self.file_name())
+        self.former_id.as_ref().map(|_| self.file_name())
     }
 
     fn former_hosts(&self) -> Vec<DocId> {

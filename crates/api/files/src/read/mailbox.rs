@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::io::{BufRead, Result};
 use std::ops::Range;
 
-use super::{mail_date, mime};
+use super::{charset, mail_date, mime};
 
 const ENVELOPE_START: &[u8] = b"From ";
 /// How many lines after a possible envelope are searched for headers.
@@ -58,6 +58,16 @@ impl Message {
         let starts = [0].into_iter().chain(self.joints.iter().map(|joint| joint.end));
         let ends = self.joints.iter().map(|joint| joint.start).chain([self.bytes.len()]);
         starts.zip(ends).map(|(start, end)| &self.bytes[start..end])
+    }
+
+    /// For each message that is joined to it, the envelope and the headers. They may have been pasted into a text
+    /// instead, so their words must not be lost.
+    pub fn joined_headers(&self) -> impl Iterator<Item = String> {
+        self.joints.iter().zip(self.pieces().skip(1)).map(|(joint, piece)| {
+            let lines = piece.split_inclusive(|&byte| byte == b'\n');
+            let length: usize = lines.take_while(|line| !line.trim_ascii().is_empty()).map(<[u8]>::len).sum();
+            charset::decode(&self.bytes[joint.start..joint.end + length], None).text
+        })
     }
 }
 
@@ -174,13 +184,17 @@ impl Mailbox {
         let names = self.next_headers()?;
         let count = |wanted: &[&str]| wanted.iter().filter(|name| names.iter().any(|it| it == *name)).count();
         let is_delivered = count(&DELIVERY_HEADERS) > 0;
-        let may_be_mail = is_delivered || count(&["from"]) > 0 || count(&VISIBLE_HEADERS) > 1;
         let is_glued = !before.ends_with(b" ");
+        let has_author = count(&["from", "message-id"]) > 0 || count(&VISIBLE_HEADERS) > 1;
+        let may_be_mail = has_author || (is_delivered && is_glued);
+        // A sentence that ends in a colon announces what is pasted after it.
+        let is_announced = is_in_body && before.ends_with(b": ");
         Ok(match has_usual_form(end) {
-            true if may_be_mail && (is_glued || is_delivered) => (FromLine::Envelope, start),
+            _ if is_announced || !may_be_mail => TEXT,
+            true if is_glued || is_delivered => (FromLine::Envelope, start),
             false if is_glued && is_delivered => (FromLine::Envelope, start),
-            true if may_be_mail => (FromLine::Doubtful, start),
-            false if may_be_mail && (is_glued || is_delivered) => (FromLine::Doubtful, start),
+            true => (FromLine::Doubtful, start),
+            false if is_glued || is_delivered => (FromLine::Doubtful, start),
             _ => TEXT,
         })
     }

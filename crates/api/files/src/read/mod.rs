@@ -131,7 +131,7 @@ pub struct MailOrigin {
     pub record: BadRecord,
     /// The ids under which a collection may have it, the likeliest first.
     pub ids: Vec<DocId>,
-    /// The `source` that it had if its file was once taken for one message.
+    /// The `source` that its file had if that was once taken for one message.
     pub former_source: Option<String>,
     /// The ids of the documents in which older versions put its text together with that of other messages.
     pub former_hosts: Vec<DocId>,

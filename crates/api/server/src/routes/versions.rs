@@ -7,7 +7,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{SnapshotRange, VersionsRequest, VersionsResponse, parse};
-use tideline_model::{DocId, Error, ErrorCode, Pacer, Result, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Filter, Pacer, Result, Snapshot};
 use tideline_scheduler::Demand;
 
 use super::Shared;
@@ -35,7 +35,8 @@ pub async fn list(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (VersionsRequest { mut ids, since }, _share) = app.other_bodies.read(body, parse).await?;
+    let (request, _share): (VersionsRequest, _) = app.other_bodies.read(body, parse).await?;
+    let (mut ids, since) = (request.ids.clone(), request.since);
     if ids.len() > VersionsRequest::MAX_IDS {
         return Err(Error::invalid(format!("ids: give at most {}", VersionsRequest::MAX_IDS)).into());
     }
@@ -46,6 +47,7 @@ pub async fn list(
     if since > snapshot.max(app.node.log.cluster_state().position()) {
         return Err(Error::invalid(format!("since: snapshot {since} doesn't exist yet")).into());
     }
+    let deleted = may_have_deleted(&app, &caller, &name, &request).await?;
     let bytes = stretches.iter().map(|it| size_of_val(&it[..])).sum();
     let _held = app.node.env.memory.room_for_searches().hold(bytes)?;
     let (mut versions, mut count) = (BTreeMap::new(), 0);
@@ -77,8 +79,23 @@ pub async fn list(
     }
     let bytes = count * VERSION_BYTES + versions.keys().map(|id| id.as_str().len()).sum::<usize>();
     let response =
-        app.responses.send(bytes, move || to_json(&VersionsResponse { snapshot, versions })).await?;
+        app.responses.send(bytes, move || to_json(&VersionsResponse { snapshot, versions, deleted })).await?;
     Ok(with_audited_snapshot(name, snapshot, response))
+}
+
+async fn may_have_deleted(
+    app: &App,
+    caller: &Caller,
+    name: &str,
+    request: &VersionsRequest,
+) -> Result<Option<bool>> {
+    let schema = app.node.log.cluster_state().collection(name)?.schema.clone();
+    let Some(sought) = request.sought(&schema)? else { return Ok(None) };
+    let access = match caller.grant().access_filter_in(&schema)? {
+        Some(access_filter) => access_filter.validated_filter(&schema)?,
+        None => Filter::And(Vec::new()),
+    };
+    app.node.searcher.may_have_deleted(name, sought, access).await.map(Some)
 }
 
 async fn may_see(app: &App, caller: &Caller, name: &str, id: &DocId, snapshot: Snapshot) -> Result<bool> {

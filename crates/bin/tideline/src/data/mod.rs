@@ -116,7 +116,7 @@ impl Remote {
         let mut lists = Vec::new();
         let mut groups = Vec::from_iter(ids.chunks(VersionsRequest::MAX_IDS));
         while let Some(ids) = groups.pop() {
-            let request = &VersionsRequest { ids: ids.to_vec(), since };
+            let request = &VersionsRequest { ids: ids.to_vec(), since, deleted: None };
             match self
                 .nodes
                 .with_retries(|node| async move { node.versions(&self.name, request).await })

@@ -105,6 +105,9 @@ pub enum Task {
     /// Answered with whether this access filter hides, at the request's snapshot, a document that it showed at
     /// this earlier one. A program from before version 4 drops the request, and another replica is asked.
     HidesAnyOf(Snapshot, Filter),
+    /// Answered with whether a document that passed the first filter may have been deleted, as far as a key with
+    /// the second may be told. A program up to 0.3.0 drops the request, and another replica is asked.
+    MayHaveDeleted(Filter, Filter),
 }
 
 impl Task {
@@ -115,6 +118,7 @@ impl Task {
                 [query.filter.as_ref(), None]
             }
             Task::StatisticsWithin(_, filter) | Task::HidesAnyOf(_, filter) => [Some(filter), None],
+            Task::MayHaveDeleted(sought, access) => [Some(sought), Some(access)],
             Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
             Task::Tally(query) => [query.filter.as_ref(), None],
             Task::Presence(filter) => [filter.as_ref(), None],

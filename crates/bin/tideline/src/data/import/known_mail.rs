@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
-use tideline_api::{After, ScoreBits, SearchRequest};
+use tideline_api::{After, FilterBody, ScoreBits, SearchRequest};
 use tideline_files::{MAIL_ID_PREFIX, MailOrigin, Reader};
-use tideline_model::{DocId, Document, Score};
+use tideline_model::{DocId, Document, Score, Value};
 
 use super::batches::Record;
-use super::removed_mail::{Novelty, Removal, has_purges, removed};
+use super::removed_mail::{Novelty, Removal, has_purges, may_have_deleted, removed};
 use super::totals::Totals;
 use super::{Arguments, LOOKUPS_AT_ONCE};
 use crate::data::Remote;
@@ -26,6 +26,8 @@ const LEFT_ALONE: &str = "and was left as it is to keep its tags; to read it ane
                           delete that and import it again with --bring-back deleted";
 const MAY_BE_PURGED: &str = "an older version took a mailbox of this name for one message, and the collection has \
                              had a purge. If that was not of this mailbox, give --bring-back purged";
+const MAY_BE_DELETED: &str = "a mailbox of this name was in the collection as one message, which was deleted. \
+                              To add its messages in any case, give --bring-back deleted";
 
 /// Reads all the mail before anything is written, and refuses it if one id may stand for two copies. Returns
 /// `None` if there is no mail.
@@ -132,6 +134,8 @@ pub struct KnownMail {
     doubtful_family: String,
     /// The last mailbox that may have been purged as one document, by the id that it would have had.
     doubtful_host: Option<DocId>,
+    /// The last mailbox that may have been one document, by that id, and whether such a document was deleted.
+    last_host: Option<(DocId, bool)>,
 }
 
 impl KnownMail {
@@ -143,6 +147,7 @@ impl KnownMail {
             brings_back: arguments.bring_back.clone(),
             doubtful_family: String::new(),
             doubtful_host: None,
+            last_host: None,
         }
     }
 
@@ -173,6 +178,8 @@ impl KnownMail {
             if held.is_none() && self.may_be_purged_whole(remote, &origin, &removed).await? {
                 self.doubtful_host = origin.former_hosts.first().cloned();
             }
+            let is_deleted_whole =
+                self.is_deleted_whole(remote, &origin, &record.document, held.is_some()).await?;
             origin.record.reason = match held {
                 Some(held) if origin.former_hosts.contains(id) && !covers(&record.document, &held) => {
                     format!("{id} is in the collection with the text of the next message, {LEFT_ALONE}")
@@ -190,6 +197,7 @@ impl KnownMail {
                 None if ids_with_family(&origin).any(|id| removed.contains(&id)) => {
                     "it or its message was deleted or purged from the collection; see --bring-back".into()
                 }
+                None if is_deleted_whole => MAY_BE_DELETED.into(),
                 None if self.doubtful_host.as_ref().is_some_and(|it| origin.former_hosts.contains(it)) => {
                     MAY_BE_PURGED.into()
                 }
@@ -214,10 +222,43 @@ impl KnownMail {
         origin: &MailOrigin,
         removed: &BTreeSet<DocId>,
     ) -> Result<bool> {
-        let is_first = origin.former_source.is_some() && family_of(&origin.ids[0]) == origin.ids[0].as_str();
+        let is_first = begins_former_document(origin) && family_of(&origin.ids[0]) == origin.ids[0].as_str();
         let is_unexplained = is_first && !ids_with_family(origin).any(|id| removed.contains(&id));
         let is_wanted = self.novelty == Novelty::GivenAsNew || self.brings_back.contains(&Removal::Purged);
         Ok(is_unexplained && !is_wanted && has_purges(remote).await?)
+    }
+
+    /// Whether a message is from a mailbox that was deleted as one document. If the file has changed since, only its
+    /// `source` and the values of `--set` lead to that. The first message that is read decides for all.
+    async fn is_deleted_whole(
+        &mut self,
+        remote: &Remote,
+        origin: &MailOrigin,
+        read: &Document,
+        is_held: bool,
+    ) -> Result<bool> {
+        let Some((source, host)) = origin.former_source.as_ref().zip(origin.former_hosts.first()) else {
+            return Ok(false);
+        };
+        if let Some((_, is_deleted)) = self.last_host.as_ref().filter(|(last, _)| last == host) {
+            return Ok(*is_deleted);
+        }
+        let is_wanted = is_held || self.brings_back.contains(&Removal::Deleted);
+        let is_deleted = !is_wanted && may_have_deleted(remote, self.former_document(source, read)?).await?;
+        self.last_host = Some((host.clone(), is_deleted));
+        Ok(is_deleted)
+    }
+
+    /// A filter for the one document that a mailbox was. Its `source` may have been renamed or left out.
+    fn former_document(&self, source: &str, read: &Document) -> Result<FilterBody> {
+        let conditions = read.attributes.iter().filter_map(|(name, value)| match value {
+            Value::Keyword(value) if self.constants.contains(name) => Some(json!({"eq": {name: value}})),
+            Value::Keyword(value) if value.rsplit_once('#').is_some_and(|(file, _)| file == source) => {
+                Some(json!({"eq": {name: source}}))
+            }
+            _ => None,
+        });
+        Ok(serde_json::from_value(json!({"and": Vec::from_iter(conditions)}))?)
     }
 
     async fn look_up(&self, remote: &Remote, mut record: Record) -> Result<(Record, Option<Document>)> {
@@ -240,7 +281,7 @@ impl KnownMail {
         read: &Document,
     ) -> Result<bool> {
         let source = origin.former_source.as_ref().filter(|_| read.attributes.contains_key("source"));
-        let Some(source) = source else { return Ok(false) };
+        let Some(source) = source.filter(|_| begins_former_document(origin)) else { return Ok(false) };
         let filter = Some(serde_json::from_value(json!({"eq": {"source": source}}))?);
         let scope = remote.schema.cluster_by.as_ref().and_then(|name| read.attributes.get(name));
         let scope = scope.cloned().map(Into::into);
@@ -266,6 +307,11 @@ impl KnownMail {
         let is_same = |name: &String| held.attributes.get(name) == read.attributes.get(name);
         thread(held) == thread(read) && custodians.chain(&self.constants).all(is_same)
     }
+}
+
+/// Whether it is of the first message of a mailbox that older versions took for one.
+fn begins_former_document(origin: &MailOrigin) -> bool {
+    origin.ids.len() > 1
 }
 
 /// Every id that a document or its message may have had, or have been a part of.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use tideline_api::SnapshotRange;
+use tideline_api::{FilterBody, SnapshotRange, VersionsRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
 use crate::data::Remote;
@@ -41,8 +41,12 @@ pub async fn removed(
         None => previewed(remote, &ids).await?,
         versions => versions,
     };
-    let may_be_old = !ids.is_empty() && novelty != Novelty::GivenAsNew;
-    if may_be_old && (lifetimes.is_none() || is_confined(remote).await?) {
+    let may_be_untold = match lifetimes {
+        _ if ids.is_empty() => false,
+        None if novelty != Novelty::GivenAsNew => true,
+        _ => is_confined(remote).await?,
+    };
+    if may_be_untold {
         refuse_in_doubt(remote, brings_back, novelty).await?;
     }
     let mut removed = BTreeSet::new();
@@ -87,16 +91,32 @@ pub async fn has_purges(remote: &Remote) -> Result<bool> {
     Ok(collection.await?.last_purge.0 > 0)
 }
 
+/// Whether a document that passed the filter may have been deleted. A node of 0.3.0 can't tell.
+pub async fn may_have_deleted(remote: &Remote, filter: FilterBody) -> Result<bool> {
+    let request = &VersionsRequest { ids: Vec::new(), since: Snapshot(0), deleted: Some(filter) };
+    match remote.nodes.with_retries(|node| async move { node.versions(&remote.name, request).await }).await {
+        Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(false),
+        answer => Ok(answer?.deleted == Some(true)),
+    }
+}
+
 /// A key that had to give `--bring-back deleted` for every new custodian would also bring back what it is told of.
 async fn refuse_in_doubt(remote: &Remote, brings_back: &[Removal], novelty: Novelty) -> Result<()> {
-    let has_purges = has_purges(remote).await?;
-    let doubts = [(Removal::Deleted, novelty == Novelty::Repeat), (Removal::Purged, has_purges)];
+    // No document passes an empty `or`, so this asks only whether one was hidden from the key and deleted.
+    let may_be_deleted = brings_back.contains(&Removal::Deleted)
+        || novelty == Novelty::Repeat
+        || may_have_deleted(remote, FilterBody::Or(Vec::new())).await?;
+    let doubts = [
+        (Removal::Deleted, "deleted", may_be_deleted),
+        (Removal::Purged, "purged", has_purges(remote).await?),
+    ];
+    let doubts = Vec::from_iter(doubts.into_iter().filter(|(.., is_likely)| *is_likely));
     ensure!(
-        doubts.iter().all(|(removal, is_likely)| !is_likely || brings_back.contains(removal)),
+        doubts.iter().all(|(removal, ..)| brings_back.contains(removal)),
         "this key can't tell whether mail that {} lacks was removed from it; \
          use an admin key, or give --bring-back {} to add it in any case",
         remote.name,
-        if has_purges { "deleted,purged" } else { "deleted" }
+        Vec::from_iter(doubts.iter().map(|(_, name, _)| *name)).join(",")
     );
     Ok(())
 }

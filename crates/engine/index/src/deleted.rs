@@ -1,0 +1,86 @@
+//! Finds out whether a document has been deleted whose id the asker doesn't know.
+
+use std::collections::BTreeSet;
+
+use tideline_model::{Filter, Result, Snapshot};
+use tideline_postings::{DocSet, Pacer};
+
+use crate::View;
+use crate::hidden::LOOK_UP_EFFORT;
+use crate::purge::{self, ChangeRef};
+
+/// The most memory that one deletion takes while it is judged.
+const DELETION_BYTES: usize = 64;
+
+impl View {
+    /// An upper bound on the memory for [`Self::may_have_deleted`].
+    pub fn bytes_to_judge_deletions(&self) -> usize {
+        let rows = self.all_segments().iter().map(|segment| &segment.rows);
+        rows.map(|rows| (rows.patch_ordinals().start - rows.documents()) as usize * DELETION_BYTES).sum()
+    }
+
+    /// Whether a version that passed `sought` and `access` in the end has been deleted. It is also true, whatever
+    /// is sought, if `access` has shown and then hidden any document that has been deleted. So the answer says
+    /// nothing of what a hidden document holds. Both filters test only attributes, and purged versions don't count.
+    pub async fn may_have_deleted(&self, sought: &Filter, access: &Filter, pace: &mut Pacer) -> Result<bool> {
+        let segments = self.all_segments();
+        let ids = self.deleted_ids(pace).await;
+        let mut ordinals = vec![Vec::new(); segments.len()];
+        for id in &ids {
+            for (_, place, ordinal) in self.unpurged_changes(id, pace).await {
+                let is_upsert = segments[place as usize].rows.is_upsert(ordinal);
+                ordinals[place as usize].extend(is_upsert.then_some(ordinal));
+            }
+        }
+        let mut verdicts = Vec::new();
+        for (place, ordinals) in (0..).zip(ordinals) {
+            let versions: DocSet = ordinals.into_iter().collect();
+            let at_first = self.passing_at(place, versions.clone(), Snapshot(0), access, pace).await?;
+            let at_last = self.passing_at(place, versions.clone(), self.snapshot(), access, pace).await?;
+            let (shown, hidden) = (at_first.or(&at_last), versions.and_not(&at_last));
+            let found = self.passing_at(place, at_last, self.snapshot(), sought, pace).await?;
+            verdicts.push((shown, hidden, found));
+        }
+        for id in &ids {
+            // Only what was shown before a hidden version counts, or a key could probe an id by writing it.
+            let (mut was_shown, mut was_found) = (false, false);
+            for (_, place, ordinal) in self.unpurged_changes(id, pace).await {
+                let (shown, hidden, found) = &verdicts[place as usize];
+                let is_deletion = !segments[place as usize].rows.is_version(ordinal);
+                was_shown |= shown.contains(ordinal);
+                if (was_shown && hidden.contains(ordinal)) || (was_found && is_deletion) {
+                    return Ok(true);
+                }
+                was_found = found.contains(ordinal);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn deleted_ids(&self, pace: &mut Pacer) -> BTreeSet<&str> {
+        let mut ids = BTreeSet::new();
+        for rows in self.all_segments().iter().map(|segment| &segment.rows) {
+            for ordinal in rows.documents()..rows.patch_ordinals().start {
+                pace.spend(LOOK_UP_EFFORT).await;
+                if rows.number(ordinal) <= self.snapshot() && !rows.tombstones.contains_key(&ordinal) {
+                    ids.insert(rows.id(ordinal));
+                }
+            }
+        }
+        ids
+    }
+
+    /// The changes that have begun or ended a version of `id` since its last purge, oldest first.
+    async fn unpurged_changes(&self, id: &str, pace: &mut Pacer) -> Vec<ChangeRef> {
+        let segments = self.all_segments();
+        let mut changes = Vec::from_iter(purge::supersessions(segments, id));
+        pace.spend(LOOK_UP_EFFORT * (segments.len() + changes.len())).await;
+        let is_purged = |&&(_, place, ordinal): &&ChangeRef| {
+            segments[place as usize].rows.tombstones.contains_key(&ordinal)
+        };
+        let purged_through = changes.iter().filter(is_purged).map(|change| change.0).max();
+        changes.retain(|change| Some(change.0) > purged_through && change.0 <= self.snapshot());
+        changes.sort_unstable();
+        changes
+    }
+}
