@@ -11,5 +11,5 @@ and in quadratic time, since the hash begins with the length.
 **Tests.** `test_a_mailbox_that_was_deleted_as_one_document_stays_out_after_it_has_grown`, `test_a_mailbox_that_was_deleted_as_one_document_stays_out_however_it_has_changed`
 and `test_a_deleted_mailbox_keeps_out_none_of_another_name_or_custodian`.
 
-**Cost.** One request for each such mailbox, whose work grows with the collection's deletions. It is a new task, which 0.3.0 drops, so during an upgrade it fails while a shard has no
+**Cost.** One request for each such mailbox, whose work grows with the collection's deletions: about 0.5 s for 200,000. It is a new task, which 0.3.0 drops, so during an upgrade it fails while a shard has no
 upgraded replica. Another mailbox with the same `source` and `--set` is set aside too, and with `--ignore source` any deletion counts. A node of 0.3.0 can't be asked.

@@ -13,4 +13,4 @@ Nothing that the key writes later changes that fact, so it is no probe.
 `test_a_key_with_a_filter_brings_back_no_hidden_and_deleted_mail_that_it_gives_as_new` and `test_what_a_key_is_told_of_deletions_depends_on_nothing_that_is_hidden`.
 
 **Cost.** After any purge or such a deletion, even that key's first imports of mail need `--bring-back`, or a key that sees everything. The key learns the second fact.
-Each batch makes [the new request](bug-b-deleted-mailbox-has-changed.md), with its cost during an upgrade. A node of 0.3.0 can tell only of purges.
+Each such import makes [the new request](bug-b-deleted-mailbox-has-changed.md), with its cost during an upgrade. A node of 0.3.0 can tell only of purges.

@@ -11,6 +11,7 @@ use serde_json::json;
 use tideline_api::{After, FilterBody, ScoreBits, SearchRequest};
 use tideline_files::{MAIL_ID_PREFIX, MailOrigin, Reader};
 use tideline_model::{DocId, Document, Score, Value};
+use tokio::sync::OnceCell;
 
 use super::batches::Record;
 use super::removed_mail::{Novelty, Removal, has_purges, may_have_deleted, removed};
@@ -136,6 +137,8 @@ pub struct KnownMail {
     doubtful_host: Option<DocId>,
     /// The last mailbox that may have been one document, by that id, and whether such a document was deleted.
     last_host: Option<(DocId, bool)>,
+    /// It is asked only once, since the node goes through every deletion for it.
+    has_hidden_deletions: OnceCell<bool>,
 }
 
 impl KnownMail {
@@ -148,6 +151,7 @@ impl KnownMail {
             doubtful_family: String::new(),
             doubtful_host: None,
             last_host: None,
+            has_hidden_deletions: OnceCell::new(),
         }
     }
 
@@ -167,7 +171,8 @@ impl KnownMail {
         let missing = found.iter().filter(|(_, held)| held.is_none());
         let origins = missing.filter_map(|(record, _)| record.mail_origin.as_ref());
         let ids = origins.flat_map(ids_with_family).collect();
-        let removed = removed(remote, ids, &self.brings_back, self.novelty).await?;
+        let removed =
+            removed(remote, ids, &self.brings_back, self.novelty, &self.has_hidden_deletions).await?;
         let mut new = Vec::new();
         for (record, held) in found {
             let id = &record.document.id;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use tideline_api::{FilterBody, SnapshotRange, VersionsRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
+use tokio::sync::OnceCell;
 
 use crate::data::Remote;
 
@@ -35,6 +36,7 @@ pub async fn removed(
     ids: BTreeSet<DocId>,
     brings_back: &[Removal],
     novelty: Novelty,
+    has_hidden_deletions: &OnceCell<bool>,
 ) -> Result<BTreeSet<DocId>> {
     let ids = Vec::from_iter(ids);
     let lifetimes = match remote.versions(&ids, Snapshot(0)).await? {
@@ -47,7 +49,7 @@ pub async fn removed(
         _ => is_confined(remote).await?,
     };
     if may_be_untold {
-        refuse_in_doubt(remote, brings_back, novelty).await?;
+        refuse_in_doubt(remote, brings_back, novelty, has_hidden_deletions).await?;
     }
     let mut removed = BTreeSet::new();
     for (id, ranges) in lifetimes.unwrap_or_default() {
@@ -101,11 +103,17 @@ pub async fn may_have_deleted(remote: &Remote, filter: FilterBody) -> Result<boo
 }
 
 /// A key that had to give `--bring-back deleted` for every new custodian would also bring back what it is told of.
-async fn refuse_in_doubt(remote: &Remote, brings_back: &[Removal], novelty: Novelty) -> Result<()> {
+async fn refuse_in_doubt(
+    remote: &Remote,
+    brings_back: &[Removal],
+    novelty: Novelty,
+    has_hidden_deletions: &OnceCell<bool>,
+) -> Result<()> {
     // No document passes an empty `or`, so this asks only whether one was hidden from the key and deleted.
+    let ask = || may_have_deleted(remote, FilterBody::Or(Vec::new()));
     let may_be_deleted = brings_back.contains(&Removal::Deleted)
         || novelty == Novelty::Repeat
-        || may_have_deleted(remote, FilterBody::Or(Vec::new())).await?;
+        || *has_hidden_deletions.get_or_try_init(ask).await?;
     let doubts = [
         (Removal::Deleted, "deleted", may_be_deleted),
         (Removal::Purged, "purged", has_purges(remote).await?),
