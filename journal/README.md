@@ -153,9 +153,12 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
+- [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
+- [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
+- [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
@@ -198,6 +201,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
+- [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
 - [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
 - [B: An export missed a mark between two deletions](bug-b-mark-between-two-deletions.md)
 - [B: An export missed a mark that was made in another scope](bug-b-mark-beyond-the-scope.md)
@@ -213,6 +217,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: a nested timestamp in Parquet became an integer](bug-b-parquet-nested-timestamp.md)
 - [B: of two Parquet columns with one name, the last won](bug-b-parquet-repeated-column.md)
 - [B: Parquet files were read unchecked](bug-b-parquet-unchecked.md)
+- [B: A pasted envelope cost a plain message some words](bug-b-pasted-envelope-loses-words.md)
 - [B: a private header was taken for the start of the body](bug-b-private-header.md)
 - [B: `--rejects` truncated any file](bug-b-rejects-truncates.md)
 - [B: A key with a filter or scopes adds removed mail again](bug-b-removed-mail-and-confined-keys.md)
