@@ -19,7 +19,8 @@ A node of 256 MiB, on which 20,000 documents were retagged again and again, used
 `every_snapshot_of_a_long_review_keeps_its_tags_in_their_order` compares every snapshot with the reference.
 `a_list_that_was_full_for_a_while_keeps_the_amendments_that_filled_it` and `purges_erase_shelved_patches_and_name_their_writes` show the two traps.
 
-**Cost.** The first search of an old snapshot reads all of the shard's patches up to it: 1.1 s for 3.7 million, on a busy machine. That can't pause, and its memory, one file's rows and a set of logs, is measured but not reserved.
+**Cost.** The first search of an old snapshot reads all of the shard's patches up to it: 1.1 s for 3.7 million, on a busy machine. That [pauses, and reserves its memory](bug-e-replay-of-old-patches.md).
 A start reads the patches three times, a purge reads them once, and each page of a backup reads the files that it touches. Files of history that 0.3.0 merged can be large, which makes their backup slow.
 
-**What is left.** A list within reach of its limit of 65,536 keywords keeps its amendments, since each may decide what fits. Old versions of documents keep their rows.
+**What is left.** A list within reach of its limit of 65,536 keywords keeps its amendments, since each may decide what fits
+(`amendments_of_a_nearly_full_list_take_no_memory_once_they_are_undone` is expected to fail). Old versions of documents keep their rows.

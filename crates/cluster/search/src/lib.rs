@@ -24,6 +24,7 @@ mod requests;
 mod retry_budget;
 mod rounds;
 mod routes;
+mod shelves;
 mod sorted;
 mod stragglers;
 mod tally;

@@ -35,6 +35,7 @@ use crate::accounting::{context_for, spent_by};
 use crate::relay::Origin;
 use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
+use crate::shelves::Shelves;
 use crate::turns::in_turns;
 use crate::{Settings, fetch, hidden, past, report, tally};
 
@@ -54,6 +55,7 @@ pub(crate) struct Worker {
     log: Arc<Log>,
     replication: Arc<Replication>,
     engine: Engine,
+    shelves: Shelves,
     settings: Settings,
     runtime: Handle,
     task_table: Mutex<TaskTable<JobHandle>>,
@@ -96,6 +98,7 @@ impl Worker {
         settings: &Settings,
     ) -> Arc<Self> {
         let worker = Arc::new(Self {
+            shelves: Shelves::new(env.clone()),
             env,
             network,
             log,
@@ -299,7 +302,12 @@ impl LeafTask {
 
     async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
         let worker = &self.worker;
-        let view = self.view(part).await?;
+        let view = match task {
+            Task::Lifetimes | Task::Presence(None) | Task::WriteSize | Task::Chain => {
+                self.bare_view(part).await?
+            }
+            _ => self.view(part).await?,
+        };
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
             Task::StatisticsWithin(text, filter) => {
@@ -326,8 +334,11 @@ impl LeafTask {
                 let look_up = async move { view.presence_within(&ids, &filter, &mut pace).await };
                 encode(&in_turns(&worker.env, look_up).await?)
             }
-            Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
+            Task::WriteSize => {
+                encode(&worker.shelves.look_up(view, &self.room, View::changes_in_last_write).await?)
+            }
             Task::HidesAnyOf(earlier, filter) => {
+                worker.shelves.replay(&view, *earlier, &self.room).await?;
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
             Task::MayHaveDeleted(sought, access) => {
@@ -335,7 +346,7 @@ impl LeafTask {
                 encode(&hidden::may_have_deleted(&worker.env, view, sought.clone(), access.clone()).await?)
             }
             Task::Chain if view.is_chain_in_memory() => encode(&view.chain()?),
-            Task::Chain => encode(&worker.env.compute(0, move || view.chain()).await?),
+            Task::Chain => encode(&worker.shelves.look_up(view, &self.room, View::chain).await?),
             Task::Salvage(query) => encode(
                 &past::scan_remains(
                     &worker.env,
@@ -397,9 +408,13 @@ impl LeafTask {
         let mut ready = Vec::with_capacity(views.len());
         let mut others = Vec::new();
         let is_usable = self.check_lineage().is_ok();
+        let is_ready = |view: &View| match text {
+            Some(text) => is_quick(view, text),
+            None => view.is_in_memory() || !view.must_replay_patches(view.snapshot()),
+        };
         for (part, view) in self.ask.shard_requests.iter().zip(views) {
             match view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok()) {
-                Some(view) if text.is_none_or(|text| is_quick(&view, text)) => ready.push((part, view)),
+                Some(view) if is_ready(&view) => ready.push((part, view)),
                 _ => others.push(part),
             }
         }
@@ -472,6 +487,13 @@ impl LeafTask {
     }
 
     async fn view(&self, part: &ShardRequest) -> Result<View> {
+        let view = self.bare_view(part).await?;
+        self.worker.shelves.replay(&view, view.snapshot(), &self.room).await?;
+        Ok(view)
+    }
+
+    /// A view for work that reads no attributes.
+    async fn bare_view(&self, part: &ShardRequest) -> Result<View> {
         let coordinator = self.channel.coordinator.node;
         let view = self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, coordinator);
         // The shards wait side by side, so the first one's wait stands for all.

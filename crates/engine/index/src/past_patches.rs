@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tideline_model::{Result, Snapshot};
-use tideline_postings::DocSet;
+use tideline_model::{Held, Result, Snapshot};
+use tideline_postings::{DocSet, Pacer, run_steps};
 
 use crate::segment::Segment;
 use crate::segment::patched::PatchLog;
@@ -15,97 +15,180 @@ use crate::{Settings, purge};
 
 /// The logs of this many old snapshots are kept, since each round of a search takes a view of its own.
 const KEPT_SNAPSHOTS: usize = 2;
+/// The effort of replaying one patch, in the units of [`Pacer::spend`].
+const PATCH_EFFORT: usize = 200;
+/// Thinning copies a log, so it is in memory twice for a moment.
+const COPIES_OF_LOGS: u64 = 2;
 
-/// One shard's logs for old snapshots, with the most recently used last. The lock is held while logs are made,
-/// so that only one search at a time takes the memory for that, and the others can use its result.
+/// For each of a view's segments, a log that is right for one snapshot.
+pub(crate) type Logs = Vec<Arc<PatchLog>>;
+
+/// One shard's logs for old snapshots, with the most recently used last. The lock is held only briefly.
 #[derive(Default)]
 pub(crate) struct PastPatches(Mutex<Vec<Replayed>>);
 
 struct Replayed {
     snapshot: Snapshot,
-    logs: Vec<(Weak<Segment>, Arc<PatchLog>)>,
+    logs: Vec<PastLog>,
     was_asked_for: bool,
 }
 
+/// A segment's patches up to `through`. If that is short of the snapshot, its replay was stopped, and the next
+/// one continues it. Otherwise a replay that takes longer than a search may would never end.
+#[derive(Clone)]
+struct PastLog {
+    segment: Weak<Segment>,
+    log: Arc<PatchLog>,
+    through: Snapshot,
+}
+
+/// The logs that one replay is making, by the places of their segments. However it ends, the shard keeps them.
+struct Making<'a> {
+    keeper: &'a PastPatches,
+    snapshot: Snapshot,
+    logs: Vec<Option<PastLog>>,
+}
+
 impl PastPatches {
-    /// For each segment, a log that is right for `snapshot`.
-    pub fn logs_at(
+    /// The logs for `snapshot`, if none of them has to be made.
+    pub fn known(&self, segments: &[Arc<Segment>], snapshot: Snapshot) -> Option<Logs> {
+        let mut kept = self.0.lock();
+        let replayed = ask_for(&mut kept, snapshot)?;
+        let past = |segment| replayed.logs.iter().find(|it| it.is_of(segment) && it.through == snapshot);
+        let log =
+            |segment| Segment::patch_log_for(segment, snapshot).or_else(|| Some(past(segment)?.log.clone()));
+        segments.iter().map(Arc::as_ref).map(log).collect()
+    }
+
+    /// Makes the logs for `snapshot`, and returns them with the reservation of their memory.
+    pub async fn make(
         &self,
         segments: &[Arc<Segment>],
         snapshot: Snapshot,
         settings: &Settings,
-    ) -> Result<Vec<Arc<PatchLog>>> {
+        pace: &mut Pacer,
+    ) -> Result<(Logs, Held)> {
+        let own = Vec::from_iter(segments.iter().map(|segment| segment.patch_log_for(snapshot)));
+        let begun = segments.iter().zip(&own).map(|(it, own)| own.is_none().then(|| self.take(it, snapshot)));
+        let mut making = Making { keeper: self, snapshot, logs: begun.collect() };
+        replay(segments, &mut making.logs, snapshot, settings, pace).await?;
+        let held = pace.room.hold(heap_bytes(&making.logs) as usize)?;
+        let logs = own
+            .into_iter()
+            .zip(&making.logs)
+            .filter_map(|(own, past)| own.or_else(|| Some(past.clone()?.log)));
+        Ok((logs.collect(), held))
+    }
+
+    /// The log to go on from. One that is unfinished is taken away, since only one replay may add to it.
+    fn take(&self, segment: &Arc<Segment>, snapshot: Snapshot) -> PastLog {
         let mut kept = self.0.lock();
-        let known = kept.iter().position(|it| it.snapshot == snapshot).map(|place| kept.remove(place));
-        let find = |segment: &Arc<Segment>| {
-            let own = Some(segment.patch_log()).filter(|log| log.floor() <= snapshot);
-            own.or_else(|| known.as_ref()?.log_of(segment))
-        };
-        let found = Vec::from_iter(segments.iter().map(find));
-        drop(known);
-        if kept.len() >= KEPT_SNAPSHOTS {
+        let found = ask_for(&mut kept, snapshot).and_then(|Replayed { logs, .. }| {
+            let place = logs.iter().position(|it| it.is_of(segment))?;
+            Some(if logs[place].through == snapshot { logs[place].clone() } else { logs.swap_remove(place) })
+        });
+        found.unwrap_or_else(|| PastLog::empty(segment))
+    }
+
+    /// Keeps these logs, and of two for one segment the one that reaches further.
+    fn keep(&self, snapshot: Snapshot, mut logs: Vec<PastLog>) {
+        let mut kept = self.0.lock();
+        logs.extend(kept.extract_if(.., |it| it.snapshot == snapshot).flat_map(|it| it.logs));
+        logs.retain(|it| it.segment.strong_count() > 0 && it.through > Snapshot::default());
+        logs.sort_by_key(|it| (it.segment.as_ptr(), Reverse(it.through)));
+        logs.dedup_by_key(|it| it.segment.as_ptr());
+        if !logs.is_empty() {
+            kept.push(Replayed { snapshot, logs, was_asked_for: true });
+        }
+        if kept.len() > KEPT_SNAPSHOTS {
             kept.remove(0);
         }
-        let replayed = replay(segments, snapshot, settings, |place| found[place].is_none())?;
-        let logs = Vec::from_iter(
-            found.into_iter().zip(replayed).map(|(old, new)| old.unwrap_or_else(|| new.into())),
-        );
-        let past =
-            segments.iter().zip(&logs).filter(|(segment, log)| !Arc::ptr_eq(&segment.patch_log(), log));
-        let past = past.map(|(segment, log)| (Arc::downgrade(segment), log.clone())).collect();
-        kept.push(Replayed { snapshot, logs: past, was_asked_for: true });
-        Ok(logs)
     }
 
     /// Frees the logs that no view has asked for since the last call.
     pub fn release_idle(&self) {
-        if let Some(mut kept) = self.0.try_lock() {
-            kept.retain_mut(|replayed| std::mem::take(&mut replayed.was_asked_for));
-        }
+        self.0.lock().retain_mut(|replayed| std::mem::take(&mut replayed.was_asked_for));
     }
 
-    /// If the lock is taken, logs are being made, which the process's own measure will show.
     pub fn heap_bytes(&self) -> u64 {
-        let bytes = |kept: &[Replayed]| kept.iter().flat_map(|it| &it.logs).map(|it| it.1.heap_bytes()).sum();
-        self.0.try_lock().map_or(0, |kept| bytes(&kept))
+        self.0.lock().iter().flat_map(|it| &it.logs).map(|it| it.log.heap_bytes()).sum()
     }
 }
 
-impl Replayed {
-    fn log_of(&self, segment: &Arc<Segment>) -> Option<Arc<PatchLog>> {
-        Some(self.logs.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(segment))?.1.clone())
+/// What is kept for `snapshot`, which thereby becomes the most recently used.
+fn ask_for(kept: &mut [Replayed], snapshot: Snapshot) -> Option<&mut Replayed> {
+    let place = kept.iter().position(|it| it.snapshot == snapshot)?;
+    kept[place].was_asked_for = true;
+    kept[place..].rotate_left(1);
+    kept.last_mut()
+}
+
+impl PastLog {
+    fn empty(segment: &Arc<Segment>) -> Self {
+        Self { segment: Arc::downgrade(segment), log: Arc::default(), through: Snapshot::default() }
+    }
+
+    fn is_of(&self, segment: &Segment) -> bool {
+        std::ptr::eq(self.segment.as_ptr(), segment)
     }
 }
 
-/// For each segment, a log of the patches up to `through`. It is empty unless the segment's place `is_wanted`.
-/// The logs are thinned as they grow, so they never hold all the patches at once.
-pub(crate) fn replay(
+impl Drop for Making<'_> {
+    fn drop(&mut self) {
+        self.keeper.keep(self.snapshot, self.logs.drain(..).flatten().collect());
+    }
+}
+
+fn heap_bytes(logs: &[Option<PastLog>]) -> u64 {
+    logs.iter().flatten().map(|it| it.log.heap_bytes()).sum()
+}
+
+/// Gives each segment of a shard that is being opened the log of its patches up to `through`.
+pub(crate) fn fill_logs(segments: &[Arc<Segment>], through: Snapshot, settings: &Settings) -> Result<()> {
+    let mut logs = Vec::from_iter(segments.iter().map(|segment| Some(PastLog::empty(segment))));
+    run_steps(replay(segments, &mut logs, through, settings, &mut Pacer::default()), &|| false)?;
+    segments.iter().zip(logs.into_iter().flatten()).for_each(|(segment, it)| segment.set_patch_log(it.log));
+    Ok(())
+}
+
+/// Brings the logs, which are by the places of their segments, up to `through`. They are thinned as they grow,
+/// so they never hold all the patches at once.
+async fn replay(
     segments: &[Arc<Segment>],
+    logs: &mut [Option<PastLog>],
     through: Snapshot,
     settings: &Settings,
-    is_wanted: impl Fn(usize) -> bool,
-) -> Result<Vec<PatchLog>> {
-    let mut logs = Vec::from_iter(segments.iter().map(|_| PatchLog::default()));
-    if !(0..segments.len()).any(&is_wanted) {
-        return Ok(logs);
-    }
+    pace: &mut Pacer,
+) -> Result<()> {
+    let after = logs.iter().flatten().map(|it| it.through).min();
+    let Some(after) = after.filter(|&after| after < through) else { return Ok(()) };
     let versions = Versions::new(segments);
-    let mut sweep = Sweep::of_patches(segments, through);
-    while let Some(batch) = sweep.next_batch()? {
+    let mut sweep = Sweep::of_patches(segments, after, through);
+    let mut held = pace.room.held();
+    loop {
+        held.grow_to((sweep.memory_for_next_batch() + COPIES_OF_LOGS * heap_bytes(logs)) as usize)?;
+        let Some(batch) = sweep.next_batch()? else { break };
+        let last = batch.iter().map(|change| change.0).max().unwrap_or_default();
         let mut patches = vec![Vec::new(); segments.len()];
         for (number, place, ordinal) in batch {
+            pace.spend(PATCH_EFFORT).await;
             let rows = &sweep.segment(place).rows;
-            let patched = versions.at(rows.id(ordinal), number).filter(|version| is_wanted(version.0));
+            let lacks_it = |holder: usize| logs[holder].as_ref().is_some_and(|it| it.through < number);
+            let patched = versions.at(rows.id(ordinal), number).filter(|version| lacks_it(version.0));
             if let Some(((holder, version), (edit, _))) = patched.zip(rows.patch(ordinal)) {
                 patches[holder].push((number, version, &**edit));
             }
         }
-        for ((log, segment), patches) in logs.iter_mut().zip(segments).zip(patches) {
-            log.extend(patches);
-            *log = log.thinned(segment, settings);
+        for ((past, segment), patches) in logs.iter_mut().zip(segments).zip(patches) {
+            let Some(past) = past.as_mut().filter(|it| it.through < last) else { continue };
+            let effort = PATCH_EFFORT * patches.len();
+            past.log.extend(patches);
+            (past.log, past.through) = (past.log.thinned(segment, settings).into(), last);
+            pace.spend(effort).await;
         }
     }
-    Ok(logs)
+    logs.iter_mut().flatten().for_each(|past| past.through = through);
+    Ok(())
 }
 
 /// Finds the version that a patch changed.

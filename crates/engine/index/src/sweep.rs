@@ -33,8 +33,8 @@ impl<'a> Sweep<'a> {
         sweep
     }
 
-    pub fn of_patches(segments: &'a [Arc<Segment>], through: Snapshot) -> Self {
-        let mut sweep = Self::of_shelves(segments, Snapshot::default(), through);
+    pub fn of_patches(segments: &'a [Arc<Segment>], after: Snapshot, through: Snapshot) -> Self {
+        let mut sweep = Self::of_shelves(segments, after, through);
         (0..).zip(segments).for_each(|(place, segment)| sweep.add_patches(place, segment));
         sweep
     }
@@ -55,6 +55,13 @@ impl<'a> Sweep<'a> {
             pending: Vec::new(),
             has_begun: false,
         }
+    }
+
+    /// About how much memory the files take that [`Self::next_batch`] will have read.
+    pub fn memory_for_next_batch(&self) -> u64 {
+        let Some(&(first, place)) = self.shelves.last() else { return 0 };
+        let staying = self.unshelved.values().filter(|(_, last)| *last >= first).map(|(whole, _)| whole);
+        staying.chain([&*self.segments[place]]).map(Segment::memory_to_unshelve).sum()
     }
 
     /// The next writes, whole and in no order. They may be none, although more follow.

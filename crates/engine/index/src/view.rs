@@ -2,20 +2,21 @@
 //! through one.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, Digest, DocId, Document, Filter, HistoryPage, Pacer, Presence, Result, Schema, Scope, Snapshot,
-    Statistics, TextQuery, Write,
+    Change, Digest, DocId, Document, Filter, Held, HistoryPage, Pacer, Presence, Result, Schema, Scope,
+    Snapshot, Statistics, TextQuery, Write,
 };
-use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists};
+use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists, run_steps};
 use tideline_vectors::Codes;
 
 use crate::Settings;
-use crate::past_patches::PastPatches;
+use crate::past_patches::{Logs, PastPatches};
 use crate::purge::{self, ChangeRef};
 use crate::segment::patched::PatchLog;
 use crate::segment::removals::Visible;
@@ -37,9 +38,11 @@ struct ViewState {
     searchable: Arc<Searchable>,
     found_terms: OnceLock<FoundTerms>,
     past_patches: Arc<PastPatches>,
-    /// Each segment's log of patches, once the snapshot has turned out to be older than one of their own.
-    past_logs: OnceLock<Result<Vec<Arc<PatchLog>>>>,
+    past_logs: OnceLock<Arc<PastLogs>>,
 }
+
+/// The logs of patches for those snapshots that have turned out to be older than a segment's own.
+type PastLogs = Mutex<BTreeMap<Snapshot, (Logs, Held)>>;
 
 /// Where the terms of the first query whose statistics were taken are. A search takes a shard's statistics
 /// and then scans it with the same view, and a second look-up would cost it as many cache misses as the first.
@@ -172,16 +175,44 @@ impl View {
     }
 
     /// A log of the patches of one of [`Self::all_segments`] that is right for `snapshot`, which must not be
-    /// after the view's. For an old one this may read files.
+    /// after the view's. If nobody has called [`Self::replay_patches`] for an old one, that is done here, without a pause.
     pub(crate) fn patch_log(&self, place: u32, snapshot: Snapshot) -> Result<Arc<PatchLog>> {
-        let ViewState { segments, settings, past_patches, past_logs, .. } = &*self.0;
-        let own = segments[place as usize].patch_log();
-        if own.floor() <= snapshot {
+        if let Some(own) = self.0.segments[place as usize].patch_log_for(snapshot) {
             return Ok(own);
         }
-        let replay = || past_patches.logs_at(segments, snapshot, settings);
-        let logs = if snapshot == self.0.snapshot { past_logs.get_or_init(replay) } else { &replay() };
-        Ok(logs.as_ref().map_err(Clone::clone)?[place as usize].clone())
+        run_steps(self.replay_patches(snapshot, &mut Pacer::default()), &|| false)?;
+        Ok(self.past_logs().lock()[&snapshot].0[place as usize].clone())
+    }
+
+    /// Whether reading attributes as of `snapshot`, which must not be after the view's, needs
+    /// [`Self::replay_patches`] first.
+    pub fn must_replay_patches(&self, snapshot: Snapshot) -> bool {
+        let ViewState { segments, past_patches, .. } = &*self.0;
+        if segments.iter().all(|segment| segment.patch_log_for(snapshot).is_some()) {
+            return false;
+        }
+        let mut own = self.past_logs().lock();
+        if !own.contains_key(&snapshot) {
+            own.extend(
+                past_patches.known(segments, snapshot).map(|logs| (snapshot, (logs, Held::default()))),
+            );
+        }
+        !own.contains_key(&snapshot)
+    }
+
+    /// Reads the shard's patches up to `snapshot` from their files, in steps. The longest step reads one file or
+    /// thins one log. If this is stopped, the next call for that snapshot goes on from there, with any view.
+    pub async fn replay_patches(&self, snapshot: Snapshot, pace: &mut Pacer) -> Result<()> {
+        let ViewState { segments, settings, past_patches, .. } = &*self.0;
+        if self.must_replay_patches(snapshot) {
+            let made = past_patches.make(segments, snapshot, settings, pace).await?;
+            self.past_logs().lock().insert(snapshot, made);
+        }
+        Ok(())
+    }
+
+    fn past_logs(&self) -> &PastLogs {
+        self.0.past_logs.get_or_init(Arc::default)
     }
 
     /// Every segment of the shard, whatever the snapshot and the scope see of it.
@@ -213,7 +244,8 @@ impl View {
     /// doesn't change first.
     pub fn is_in_memory(&self) -> bool {
         let ViewState { segments, snapshot, searchable, .. } = &*self.0;
-        let is_ready = |segment: &Segment| segment.is_resident() && segment.patch_log().floor() <= *snapshot;
+        let is_ready =
+            |segment: &Segment| segment.is_resident() && segment.patch_log_for(*snapshot).is_some();
         searchable.get().is_some()
             || segments.iter().all(|it| it.removals.hides_all_at(*snapshot) || is_ready(it))
     }
@@ -433,17 +465,30 @@ impl View {
         !self.0.segments.iter().any(|segment| self.is_amid_shelf(segment))
     }
 
+    /// About how much memory [`Self::chain`] and [`Self::changes_in_last_write`] need for the files that they read.
+    pub fn memory_to_read_last_write(&self) -> u64 {
+        let may_hold_it = |it: &&Arc<Segment>| {
+            it.shelf.as_ref().is_some_and(|shelf| (shelf.first..=shelf.last).contains(&self.0.snapshot))
+        };
+        self.0.segments.iter().filter(may_hold_it).map(|segment| segment.memory_to_unshelve()).sum()
+    }
+
     fn is_amid_shelf(&self, segment: &Segment) -> bool {
         segment.shelf.as_ref().is_some_and(|shelf| (shelf.first..shelf.last).contains(&self.0.snapshot))
     }
 
     /// Like [`Self::chain`], for each of the first `count` writes after `after`.
-    pub fn chains(&self, after: Snapshot, count: usize) -> Vec<(Snapshot, Digest)> {
-        let each = self.0.segments.iter().map(|segment| {
-            let chains = &segment.rows.chains;
-            chains[chains.partition_point(|link| link.0 <= after)..].iter().copied()
-        });
-        each.kmerge().dedup().take_while(|link| link.0 <= self.0.snapshot).take(count).collect()
+    pub fn chains(&self, after: Snapshot, count: usize) -> Result<Vec<(Snapshot, Digest)>> {
+        let mut links = Vec::new();
+        for segment in self.0.segments.iter().sorted_by_key(|segment| segment.rows.first_number) {
+            let through = links.get(count.saturating_sub(1)).map_or(self.0.snapshot, |&(last, _)| last);
+            let shelf = segment.shelf.as_ref().filter(|shelf| after < shelf.last && shelf.first <= through);
+            let whole = shelf.map(|_| segment.unshelved()).transpose()?;
+            let chains = &whole.as_ref().unwrap_or(segment).rows.chains;
+            let later = chains[chains.partition_point(|link| link.0 <= after)..].iter().copied();
+            links = later.take_while(|link| link.0 <= through).merge(links).dedup().take(count).collect();
+        }
+        Ok(links)
     }
 
     /// The hash chain of this shard's part of every write up to the snapshot, computed from the

@@ -199,6 +199,17 @@ fn the_distinct_words_of_a_huge_text_count_in_the_memory_to_index_it() {
     assert!(bytes < reserved as usize, "{bytes} bytes against {reserved}");
 }
 
+/// A known issue: see the README. Release 0.3.0 acknowledged a text if there was room for four times its size.
+#[test]
+#[should_panic(expected = "more than an earlier program reserved")]
+fn a_text_of_distinct_words_is_indexed_in_four_times_its_size() {
+    let _turn = TURN.lock();
+    let changes = with_text((0..1 << 20).map(|number| format!("{number:x} ")).collect());
+    let bytes = peak_bytes(|| drop(prepare(&Schema::default(), &changes)));
+    let reserved = 4 * changes[0].document().unwrap().text.len();
+    assert!(bytes < reserved, "{bytes} bytes are more than an earlier program reserved");
+}
+
 #[test]
 fn ordinary_text_counts_by_its_size_alone() {
     let _turn = TURN.lock();

@@ -272,3 +272,27 @@ async fn a_large_patch_by_id_gets_through_beside_purges_of_other_documents() {
     }
     assert!(outcomes.contains(&Err(ErrorCode::NotFound)), "{outcomes:?}");
 }
+
+/// The notes are so long that reading them again takes more than the memory that searches always get.
+#[tokio::test(start_paused = true)]
+async fn a_search_reserves_the_memory_to_replay_old_patches() {
+    let (cluster, node) = node_with_mail().await;
+    let note = |number: usize| format!("{number} ").repeat(8_000);
+    let mut snapshots = Vec::new();
+    for number in 0..600 {
+        snapshots.push(write(&node, ANYONE, [set("a", "note", &note(number))]).await.unwrap());
+    }
+    tokio::time::sleep(Duration::from_secs(600)).await;
+    let count = async |number: usize| {
+        let filter = Filter::In { attribute: "note".into(), values: [keyword(&note(number))].into() };
+        let snapshot = Some(snapshots[number]);
+        let search = Search { filter: Some(filter), snapshot, ..Search::top(5, Ranking::Listing) };
+        let answer = node.searcher.search(MAIL, search, Default::default()).await;
+        answer.map(|answer| answer.hits.len()).map_err(|error| error.code)
+    };
+    cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(1));
+    assert_eq!(count(599).await, Ok(1));
+    assert_eq!(count(100).await, Err(ErrorCode::Overloaded));
+    cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(u64::MAX));
+    assert_eq!(count(100).await, Ok(1));
+}

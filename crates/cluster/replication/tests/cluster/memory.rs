@@ -8,6 +8,7 @@ use tideline_model::{
     Write,
 };
 use tideline_replication::{IdempotencyKey, ReplicaPhase, Settings};
+use tideline_runtime::Disk;
 use tideline_state::{CollectionSpec, Command, Origin};
 use tokio::time::sleep;
 
@@ -185,6 +186,19 @@ async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
     (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
     cluster.check().await;
     assert_eq!(cluster.copied_bytes(), 0, "every node has kept its files");
+}
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node has loaded more than its limit")]
+async fn a_node_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded() {
+    let cluster = with_a_lowered_limit().await;
+    let disk = cluster.kill(1);
+    disk.remove("memory-limit").unwrap();
+    cluster.start(1, disk);
+    sleep(Duration::from_secs(20)).await;
+    let loaded_bytes = cluster.node(1).env.memory.used_bytes();
+    assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
 }
 
 #[tokio::test(start_paused = true)]

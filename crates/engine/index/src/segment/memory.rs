@@ -17,6 +17,8 @@ const UNPACKED_BYTES_PER_ROW: u64 = 48;
 /// A merge builds the postings in growing buffers and then concatenates those, so they are in
 /// memory several times.
 const COPIES_OF_POSTINGS: u64 = 3;
+/// While a file's rows are read, they are in memory as they are stored, and twice that size as they are decoded.
+const COPIES_OF_ROWS: u64 = 3;
 /// The memory for an idle delete, with room for its entry in the list of changes that a check of the hash
 /// chain or a backup makes.
 const BYTES_PER_IDLE_DELETE: u64 = 56;
@@ -59,10 +61,15 @@ impl Segment {
             + self.patch_log().heap_bytes()
     }
 
-    /// About the most memory that [`Self::open`] takes: the rows as they are stored, and twice as they are decoded.
+    /// About the most memory that [`Self::open`] takes.
     pub fn memory_to_open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<u64> {
         let file = Mapped::open(disk, path, listed).map_err(|error| error.within(path))?;
-        Ok(3 * file.section_bytes(Section::Rows))
+        Ok(COPIES_OF_ROWS * file.section_bytes(Section::Rows))
+    }
+
+    /// Likewise for [`Self::unshelved`].
+    pub fn memory_to_unshelve(&self) -> u64 {
+        self.file.as_ref().map_or(0, |file| COPIES_OF_ROWS * file.section_bytes(Section::Rows))
     }
 
     /// The part of [`Self::heap_bytes`] that a file takes as soon as it is open.

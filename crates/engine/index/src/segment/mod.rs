@@ -31,7 +31,7 @@ use file::Section;
 use parking_lot::Mutex;
 use rows::IdTable;
 use tideline_kernels::Isa;
-use tideline_model::{Change, Document, ErasedScope, Error, Patch, Result};
+use tideline_model::{Change, Document, ErasedScope, Error, Patch, Result, Snapshot};
 use tideline_postings::Postings;
 use tideline_runtime::Disk;
 use tideline_vectors::{Basis, Codes};
@@ -254,6 +254,11 @@ impl Segment {
 
     pub fn patch_log(&self) -> Arc<PatchLog> {
         self.patch_log.lock().clone()
+    }
+
+    /// The log, unless it has forgotten patches that `snapshot` needs.
+    pub fn patch_log_for(&self, snapshot: Snapshot) -> Option<Arc<PatchLog>> {
+        Some(self.patch_log()).filter(|log| log.floor() <= snapshot || snapshot < self.rows.first_number)
     }
 
     /// Nothing may be appending to the old log meanwhile.

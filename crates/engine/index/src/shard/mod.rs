@@ -309,8 +309,7 @@ fn load(
         return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
     }
     removals::link(&segments);
-    let logs = past_patches::replay(&segments, listing.durable, settings, |_| true)?;
-    segments.iter().zip(logs).for_each(|(segment, log)| segment.set_patch_log(log.into()));
+    past_patches::fill_logs(&segments, listing.durable, settings)?;
     for (segment, path) in segments.iter().zip(&paths) {
         if let Some(reserve) = reserve {
             reserve(segments.iter().map(|it| it.heap_bytes()).sum::<u64>() + segment.memory_for_postings())?;

@@ -8,7 +8,7 @@ use tideline_runtime::MemoryDisk;
 use crate::world::World;
 
 /// Whether the id's version of `earlier`, or any later one up to `now`, failed the filter in the end.
-fn is_hidden(world: &World, id: &DocId, filter: &Filter, earlier: Snapshot, now: Snapshot) -> bool {
+pub fn is_hidden(world: &World, id: &DocId, filter: &Filter, earlier: Snapshot, now: Snapshot) -> bool {
     let passes_at = |at| world.history.live(at).find(|it| it.document.id == *id).map(|it| passes(filter, it));
     let supersedes = |change: &Change| change.id() == id && change.patch().is_none();
     let later = world.writes.iter().filter(|(number, _)| earlier < *number && *number <= now);

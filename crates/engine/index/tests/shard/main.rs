@@ -9,6 +9,7 @@ mod hidden;
 mod overlaps;
 mod patches;
 mod purges;
+mod replays;
 mod retagging;
 mod review;
 mod room;

@@ -1,6 +1,7 @@
 //! Checks shards whose few documents are patched again and again, so that their patches are shelved and
 //! their logs thinned.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tideline_corpus::Adversary;
@@ -128,6 +129,14 @@ impl Review {
             after = page.through;
         }
         assert!(exported == self.writes);
+        let links = Vec::from_iter(self.writes.iter().map(|write| (write.0, chain(write.0))));
+        for (after, count) in [(0, usize::MAX), (0, 1), (17, 5), (100, 60), (245, 9)] {
+            let expected = Vec::from_iter(links.iter().copied().skip(after).take(count));
+            assert!(
+                view.chains(Snapshot(after as u64), count) == Ok(expected),
+                "{count} chains after {after}"
+            );
+        }
     }
 }
 
@@ -195,6 +204,24 @@ fn a_list_that_was_full_for_a_while_keeps_the_amendments_that_filled_it() {
     (0..10).for_each(|_| review.apply(amend(&["dry"], &[])));
     review.save();
     review.check(&review.shard.view(review.shard.applied()));
+}
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "the amendments stay in memory")]
+fn amendments_of_a_nearly_full_list_take_no_memory_once_they_are_undone() {
+    let mut review = Review::new(0);
+    review.apply(vec![tagged("a", vec!["old".into(); Value::MAX_KEYWORDS - 1])]);
+    let mut bytes_after = |batches: Range<u32>| {
+        for batch in batches {
+            let [remove, add] = [batch, batch + 1].map(|batch| vec![format!("{batch:01000}")]);
+            review.apply(vec![patch("a", Operation::Amend { remove, add })]);
+        }
+        review.save();
+        open(&review.disk).heap_bytes()
+    };
+    let (early, late) = (bytes_after(0..10), bytes_after(10..310));
+    assert!(late < early + 300_000, "the amendments stay in memory: {late} bytes against {early}");
 }
 
 /// The second purge seems to remove nothing, unless the patches that came after the first are looked at.

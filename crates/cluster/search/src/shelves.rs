@@ -1,0 +1,54 @@
+//! Reads the patches that shards have left in their files, for the searches of old snapshots.
+
+use tideline_index::View;
+use tideline_model::{Pacer, Result, Room, Snapshot};
+use tideline_runtime::Env;
+use tideline_scheduler::Lane;
+use tokio::sync::Semaphore;
+
+use crate::turns::in_turns_of;
+
+/// Each read holds a file's rows. Were all shards to read at once, one search could be refused the memory
+/// that they can well have in turn. So a node has one reader for so many bytes of its limit.
+const LIMIT_BYTES_PER_READER: u64 = 512 << 20;
+/// Writes depend on the long lane too, so some of its threads must be left.
+const MAX_READERS: u64 = Lane::SPARE_LONG_THREADS as u64;
+
+pub(crate) struct Shelves {
+    env: Env,
+    readers: Semaphore,
+}
+
+impl Shelves {
+    pub fn new(env: Env) -> Self {
+        let readers = (env.memory.limit_bytes() / LIMIT_BYTES_PER_READER).clamp(1, MAX_READERS);
+        Self { env, readers: Semaphore::new(readers as usize) }
+    }
+
+    /// Lets the view read attributes as of `snapshot` without first having to replay its patches.
+    pub async fn replay(&self, view: &View, snapshot: Snapshot, room: &Room) -> Result<()> {
+        if !view.must_replay_patches(snapshot) {
+            return Ok(());
+        }
+        let _reader = self.readers.acquire().await.expect("the semaphore is never closed");
+        let (view, mut pace) = (view.clone(), Pacer::within(room));
+        in_turns_of(&self.env, Lane::Long, async move { view.replay_patches(snapshot, &mut pace).await })
+            .await
+    }
+
+    /// Looks something up about the view's last write, which may be on a shelf.
+    pub async fn look_up<T: Send + 'static>(
+        &self,
+        view: View,
+        room: &Room,
+        read: fn(&View) -> Result<T>,
+    ) -> Result<T> {
+        let bytes = view.memory_to_read_last_write();
+        if bytes == 0 {
+            return self.env.compute(0, move || read(&view)).await;
+        }
+        let _reader = self.readers.acquire().await.expect("the semaphore is never closed");
+        let room = room.clone();
+        self.env.compute_in(Lane::Long, move || room.hold(bytes as usize).and_then(|_held| read(&view))).await
+    }
+}
