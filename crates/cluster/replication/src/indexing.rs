@@ -2,7 +2,7 @@
 //!
 //! A write can be refused for lack of memory only while its parts are being stored. Once it is committed,
 //! every replica that stored it must apply it, however short of memory the node is. Otherwise a full node
-//! could never restart. Only under a lowered limit does a large write wait for room: see `lowered_limit`.
+//! could never restart. Only under a lowered limit does a write wait for room: see `lowered_limit`.
 
 use std::sync::Arc;
 
@@ -12,9 +12,9 @@ use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::ChainLink;
 
-use crate::Replication;
 use crate::parts::{Part, ShardChanges};
 use crate::removals::RemovalAccounts;
+use crate::{Replication, lowered_limit};
 
 /// Deletes and purges that need no more memory than this are taken by a full node too. See `removals`.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
@@ -113,8 +113,8 @@ impl Budget {
         };
         let is_welcome = only_removes && (removals.has_spare_room(memory) || all_have_effect());
         match source {
-            Source::Disk if *is_lowered && bytes > SMALL_REMOVAL_BYTES => {
-                memory.reserve(bytes, Purpose::Maintenance)
+            Source::Disk if *is_lowered && !(only_removes && bytes <= SMALL_REMOVAL_BYTES) => {
+                lowered_limit::reserve(memory, bytes)
             }
             Source::Disk => Ok(memory.charge(bytes)),
             _ if is_welcome && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),

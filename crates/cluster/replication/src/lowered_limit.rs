@@ -67,16 +67,21 @@ impl OpeningRoom {
         *self.wanted_bytes.lock() = bytes;
         let mut charge = self.charge.lock();
         *charge = None;
-        *charge = Some(match self.memory.used_bytes() + bytes <= LEAST_BYTES {
-            true => self.memory.charge(bytes),
-            false => self.memory.reserve(bytes, Purpose::Maintenance)?,
-        });
+        *charge = Some(reserve(&self.memory, bytes)?);
         Ok(())
     }
 
     /// The size of the last reservation that was asked for.
     pub fn wanted_bytes(&self) -> u64 {
         *self.wanted_bytes.lock()
+    }
+}
+
+/// Reserves memory for a replica that has yet to be found to fit.
+pub(crate) fn reserve(memory: &Memory, bytes: u64) -> Result<Charge> {
+    match memory.used_bytes() + bytes <= LEAST_BYTES {
+        true => Ok(memory.charge(bytes)),
+        false => memory.reserve(bytes, Purpose::Maintenance),
     }
 }
 

@@ -53,7 +53,9 @@ impl ReplicaDriver {
         let this = &*self;
         let mut supplier = None;
         let find = |write| async move { (write, this.find(goal, write).await) };
-        let mut found = stream::iter(writes).map(find).buffered(READ_AHEAD);
+        // Under a lowered limit, parts that wait would take the room of the checkpoints, which are never refused.
+        let is_tight = self.node.lowered_limit.applies() && self.replica.serving_index().is_none();
+        let mut found = stream::iter(writes).map(find).buffered(if is_tight { 1 } else { READ_AHEAD });
         let mut batch = ApplyBatch::default();
         let missing = loop {
             let Some((write, supply)) = found.next().await else { break None };

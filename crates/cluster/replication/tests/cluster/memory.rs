@@ -253,3 +253,20 @@ async fn an_unsaved_write_that_is_too_large_for_a_lowered_limit_waits_for_a_high
     cluster.node(1).env.memory.set_limit(u64::MAX);
     cluster.check().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_small_unsaved_writes_are_replayed_within_a_lowered_limit() {
+    let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    for number in 0..40 {
+        cluster.try_write(batch(number, upsert), None).await.unwrap();
+    }
+    cluster.check().await;
+    cluster.memory_limit_bytes = used_bytes(&cluster) / 2;
+    cluster.start(1, cluster.kill(1));
+    sleep(Duration::from_secs(20)).await;
+    let loaded_bytes = cluster.node(1).env.memory.used_bytes();
+    assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
+    cluster.node(1).env.memory.set_limit(u64::MAX);
+    cluster.check().await;
+}
