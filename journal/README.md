@@ -311,6 +311,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E22: a pool of clients starved its own searches](bug-e22-pool-starves-its-searches.md)
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
+- [E: the list of signers lacks the writes of shelved patches](bug-e-chains-of-shelved-patches.md)
 - [E: A list of versions had no bound](bug-e-countless-versions.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
 - [E: many large searches at once passed the memory limit](bug-e-frames-without-room.md)
@@ -325,11 +326,13 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
 - [E: News of a leader threw away reads that were nearly done](bug-e-reads-start-again-after-an-election.md)
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
+- [E: the replay for an old snapshot can't pause, and reserves nothing](bug-e-replay-of-old-patches.md)
 - [E: patches stay in memory for good](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
 - [E: A node that answered no peer after an early restart, not reproduced](bug-e-silent-after-an-early-restart.md)
+- [E: small unsaved writes pass a lowered limit](bug-e-small-writes-under-a-lowered-limit.md)
 - [E: whether a sort was `too_large` depended on the layout](bug-e-sort-too-large.md)
 - [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
 - [E: one broken connection gets a write refused](bug-e-store-after-a-broken-connection.md)
