@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import re
+import resource
 import selectors
 import socket
 import subprocess
@@ -18,6 +19,7 @@ from support import PROGRAM, TIMEOUT_S, eventually
 
 MIB = 1 << 20
 MEMORY_LIMIT_MIB = 128
+FRAME_BYTES = 16 << 10
 CASES = "/v1/collections/cases"
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 DATA, HEADERS, RESET, SETTINGS, PING, WINDOW, UNKNOWN = 0, 1, 3, 4, 6, 8, 0xEE
@@ -228,22 +230,72 @@ def test_the_http2_requests_of_all_connections_share_one_bound(tmp_path, attack)
         assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
-@pytest.mark.xfail(
-    strict=True, raises=MemoryError, reason="nothing reserves the bodies that HTTP/2 reads ahead"
-)
+def data(number, length):
+    """So much of a body, in frames of the size that every node takes."""
+    sizes = (min(FRAME_BYTES, length - at) for at in range(0, length, FRAME_BYTES))
+    return b"".join(frame(DATA, 0, 1 + 2 * number, bytes(size)) for size in sizes)
+
+
+def wait_until_read(client, frames):
+    client.sendall(frame(PING, 0, 0, b"all read"))
+    assert any(kind == PING for kind, _ in frames), "the node hung up"
+
+
+LARGE_LENGTH = b"\x0f\x0d\x0860000000"
+
+
 def test_the_bodies_of_waiting_http2_writes_keep_a_node_within_its_memory_limit(tmp_path):
     """Each write announces 60 MB, so only a few are let in, and it sends what its window allows."""
-    length = b"\x0f\x0d\x0860000000"
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
         for client in [clients.enter_context(node.connect()) for _ in range(4)]:
             frames = log_in(node, client)
             client.sendall(frame(SETTINGS, 1, 0))
             for number in range(1, 200):
-                client.sendall(post(number, "write", length) + frame(DATA, 0, 1 + 2 * number, bytes(250_000)))
+                client.sendall(post(number, "write", LARGE_LENGTH) + data(number, 250_000))
+            wait_until_read(client, frames)
+        assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+def send_scattered_bytes(client, numbers, rounds):
+    """Each byte of a body arrives in a read buffer of its own, which is otherwise full of padding."""
+    padding = frame(UNKNOWN, 0, 0, bytes(FRAME_BYTES))
+    for _ in range(rounds):
+        client.sendall(b"".join(data(number, 1) + padding for number in numbers))
+
+
+def test_the_scattered_bytes_of_searches_keep_a_node_within_its_memory_limit(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
+        frames, numbers = log_in(node, client), range(1, 600)
+        client.sendall(b"".join(post(number, "search") for number in numbers))
+        for _ in range(15):
+            send_scattered_bytes(client, numbers, 1)
+            wait_until_read(client, frames)
+        assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+def test_the_scattered_bytes_of_waiting_writes_keep_a_node_within_its_memory_limit(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
+        frames, numbers = log_in(node, client), range(1, 41)
+        client.sendall(b"".join(post(number, "write", LARGE_LENGTH) for number in numbers))
+        with suppress(OSError):
+            send_scattered_bytes(client, numbers, 300)
             client.sendall(frame(PING, 0, 0, b"all read"))
             any(kind == PING for kind, _ in frames)
-        if node.peak_mib() >= MEMORY_LIMIT_MIB:
-            raise MemoryError(f"the node took {node.peak_mib()} MiB")
+        assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+def test_the_buffers_of_connections_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
+    """Each has sent a body that filled its buffer, and stays open. All are served, also those without room."""
+    count, body = 3000, b"{}" + b" " * 100_000
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most_files < 2 * count:
+        pytest.skip("too few files may be open")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        for _ in range(count):
+            client = clients.enter_context(node.begin(f"POST {CASES}/search", "large", len(body), body))
+            assert client.recv(12) == b"HTTP/1.1 200"
+            assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
 def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):

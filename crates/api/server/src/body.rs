@@ -28,6 +28,8 @@ const SHORT_TURN_BYTES: usize = 1 << 20;
 /// Chunks are copied together once there are this many, because even a chunk of one byte can keep a
 /// whole buffer of the connection alive.
 const MAX_LOOSE_CHUNKS: usize = 16;
+/// A chunk below this size is copied at once, since what it keeps alive would be far more than it is charged.
+const SMALL_CHUNK_BYTES: usize = 8 << 10;
 
 /// The limit on a large machine. A smaller node uses a quarter of its memory instead.
 const BUDGET_BYTES: usize = 1 << 30;
@@ -195,7 +197,11 @@ struct Received {
 impl Received {
     async fn push(&mut self, chunk: Bytes) {
         self.length += chunk.len();
-        self.chunks.push(chunk);
+        self.chunks.push(if chunk.len() < SMALL_CHUNK_BYTES {
+            Bytes::copy_from_slice(&chunk)
+        } else {
+            chunk
+        });
         if self.length - self.bytes.len() >= BULK_BYTES as usize || self.chunks.len() == MAX_LOOSE_CHUNKS {
             self.gather().await;
         }

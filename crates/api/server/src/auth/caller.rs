@@ -13,6 +13,7 @@ use tideline_state::{ApiKey, ClusterState};
 use super::deadline::{KeyWait, read_log_for_search};
 use super::permissions::{Permission, is_search};
 use crate::App;
+use crate::listener::reserve_read_ahead;
 
 pub(super) const MAX_USER_BYTES: usize = 256;
 
@@ -61,9 +62,11 @@ impl Caller {
         if app.monitor_key_hash == Some(hash) {
             return Ok(Self::Monitor);
         }
-        let cluster_state = if cluster_state.api_key(hash).is_some() {
-            cluster_state
-        } else if is_search(route) {
+        if let Some(key) = cluster_state.api_key(hash) {
+            return Ok(Self::Key(key.clone()));
+        }
+        let _room = reserve_read_ahead(request)?;
+        let cluster_state = if is_search(route) {
             read_log_for_search(app, request).await?
         } else {
             app.node.log.read_index().await?

@@ -38,7 +38,7 @@ use permissions::{Permission, is_repair, is_search, required_permission};
 use crate::App;
 use crate::audit::{AuditEntry, AuditRecord, MAX_PATH_BYTES, Priority};
 use crate::body::discard;
-use crate::listener::{Streams, ThreadWait};
+use crate::listener::{Streams, ThreadWait, keep_until_read, reserve_read_ahead};
 use crate::observe::RequestId;
 use crate::reply::ErrorResponse;
 
@@ -92,7 +92,9 @@ pub async fn authorize(
         Err(error) => return refuse(request, error).await,
     };
     let user = user_in(request.headers());
-    let flaw = user.clone().and_then(|_| check_length(&request)).err();
+    // A search reads its body at once. Any other may first wait for the log, the disk and its turn.
+    let room = if is_search { Ok(()) } else { make_room_to_wait(&mut request).await };
+    let flaw = user.clone().and_then(|_| check_length(&request)).and(room).err();
     let user = user.unwrap_or_default();
     let context = RequestContext::new(caller.account(user.as_deref()));
     request.extensions().get().inspect(|&&ThreadWait(time)| context.add(Phase::Admission, time));
@@ -118,6 +120,19 @@ pub async fn authorize(
     let mut response = context.clone().scope(authenticated.serve(request, next)).await;
     response.extensions_mut().insert(context);
     response
+}
+
+/// Reserves what may arrive of the body before it is read. Without room, the body is thrown away at once.
+async fn make_room_to_wait(request: &mut Request) -> Result<()> {
+    match reserve_read_ahead(request) {
+        Ok(Some(room)) => keep_until_read(request.body_mut(), room),
+        Ok(None) => {}
+        Err(refusal) => {
+            discard(std::mem::take(request.body_mut())).await;
+            return Err(refusal);
+        }
+    }
+    Ok(())
 }
 
 /// Finds the caller, and lifts the limits that their connection had as a stranger's.

@@ -23,19 +23,18 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
+use super::buffers::{Buffers, STREAM_WINDOW_BYTES};
 use super::intake::{Intake, MAX_STREAMS, RequestMemory, Reservation};
 use super::socket::Socket;
 use super::stranger::{Metered, Stranger};
 use super::streams::{AnswerBytes, Streams};
 
-/// The read buffer of an HTTP/1.1 connection. It limits the request's headers, and how much of its
-/// body is read ahead.
-const BUFFER_BYTES: usize = 128 << 10;
+/// The largest read buffer of an HTTP/1.1 connection. It limits the request's headers, and how much of
+/// its body is read ahead.
+const BUFFER_BYTES: u64 = 128 << 10;
 /// The limit on an HTTP/2 request's headers after decompression. A few compressed bytes can expand
 /// to all of it.
 const HEADER_LIST_BYTES: u32 = 16 << 10;
-/// How much of one body is read ahead. An upload can send at most this much for each round trip.
-const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The connection's window is far larger than a stream's, so that bodies which are waiting to be
 /// read don't block the others.
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
@@ -57,6 +56,7 @@ pub(super) struct Connection {
     pub router: Router,
     pub stream_permits: Arc<Semaphore>,
     pub request_memory: RequestMemory,
+    pub buffers: Buffers,
     pub idle: Duration,
     pub stopping: CancellationToken,
 }
@@ -72,7 +72,7 @@ impl Connection {
         let Some(seat) = seat else { return };
         stream.set_nodelay(true).ok();
         let evicted = seat.evicted();
-        let streams = Streams::new(self.stream_permits.clone(), Stranger::new(seat));
+        let streams = Streams::new(self.stream_permits.clone(), Stranger::new(seat, self.buffers.clone()));
         tokio::select! {
             biased;
             () = evicted => {}
@@ -103,7 +103,7 @@ impl Connection {
         let service = service_fn(|request| self.take_request(request, &intake, &streams, &socket));
         let stream = Metered::new(stream, streams.stranger.clone(), intake.clone());
         let idle = self.idle;
-        let protocols = protocols();
+        let protocols = protocols(self.buffers.read_bytes());
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
@@ -154,18 +154,18 @@ impl Connection {
     }
 }
 
-fn protocols() -> auto::Builder<TokioExecutor> {
+fn protocols(buffer_bytes: u64) -> auto::Builder<TokioExecutor> {
     let mut protocols = auto::Builder::new(TokioExecutor::new());
     // With `writev`, hyper keeps the response's own buffer instead of copying it, so its memory
     // stays reserved until it is sent.
-    protocols.http1().max_buf_size(BUFFER_BYTES).writev(true);
+    protocols.http1().max_buf_size(buffer_bytes.min(BUFFER_BYTES) as usize).writev(true);
     protocols
         .http2()
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(HEADER_LIST_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(STREAM_WINDOW_BYTES)
+        .max_frame_size(buffer_bytes as u32)
         .max_pending_accept_reset_streams(MAX_CANCELLED_UNSEEN);
     protocols
 }

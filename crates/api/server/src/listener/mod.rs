@@ -1,6 +1,7 @@
 //! The listening socket. It terminates TLS, and limits the number of connections and how long one
 //! may stay idle.
 
+mod buffers;
 mod connection;
 mod intake;
 mod socket;
@@ -29,10 +30,12 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use buffers::Buffers;
+pub(crate) use buffers::keep_until_read;
 use connection::Connection;
 pub(crate) use connection::ThreadWait;
 use intake::RequestMemory;
-pub(crate) use streams::Streams;
+pub(crate) use streams::{Streams, reserve_read_ahead};
 
 /// How many connections may wait to be accepted. Beyond that the kernel drops the SYN, and the
 /// client loses a second before it resends it.
@@ -120,6 +123,7 @@ impl Listener {
         let places = Arc::new(Semaphore::new(self.limits.connections));
         let stream_permits = Arc::new(Semaphore::new(self.limits.streams));
         let request_memory = RequestMemory::new(memory);
+        let buffers = Buffers::new(memory.clone());
         let lobby = Lobby::new(memory.limit_bytes() / STRANGERS_DIVISOR, TIME_TO_SHOW_KEY);
         let seat_bytes = CONNECTION_BYTES + if self.tls.is_some() { TLS_BYTES } else { 0 };
         let porch = Porch::new(memory.limit_bytes() / PORCH_DIVISOR, lobby, seat_bytes);
@@ -139,8 +143,9 @@ impl Listener {
             let ticket = porch.enter(from.ip()).await;
             let (router, stopping) = (router.clone(), stopping.clone());
             let (stream_permits, request_memory) = (stream_permits.clone(), request_memory.clone());
+            let (buffers, idle) = (buffers.clone(), self.limits.idle);
             let connection =
-                Connection { from, router, stream_permits, request_memory, idle: self.limits.idle, stopping };
+                Connection { from, router, stream_permits, request_memory, buffers, idle, stopping };
             let tls = self.tls.clone();
             tasks.spawn(async move { (connection.run(stream, ticket, tls).await, place) });
         }

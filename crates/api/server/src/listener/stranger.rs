@@ -8,15 +8,17 @@
 use std::io::{self, IoSlice};
 use std::mem::take;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
 use axum::http::{Request, Version};
 use futures::task::AtomicWaker;
+use tideline_runtime::Charge;
 use tideline_transport::Seat;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::buffers::Buffers;
 use super::intake::Intake;
 use super::trailers::TrailerFinder;
 
@@ -41,7 +43,9 @@ const MOST_PILED_UP_BYTES: u64 = 5 << 20;
 /// What is known of a connection until one of its requests has had a valid key.
 pub(crate) struct Stranger {
     seat: Seat,
-    is_admitted: AtomicBool,
+    pub(super) buffers: Buffers,
+    /// The memory that the connection has in place of its seat, once it has been admitted.
+    admitted: OnceLock<Charge>,
     speaks_http1: AtomicBool,
     pauses: AtomicUsize,
     key_checks: AtomicUsize,
@@ -56,11 +60,12 @@ pub(crate) struct Pause {
 }
 
 impl Stranger {
-    pub(super) fn new(seat: Seat) -> Arc<Self> {
+    pub(super) fn new(seat: Seat, buffers: Buffers) -> Arc<Self> {
         let reader = AtomicWaker::new();
         Arc::new(Self {
             seat,
-            is_admitted: false.into(),
+            buffers,
+            admitted: OnceLock::new(),
             speaks_http1: false.into(),
             pauses: 0.into(),
             key_checks: 0.into(),
@@ -70,11 +75,14 @@ impl Stranger {
     }
 
     pub(super) fn is_admitted(&self) -> bool {
-        self.is_admitted.load(SeqCst)
+        self.admitted.get().is_some()
     }
 
+    /// A connection that there is no room for is served from its seat, and tries again with each request.
     pub(super) fn admit(&self) {
-        if !self.is_admitted.swap(true, SeqCst) {
+        if !self.is_admitted()
+            && self.buffers.reserve_connection().is_some_and(|room| self.admitted.set(room).is_ok())
+        {
             self.seat.leave();
             self.reader.wake();
         }

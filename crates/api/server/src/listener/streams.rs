@@ -6,9 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Bytes;
+use axum::body::{Bytes, HttpBody};
+use axum::extract::Request;
+use axum::http::Version;
 use hyper::body::Buf;
 use parking_lot::Mutex;
+use tideline_model::Result;
+use tideline_runtime::Charge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
@@ -118,6 +122,15 @@ impl Streams {
             }
         }
     }
+}
+
+/// Reserves what HTTP/2 may take in of a request's body while the request waits. The bodies of strangers
+/// count against their seats instead, and those of HTTP/1.1 stay within their connections' buffers.
+pub(crate) fn reserve_read_ahead(request: &Request) -> Result<Option<Charge>> {
+    let is_read_ahead = request.version() == Version::HTTP_2 && !request.body().is_end_stream();
+    let streams = request.extensions().get::<Arc<Streams>>();
+    let streams = streams.filter(|streams| is_read_ahead && streams.stranger.is_admitted());
+    streams.map(|streams| streams.stranger.buffers.reserve_read_ahead(request.body())).transpose()
 }
 
 impl Stream {

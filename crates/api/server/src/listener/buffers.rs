@@ -1,0 +1,113 @@
+//! Bounds what is buffered for clients that have shown a key: the buffers of their connections, and
+//! the bodies that HTTP/2 takes in before a route reads them.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use axum::body::{Body, Bytes, HttpBody};
+use hyper::body::{Frame, SizeHint};
+use tideline_model::{Error, ErrorCode, Result};
+use tideline_runtime::{ByteAccount, Charge, Memory};
+
+/// How much of one body is read ahead. An upload can send at most this much for each round trip.
+pub(super) const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// The smallest read buffer holds the smallest frame that HTTP/2 allows, and as many headers as it takes.
+const LEAST_BUFFER_BYTES: u64 = 16 << 10;
+/// A read buffer gets this fraction of the memory limit, so that those of all connections fit.
+const BUFFER_DIVISOR: u64 = 64 << 10;
+/// What a connection holds beside its read buffer, of which it can have two.
+const CONNECTION_BYTES: u64 = 40 << 10;
+/// The bodies that wait share this fraction of the memory limit.
+const WAITING_BODIES_DIVISOR: u64 = 8;
+/// A quarter of that is kept for bodies up to this size, so that a bulk load doesn't keep tags out.
+const SMALL_BODY_BYTES: u64 = 16 << 10;
+
+/// The buffers of all of a node's connections. Clones share them.
+#[derive(Clone)]
+pub(super) struct Buffers {
+    memory: Memory,
+    connections: ByteAccount,
+    waiting_bodies: ByteAccount,
+}
+
+/// A body that keeps its room until something begins to read it.
+struct WaitingBody {
+    body: Body,
+    room: Option<Charge>,
+}
+
+impl Buffers {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, connections: ByteAccount::default(), waiting_bodies: ByteAccount::default() }
+    }
+
+    /// How large a connection's read buffer may grow.
+    pub fn read_bytes(&self) -> u64 {
+        (self.memory.limit_bytes() / BUFFER_DIVISOR).clamp(LEAST_BUFFER_BYTES, STREAM_WINDOW_BYTES.into())
+    }
+
+    /// Connections may take an eighth of the memory limit, and up to half while a quarter of it is free.
+    pub fn reserve_connection(&self) -> Option<Charge> {
+        let limit = self.memory.limit_bytes();
+        let most_bytes = if self.memory.used_bytes() < limit / 4 * 3 { limit / 2 } else { limit / 8 };
+        self.connections.charge_within(CONNECTION_BYTES + 2 * self.read_bytes(), most_bytes)
+    }
+
+    /// Reserves as much of `body` as its client may send while it waits.
+    pub fn reserve_read_ahead(&self, body: &Body) -> Result<Charge> {
+        let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
+        let all_bytes = self.memory.limit_bytes() / WAITING_BODIES_DIVISOR;
+        let most_bytes = if bytes <= SMALL_BODY_BYTES { all_bytes } else { all_bytes / 4 * 3 };
+        let full = || Error::new(ErrorCode::Overloaded, "this node holds too many request bodies that wait");
+        self.waiting_bodies.charge_within(bytes, most_bytes).ok_or_else(full)
+    }
+}
+
+/// Makes `body` hold `room` for as long as it waits.
+pub(crate) fn keep_until_read(body: &mut Body, room: Charge) {
+    *body = Body::new(WaitingBody { body: std::mem::take(body), room: Some(room) });
+}
+
+impl HttpBody for WaitingBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        self.room = None;
+        Pin::new(&mut self.body).poll_frame(cx)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+
+    use http_body_util::BodyExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn large_bodies_that_wait_leave_room_for_small_ones_and_give_theirs_back_when_read() {
+        let buffers = Buffers::new(Memory::new(128 << 20));
+        let reserve = |bytes| buffers.reserve_read_ahead(&Body::from(vec![0; bytes])).ok();
+        let mut large = Vec::from_iter(from_fn(|| reserve(1 << 20)));
+        assert_eq!(large.len(), 48);
+        assert!(reserve(1000).is_some());
+        let mut body = Body::from("{}");
+        keep_until_read(&mut body, large.pop().unwrap());
+        assert!(reserve(1 << 20).is_none() && body.size_hint().exact() == Some(2));
+        body.frame().await;
+        assert!(reserve(1 << 20).is_some());
+    }
+}
