@@ -19,7 +19,6 @@ from support import PROGRAM, TIMEOUT_S, eventually
 
 MIB = 1 << 20
 MEMORY_LIMIT_MIB = 128
-FRAME_BYTES = 16 << 10
 CASES = "/v1/collections/cases"
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 DATA, HEADERS, RESET, SETTINGS, PING, WINDOW, UNKNOWN = 0, 1, 3, 4, 6, 8, 0xEE
@@ -217,7 +216,15 @@ def trailers_of_waiting_writes():
     return b"".join([*(post(number, "write") for number in range(1, 3100)), *trailers])
 
 
-@pytest.mark.parametrize("attack", [waiting_searches, trailers_of_waiting_writes])
+def trailers_of_waiting_small_writes():
+    """Only writes that announce small bodies may wait in such numbers."""
+    ends = (data(it, 1) + frame(HEADERS, 5, 1 + 2 * it, b"\xbe" * 470) for it in range(2100, 3100))
+    return b"".join([*(post(number, "write", b"\x0f\x0d\x011") for number in range(1, 3100)), *ends])
+
+
+@pytest.mark.parametrize(
+    "attack", [waiting_searches, trailers_of_waiting_writes, trailers_of_waiting_small_writes]
+)
 def test_the_http2_requests_of_all_connections_share_one_bound(tmp_path, attack):
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
         for client in [clients.enter_context(node.connect()) for _ in range(4)]:
@@ -231,9 +238,7 @@ def test_the_http2_requests_of_all_connections_share_one_bound(tmp_path, attack)
 
 
 def data(number, length):
-    """So much of a body, in frames of the size that every node takes."""
-    sizes = (min(FRAME_BYTES, length - at) for at in range(0, length, FRAME_BYTES))
-    return b"".join(frame(DATA, 0, 1 + 2 * number, bytes(size)) for size in sizes)
+    return frame(DATA, 0, 1 + 2 * number, bytes(length))
 
 
 def wait_until_read(client, frames):
@@ -258,14 +263,14 @@ def test_the_bodies_of_waiting_http2_writes_keep_a_node_within_its_memory_limit(
 
 def send_scattered_bytes(client, numbers, rounds):
     """Each byte of a body arrives in a read buffer of its own, which is otherwise full of padding."""
-    padding = frame(UNKNOWN, 0, 0, bytes(FRAME_BYTES))
+    padding = frame(UNKNOWN, 0, 0, bytes(16 << 10))
     for _ in range(rounds):
         client.sendall(b"".join(data(number, 1) + padding for number in numbers))
 
 
 def test_the_scattered_bytes_of_searches_keep_a_node_within_its_memory_limit(tmp_path):
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
-        frames, numbers = log_in(node, client), range(1, 600)
+        frames, numbers = log_in(node, client), range(1, 1500)
         client.sendall(b"".join(post(number, "search") for number in numbers))
         for _ in range(15):
             send_scattered_bytes(client, numbers, 1)
@@ -277,10 +282,8 @@ def test_the_scattered_bytes_of_waiting_writes_keep_a_node_within_its_memory_lim
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, node.connect() as client:
         frames, numbers = log_in(node, client), range(1, 41)
         client.sendall(b"".join(post(number, "write", LARGE_LENGTH) for number in numbers))
-        with suppress(OSError):
-            send_scattered_bytes(client, numbers, 300)
-            client.sendall(frame(PING, 0, 0, b"all read"))
-            any(kind == PING for kind, _ in frames)
+        send_scattered_bytes(client, numbers, 1000)
+        wait_until_read(client, frames)
         assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
@@ -296,6 +299,16 @@ def test_the_buffers_of_connections_with_a_key_keep_a_node_within_its_memory_lim
             client = clients.enter_context(node.begin(f"POST {CASES}/search", "large", len(body), body))
             assert client.recv(12) == b"HTTP/1.1 200"
             assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+def test_the_large_frames_of_connections_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        for _ in range(600):
+            with suppress(OSError):
+                log_in(node, client := clients.enter_context(node.connect()))
+                client.sendall(frame(UNKNOWN, 0, 0, bytes(256 << 10))[:-1])
+        assert node.ask(node.key, f"GET {CASES}")[0] == 200
+        assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
 def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):

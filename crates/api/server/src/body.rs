@@ -1,5 +1,6 @@
 //! Reads request bodies, and limits the memory that all of them take together.
 
+use std::iter::successors;
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
@@ -149,7 +150,7 @@ impl BodyMemory {
         let memory = self.memory.as_ref().map(|memory| memory.charge(0));
         let mut share = BodyReservation { permits: self.take(0)?, memory, parsed: Held::default() };
         while let Some(chunk) = chunks.next().await {
-            let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
+            let chunk = chunk.map_err(unreadable)?;
             if received.length + chunk.len() > self.max_body_bytes {
                 let message = format!("body: larger than {} MiB", self.max_body_bytes >> 20);
                 return Err(Error::new(ErrorCode::TooLarge, message));
@@ -177,6 +178,14 @@ impl BodyMemory {
         let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
         self.free.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
     }
+}
+
+/// The node may have given a body up by itself, and then the error says why.
+fn unreadable(fault: axum::Error) -> Error {
+    let mut causes = successors(Some(&fault as &dyn std::error::Error), |cause| cause.source());
+    causes
+        .find_map(|cause| cause.downcast_ref().cloned())
+        .unwrap_or_else(|| Error::invalid(format!("body: {fault}")))
 }
 
 /// The smaller of `bytes` and a quarter of the node's memory.

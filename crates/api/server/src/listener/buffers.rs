@@ -11,8 +11,11 @@ use tideline_runtime::{ByteAccount, Charge, Memory};
 
 /// How much of one body is read ahead. An upload can send at most this much for each round trip.
 pub(super) const STREAM_WINDOW_BYTES: u32 = 256 << 10;
-/// The smallest read buffer holds the smallest frame that HTTP/2 allows, and as many headers as it takes.
-const LEAST_BUFFER_BYTES: u64 = 16 << 10;
+/// Every connection has room for a read buffer of this size. That of HTTP/2 grows to its largest frame.
+pub(super) const LEAST_BUFFER_BYTES: usize = 16 << 10;
+/// The largest read buffer of an HTTP/1.1 connection. It limits the request's headers, and how much of
+/// its body is read ahead.
+const MOST_BUFFER_BYTES: u64 = 128 << 10;
 /// A read buffer gets this fraction of the memory limit, so that those of all connections fit.
 const BUFFER_DIVISOR: u64 = 64 << 10;
 /// What a connection holds beside its read buffer, of which it can have two.
@@ -21,6 +24,8 @@ const CONNECTION_BYTES: u64 = 40 << 10;
 const WAITING_BODIES_DIVISOR: u64 = 8;
 /// A quarter of that is kept for bodies up to this size, so that a bulk load doesn't keep tags out.
 const SMALL_BODY_BYTES: u64 = 16 << 10;
+/// The buffers that small frames keep alive share this fraction of the memory limit.
+const SMALL_FRAMES_DIVISOR: u64 = 16;
 
 /// The buffers of all of a node's connections. Clones share them.
 #[derive(Clone)]
@@ -28,6 +33,7 @@ pub(super) struct Buffers {
     memory: Memory,
     connections: ByteAccount,
     waiting_bodies: ByteAccount,
+    small_frames: ByteAccount,
 }
 
 /// A body that keeps its room until something begins to read it.
@@ -38,28 +44,54 @@ struct WaitingBody {
 
 impl Buffers {
     pub fn new(memory: Memory) -> Self {
-        Self { memory, connections: ByteAccount::default(), waiting_bodies: ByteAccount::default() }
+        Self {
+            memory,
+            connections: ByteAccount::default(),
+            waiting_bodies: ByteAccount::default(),
+            small_frames: ByteAccount::default(),
+        }
     }
 
-    /// How large a connection's read buffer may grow.
+    /// How large an HTTP/1.1 connection's read buffer may grow.
     pub fn read_bytes(&self) -> u64 {
-        (self.memory.limit_bytes() / BUFFER_DIVISOR).clamp(LEAST_BUFFER_BYTES, STREAM_WINDOW_BYTES.into())
+        (self.memory.limit_bytes() / BUFFER_DIVISOR).clamp(LEAST_BUFFER_BYTES as u64, MOST_BUFFER_BYTES)
+    }
+
+    pub fn reserve_connection(&self) -> Option<Charge> {
+        self.connections.charge_within(CONNECTION_BYTES + 2 * self.read_bytes(), self.room_for_connections())
+    }
+
+    /// Reserves for a read buffer that grows by `bytes`. New connections can't take the last of this room.
+    pub fn reserve_growth(&self, bytes: usize) -> Option<Charge> {
+        let most_bytes = self.room_for_connections() + self.memory.limit_bytes() / 8;
+        self.connections.charge_within(2 * bytes as u64, most_bytes)
     }
 
     /// Connections may take an eighth of the memory limit, and up to half while a quarter of it is free.
-    pub fn reserve_connection(&self) -> Option<Charge> {
+    fn room_for_connections(&self) -> u64 {
         let limit = self.memory.limit_bytes();
-        let most_bytes = if self.memory.used_bytes() < limit / 4 * 3 { limit / 2 } else { limit / 8 };
-        self.connections.charge_within(CONNECTION_BYTES + 2 * self.read_bytes(), most_bytes)
+        if self.memory.used_bytes() < limit / 4 * 3 { limit / 2 } else { limit / 8 }
     }
 
     /// Reserves as much of `body` as its client may send while it waits.
     pub fn reserve_read_ahead(&self, body: &Body) -> Result<Charge> {
-        let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
+        self.reserve_for_waiting(body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into()))
+    }
+
+    pub fn reserve_for_waiting(&self, bytes: u64) -> Result<Charge> {
         let all_bytes = self.memory.limit_bytes() / WAITING_BODIES_DIVISOR;
         let most_bytes = if bytes <= SMALL_BODY_BYTES { all_bytes } else { all_bytes / 4 * 3 };
         let full = || Error::new(ErrorCode::Overloaded, "this node holds too many request bodies that wait");
         self.waiting_bodies.charge_within(bytes, most_bytes).ok_or_else(full)
+    }
+
+    /// An empty charge for the small frames of one connection.
+    pub fn no_small_frames(&self) -> Charge {
+        self.small_frames.charge(0)
+    }
+
+    pub fn has_too_many_small_frames(&self) -> bool {
+        self.small_frames.bytes() > self.memory.limit_bytes() / SMALL_FRAMES_DIVISOR
     }
 }
 

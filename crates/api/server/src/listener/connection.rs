@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{Request, Response, Version};
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Request, Response, Version};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper::service::service_fn;
@@ -29,9 +30,6 @@ use super::socket::Socket;
 use super::stranger::{Metered, Stranger};
 use super::streams::{AnswerBytes, Streams};
 
-/// The largest read buffer of an HTTP/1.1 connection. It limits the request's headers, and how much of
-/// its body is read ahead.
-const BUFFER_BYTES: u64 = 128 << 10;
 /// The limit on an HTTP/2 request's headers after decompression. A few compressed bytes can expand
 /// to all of it.
 const HEADER_LIST_BYTES: u32 = 16 << 10;
@@ -99,7 +97,7 @@ impl Connection {
         socket: Socket,
         streams: Arc<Streams>,
     ) {
-        let intake = Intake::new(self.request_memory.clone());
+        let intake = Intake::new(self.request_memory.clone(), self.buffers.clone());
         let service = service_fn(|request| self.take_request(request, &intake, &streams, &socket));
         let stream = Metered::new(stream, streams.stranger.clone(), intake.clone());
         let idle = self.idle;
@@ -129,13 +127,14 @@ impl Connection {
     /// Counts a request at the moment at which it is handed over, before its future runs.
     fn take_request(
         &self,
-        mut request: Request<Incoming>,
+        request: Request<Incoming>,
         intake: &Arc<Intake>,
         streams: &Arc<Streams>,
         socket: &Socket,
     ) -> impl Future<
         Output = Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error> + use<>>, h2::Error>,
     > + use<> {
+        let mut request = intake.watch_body(request.map(axum::body::Body::new));
         request.extensions_mut().insert(self.from);
         let charged_bytes = streams.stranger.note_request(&request);
         let pause = streams.stranger.pause();
@@ -158,14 +157,14 @@ fn protocols(buffer_bytes: u64) -> auto::Builder<TokioExecutor> {
     let mut protocols = auto::Builder::new(TokioExecutor::new());
     // With `writev`, hyper keeps the response's own buffer instead of copying it, so its memory
     // stays reserved until it is sent.
-    protocols.http1().max_buf_size(buffer_bytes.min(BUFFER_BYTES) as usize).writev(true);
+    protocols.http1().max_buf_size(buffer_bytes as usize).writev(true);
     protocols
         .http2()
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(HEADER_LIST_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(buffer_bytes as u32)
+        .max_frame_size(STREAM_WINDOW_BYTES)
         .max_pending_accept_reset_streams(MAX_CANCELLED_UNSEEN);
     protocols
 }
@@ -177,7 +176,7 @@ async fn answer(
     mut router: Router,
     streams: Arc<Streams>,
     socket: Socket,
-    request: Request<Incoming>,
+    request: axum::extract::Request,
     charged_bytes: u64,
     reservation: Option<Reservation>,
 ) -> Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error>>, h2::Error> {
@@ -188,12 +187,16 @@ async fn answer(
     let note_taken =
         move |frame: &Frame<Bytes>| stranger.note_body_taken(frame.data_ref().map_or(0, Bytes::len) as u64);
     let mut request = request.map(|body| body.inspect_frame(note_taken));
-    request.extensions_mut().insert(streams);
-    let Ok(response) = tokio::select! {
+    request.extensions_mut().insert(streams.clone());
+    let Ok(mut response) = tokio::select! {
         biased;
         response = router.call(request) => response,
         () = socket.hung_up(), if !is_multiplexed => return Err(h2::Reason::CANCEL.into()),
     };
+    // Its seat would otherwise keep the next client waiting.
+    if !is_multiplexed && streams.stranger.lacks_room() {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     stream.wait_for_client();
     let stream = Arc::new(stream);
     let watch = move |bytes| AnswerBytes { bytes, stream: stream.clone() };

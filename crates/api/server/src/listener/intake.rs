@@ -10,9 +10,16 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use axum::http::{Request, Uri};
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{Request, Uri, Version};
+use http_body_util::BodyExt;
+use hyper::body::Frame;
 use parking_lot::Mutex;
 use tideline_runtime::{ByteAccount, Charge, Memory};
+
+use super::buffers::Buffers;
+use super::trailers::Found;
+use super::unread::UnreadBodies;
 
 /// The limit on concurrent requests on one connection. It lets a proxy or a load generator send all
 /// of a busy node's requests on a single connection.
@@ -22,6 +29,8 @@ const TURN_BYTES: usize = 16 << 10;
 /// What a request holds while it waits, and how much more for each header beside its text.
 const REQUEST_BYTES: u64 = 16 << 10;
 const HEADER_BYTES: u64 = 256;
+/// One with few headers holds more than that estimate, so it counts as nearly an ordinary one.
+const LEAST_HEADERS_BYTES: u64 = 3584;
 /// All requests share this fraction of the memory limit, but one connection's worth of ordinary ones always fits.
 const REQUESTS_DIVISOR: u64 = 8;
 const ORDINARY_HEADERS_BYTES: u64 = 4 << 10;
@@ -39,6 +48,7 @@ pub(super) struct RequestMemory {
 pub(super) struct Intake {
     memory: RequestMemory,
     state: Mutex<State>,
+    unread: Mutex<UnreadBodies>,
 }
 
 struct State {
@@ -70,10 +80,10 @@ impl RequestMemory {
 }
 
 impl Intake {
-    pub fn new(memory: RequestMemory) -> Arc<Self> {
+    pub fn new(memory: RequestMemory, buffers: Buffers) -> Arc<Self> {
         let state =
             State { turn_bytes: 0, has_refused: false, requests: 0, trailers: memory.account.charge(0) };
-        Arc::new(Self { memory, state: Mutex::new(state) })
+        Arc::new(Self { memory, state: Mutex::new(state), unread: Mutex::new(UnreadBodies::new(buffers)) })
     }
 
     /// Runs a connection, and gives it one turn after another while it has more to read.
@@ -84,6 +94,7 @@ impl Intake {
     fn poll_in_turns<F: Future>(&self, mut connection: Pin<&mut F>, cx: &mut Context) -> Poll<F::Output> {
         loop {
             let polled = connection.as_mut().poll(cx);
+            self.unread.lock().end_turn();
             let mut state = self.state.lock();
             let has_refused = std::mem::take(&mut state.has_refused);
             if std::mem::take(&mut state.turn_bytes) < TURN_BYTES || polled.is_ready() {
@@ -104,7 +115,10 @@ impl Intake {
 
     /// Notes what has been read and not yet decoded. It fails if there is no room for the trailers in it,
     /// which can't be refused by themselves.
-    pub fn note_read(&self, bytes: usize, trailer_bytes: usize) -> io::Result<()> {
+    pub fn note_read(&self, bytes: usize, found: Found) -> io::Result<()> {
+        let Found { trailer_bytes, small_frames, buffer_bytes } = found;
+        self.unread.lock().grow_buffer(buffer_bytes)?;
+        self.unread.lock().note_small_frames(small_frames);
         let mut state = self.state.lock();
         state.turn_bytes += bytes;
         if trailer_bytes > 0 {
@@ -114,12 +128,25 @@ impl Intake {
         Ok(())
     }
 
+    /// Keeps track of the small frames of an HTTP/2 request's body until they are read.
+    pub fn watch_body(self: &Arc<Self>, request: Request<Body>) -> Request<Body> {
+        if request.version() != Version::HTTP_2 || request.body().is_end_stream() {
+            return request;
+        }
+        let intake = self.clone();
+        let note_taken = move |frame: &Frame<Bytes>| {
+            intake.unread.lock().note_taken(frame.data_ref().map_or(0, Bytes::len))
+        };
+        request.map(|body| Body::new(self.unread.lock().add(body).inspect_frame(note_taken)))
+    }
+
     /// Reserves the memory of a request, or returns `None` if there is no room.
     pub fn reserve<B>(self: &Arc<Self>, request: &mut Request<B>) -> Option<Reservation> {
         let uri = request.uri().to_string();
         let texts = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
         let headers_bytes: u64 = texts.map(|length| HEADER_BYTES + length as u64).sum();
-        let charge = self.memory.reserve(REQUEST_BYTES + uri.len() as u64 + headers_bytes);
+        let charge =
+            self.memory.reserve(REQUEST_BYTES + LEAST_HEADERS_BYTES.max(uri.len() as u64 + headers_bytes));
         let mut state = self.state.lock();
         state.has_refused |= charge.is_none();
         let _charge = charge?;

@@ -8,6 +8,7 @@ mod socket;
 mod stranger;
 mod streams;
 mod trailers;
+mod unread;
 
 use std::io;
 use std::net::SocketAddr;

@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::buffers::Buffers;
 use super::intake::Intake;
-use super::trailers::TrailerFinder;
+use super::trailers::{Found, TrailerFinder};
 
 const SLICE_BYTES: usize = 1 << 10;
 /// What an HTTP/2 request and its answer are taken to hold, and how much more for each header.
@@ -46,6 +46,7 @@ pub(crate) struct Stranger {
     pub(super) buffers: Buffers,
     /// The memory that the connection has in place of its seat, once it has been admitted.
     admitted: OnceLock<Charge>,
+    has_shown_key: AtomicBool,
     speaks_http1: AtomicBool,
     pauses: AtomicUsize,
     key_checks: AtomicUsize,
@@ -66,6 +67,7 @@ impl Stranger {
             seat,
             buffers,
             admitted: OnceLock::new(),
+            has_shown_key: false.into(),
             speaks_http1: false.into(),
             pauses: 0.into(),
             key_checks: 0.into(),
@@ -80,12 +82,18 @@ impl Stranger {
 
     /// A connection that there is no room for is served from its seat, and tries again with each request.
     pub(super) fn admit(&self) {
-        if !self.is_admitted()
-            && self.buffers.reserve_connection().is_some_and(|room| self.admitted.set(room).is_ok())
-        {
+        if self.is_admitted() {
+            return;
+        }
+        self.has_shown_key.store(true, SeqCst);
+        if self.buffers.reserve_connection().is_some_and(|room| self.admitted.set(room).is_ok()) {
             self.seat.leave();
             self.reader.wake();
         }
+    }
+
+    pub(super) fn lacks_room(&self) -> bool {
+        self.has_shown_key.load(SeqCst) && !self.is_admitted()
     }
 
     pub(super) fn is_worn_out(&self) -> bool {
@@ -180,18 +188,18 @@ impl<S> Metered<S> {
 }
 
 impl<S: AsyncRead + Unpin> Metered<S> {
-    /// Reads up to `most` bytes. Returns how many there were, and how many of them are trailers.
+    /// Reads up to `most` bytes. Returns how many there were, and what was found in them.
     fn poll_slice(
         &mut self,
         cx: &mut Context,
         buffer: &mut ReadBuf,
         most: usize,
-    ) -> Poll<io::Result<(usize, usize)>> {
+    ) -> Poll<io::Result<(usize, Found)>> {
         let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(most.min(buffer.remaining())));
         ready!(Pin::new(&mut self.stream).poll_read(cx, &mut slice))?;
-        let (bytes, trailer_bytes) = (slice.filled().len(), self.trailers.count(slice.filled()));
+        let (bytes, found) = (slice.filled().len(), self.trailers.count(slice.filled()));
         buffer.advance(bytes);
-        Poll::Ready(Ok((bytes, trailer_bytes)))
+        Poll::Ready(Ok((bytes, found)))
     }
 
     fn poll_admitted(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
@@ -200,8 +208,8 @@ impl<S: AsyncRead + Unpin> Metered<S> {
         }
         // The intake begins the next turn by itself, so nothing has to be woken.
         let most @ 1.. = self.intake.bytes_left() else { return Poll::Pending };
-        let (bytes, trailer_bytes) = ready!(self.poll_slice(cx, buffer, most))?;
-        Poll::Ready(self.intake.note_read(bytes, trailer_bytes))
+        let (bytes, found) = ready!(self.poll_slice(cx, buffer, most))?;
+        Poll::Ready(self.intake.note_read(bytes, found))
     }
 }
 
