@@ -288,7 +288,7 @@ def test_the_scattered_bytes_of_waiting_writes_keep_a_node_within_its_memory_lim
 
 
 def test_the_buffers_of_connections_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
-    """Each has sent a body that filled its buffer, and stays open. All are served, also those without room."""
+    """Each has sent a body that filled its buffer, and stays open. Those without room are served too."""
     count, body = 3000, b"{}" + b" " * 100_000
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files < 2 * count:

@@ -24,6 +24,9 @@ const WAITER_BYTES: u64 = 2 << 10;
 const NEWCOMERS_EIGHTHS: u64 = 4;
 /// One more eighth is kept for addresses that have no newcomer.
 const FIRST_COMERS_EIGHTHS: u64 = 5;
+/// The one to send away is chosen among so many of the oldest. That is done for each new connection
+/// of a flood, and a look at all would keep the porch locked.
+const CANDIDATES: usize = 64;
 
 /// The connections of one port that have been accepted, and have no seat yet.
 pub struct Porch {
@@ -168,7 +171,7 @@ impl Waiters {
 /// Of those that have waited for `grace`, the address with the most loses its oldest. Returns whether there was one.
 fn remove_overdue(waiters: &mut BTreeMap<u64, Waiter>, grace: Duration) -> bool {
     let now = Instant::now();
-    let overdue = || waiters.iter().take_while(|(_, waiter)| now >= waiter.came + grace);
+    let overdue = || waiters.iter().take(CANDIDATES).take_while(|(_, waiter)| now >= waiter.came + grace);
     let counts = count(overdue().map(|(_, waiter)| waiter.address));
     let chosen = overdue().map(|(&number, waiter)| (counts[&waiter.address], Reverse(number))).max();
     chosen.is_some_and(|(_, Reverse(number))| waiters.remove(&number).is_some())
@@ -259,6 +262,17 @@ mod tests {
         for have_sent in [false, true] {
             assert!(wait_behind_idle(porch_for(400), |_| OTHER, have_sent).await < 2 * GRACE);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_porch_looks_only_at_its_oldest_connections_to_make_way() {
+        let (porch, mut tickets) = (porch_for(1000), Vec::new());
+        for number in 0..1000 {
+            let address = if number < CANDIDATES { [10, 1, 0, number as u8] } else { OTHER };
+            tickets.push(porch.enter(address.into()).await);
+        }
+        let _newest = porch.enter(CLIENT.into()).await;
+        assert!(tickets.remove(0).seat(ready(())).await.is_none());
     }
 
     #[tokio::test(start_paused = true)]
