@@ -38,6 +38,10 @@ impl Voter {
             RaftRequest::PreVote(vote) | RaftRequest::Vote(vote) if !self.may_support(vote.last_log_id) => {
                 return None;
             }
+            RaftRequest::Campaign if !self.may_stand() => return None,
+            RaftRequest::Transfer(it) if *it.to_node_id() == self.context.me && !self.may_stand() => {
+                return None;
+            }
             RaftRequest::PreVote(vote) => encode(&raft.pre_vote(vote).await.ok()?),
             RaftRequest::Vote(vote) => encode(&raft.vote(vote).await.ok()?),
             RaftRequest::Append(append) => encode(&Appended::from(raft.append_entries(append).await.ok()?)),

@@ -1,5 +1,5 @@
-//! A seed that knows of no other node may have forgotten them, because its machine was replaced or has gone
-//! back whole. It has nobody to ask, so it gives them time to call before it goes on alone.
+//! A node that takes itself for the only voter may have forgotten the others, because its machine was replaced or
+//! has gone back whole. It can't ask those, so it gives them time to call before it goes on alone.
 
 use std::time::Duration;
 
@@ -51,13 +51,16 @@ impl Voter {
             })
     }
 
-    /// Returns once this node knows of another, or may take itself for the only one. A new node that has been
+    /// Returns once this node has met another voter, or may take itself for the only one. A new node that has been
     /// called never may, unless it is forced.
     pub(super) async fn listen_if_alone(&self) {
         let began = Instant::now();
-        while self.is_alone() && !self.state.lock().is_forced {
+        let contacts = self.context.contacts();
+        while self.is_alone() && self.context.contacts() == contacts && !self.state.lock().is_forced {
             let caller = self.state.lock().caller;
             let reason = match caller {
+                // The recovery asks this one. A call through a relay seems to come from this node itself.
+                Some(node) if node != self.context.me && contacts.contains(&node) => return,
                 None if began.elapsed() < LISTENING => "a moment, in case another node calls".into(),
                 Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => format!(
                     "its cluster: node {node} takes it for a voter of one that its disk doesn't know. If this \
@@ -70,12 +73,13 @@ impl Voter {
         }
     }
 
-    /// Whether this node knows of no other, although its cluster is one that can grow.
+    /// Whether this node could go on without a word from any other, although its cluster is one that can grow.
+    /// The nodes that its configuration names may all have left.
     fn is_alone(&self) -> bool {
         let context = &self.context;
-        context.config.voters > 1
-            && context.contacts().iter().eq([&context.me])
-            && context.bystanders().is_empty()
+        let knows_nobody = context.contacts().iter().eq([&context.me]) && context.bystanders().is_empty();
+        let votes_alone = self.store.read(|image| members(&image.membership()).iter().eq([&context.me]));
+        context.config.voters > 1 && (knows_nobody || votes_alone && !self.is_new())
     }
 
     fn is_new(&self) -> bool {

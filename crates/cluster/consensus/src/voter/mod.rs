@@ -160,6 +160,13 @@ impl Voter {
             && self.store.failure().is_none()
     }
 
+    /// Whether this node may stand for election. Holding back its requests for votes is not enough, because an old
+    /// log may name it as the only voter, and it would then need none.
+    fn may_stand(&self) -> bool {
+        let last = self.store.read(|image| image.last());
+        self.state.lock().target.is_none_or(|target| target.is_reached_by(last.map(Tip::from)))
+    }
+
     /// Recovers and runs Raft whenever this node seems to be a member. It returns only if the node's
     /// disk turns out to be another cluster's.
     pub async fn run(self: Arc<Self>) {
@@ -229,7 +236,7 @@ impl Voter {
         let _changing = self.changing.lock().await;
         let Context { me, env, config, tail, .. } = &*self.context;
         let state_machine = StateMachine::new(env.clone(), self.store.clone(), tail.clone());
-        let config = raft_config(config.settings.raft_snapshot_entries);
+        let config = raft_config(config.settings.raft_snapshot_entries, self.may_stand());
         let peers = outbound::Peers(self.clone());
         // Raft assumes that everything it reads from the store is durable.
         self.store.flush().await;
@@ -302,6 +309,7 @@ impl Voter {
             }
             _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
         }
+        raft.runtime_config().elect(true);
         self.store.write([JournalRecord::Whole]);
         self.store.flush().await;
         let mut state = self.state.lock();
@@ -330,12 +338,13 @@ fn metrics(raft: &Raft) -> RaftMetrics<Types> {
     raft.metrics().borrow_watched().clone()
 }
 
-fn raft_config(raft_snapshot_entries: u64) -> Arc<openraft::Config> {
+fn raft_config(raft_snapshot_entries: u64, may_stand: bool) -> Arc<openraft::Config> {
     let config = openraft::Config {
         cluster_name: "tideline".into(),
         heartbeat_interval: HEARTBEAT_MS,
         election_timeout_min: ELECTION_TIMEOUT_MS.start,
         election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        enable_elect: may_stand,
         enable_pre_vote: Some(true),
         // A leader that can send but not receive must fall silent for a while. Otherwise its heartbeats would
         // keep the others from replacing it.
