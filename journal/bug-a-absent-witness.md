@@ -6,7 +6,7 @@ They served without ten acknowledged commits. So did two such voters with a thir
 **Cause.** A recovery gave the other nodes one second to answer, and asked only the 16 that its marks named.
 
 **Fix.** [The roll call](../docs/explanation/safety/voters.md#the-roll-call). Unless half of the voters are beyond doubt, a voter waits until every node
-that isn't draining has answered, or until it is forced. The nodes come from a replay of the log, because marks may be missing, are a second late, and
+has answered, or until it is forced. The nodes come from a replay of the log, because marks may be missing, are a second late, and
 name few nodes. Two replies gain a field that an earlier program skips, so this needs no new version.
 
 **Tests.** `voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away`, which was expected to fail, and those after it in `rollbacks.rs`;
@@ -17,11 +17,6 @@ stage two histories, and now forces the voters to get them.
 of voters and replicas is enough. No design keeps both: the voters' disks and all that they hear are the same after a power cut with a dead node as after going
 back with an absent witness. Such a start also replays the log twice, and connects each voter to every node.
 
-**Still open.** A witness that is not on the roll of the moment to which all the others went back. Both cases have a test that is expected to fail.
-
-- *It joined later* (`machines_that_all_go_back_to_before_a_node_joined_serve_nothing_while_it_is_away`). Every node of that moment is back, with the very bits that it had,
-  and after a power cut those must recover with no operator. No cure keeps that promise.
-- *It was draining* (`machines_that_all_go_back_serve_nothing_while_a_draining_witness_is_away`). The first attempt waited for a draining node as long as it held a replica.
-  `nodes_find_their_cluster_when_the_seeds_are_gone` then failed with `nodes [1, 2, 3] to answer`: it drains three nodes, kills them, restarts all the others, and demands service.
-  Had one of the three come back and seen a write before the others were put back, they would have the same disks and hear the same silence. So that test and this cure exclude each other,
-  and the test was kept.
+**Still open.** A witness that joined after the moment to which all the others went back
+(`machines_that_all_go_back_to_before_a_node_joined_serve_nothing_while_it_is_away`, which is expected to fail). Every node of that moment is back, with the very bits that it had,
+and after a power cut those must recover with no operator. No cure keeps that promise. [A draining witness](bug-a-draining-witness.md) was cured later.

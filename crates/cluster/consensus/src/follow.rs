@@ -31,10 +31,15 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// The parent's side of a poll. It waits until there is something new for the child, or until the hold is over.
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
+    // A node that can reach a leader gets its new address into the log.
+    let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
+    if let Some(address) = follow.address.filter(|_| is_cut_off) {
+        context.router.network().introduce(from, &address);
+        context.tail.witness.callers.lock().insert(from);
+    }
     let mut changes = context.tail.changes();
     let mut announcements = context.liveness.announcement.subscribe();
     // A stale announcement is not passed on, so it must not end the wait either.
-    let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
     let stale =
         context.liveness.announcement().filter(|_| is_cut_off).map(|announcement| announcement.edition);
     let is_news = |announcement: &Arc<Announcement>| Some(announcement.edition) > follow.edition.max(stale);
@@ -181,14 +186,16 @@ impl Follower {
 
     /// Polls `source` once, and returns whether it answered.
     async fn poll(&mut self, source: NodeId) -> bool {
-        let Context { liveness, tail, .. } = &*self.context;
+        let Context { me, config, liveness, tail, .. } = &*self.context;
         let mut heard = Vec::new();
         if self.reported_at.elapsed() >= ANNOUNCE_INTERVAL / 2 {
             heard = liveness.recently_heard();
             self.reported_at = Instant::now();
         }
         let edition = liveness.announcement().map(|announcement| announcement.edition);
-        let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard });
+        let is_known = tail.cluster_state().node(*me).is_some_and(|it| it.spec.address == config.me.address);
+        let address = (!is_known).then(|| config.me.address.clone());
+        let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard, address });
         let Ok(Followed { update, announcement, absent }) =
             self.context.ask(source, request, POLL_TIMEOUT).await
         else {

@@ -87,6 +87,10 @@ pub struct Follow {
     pub edition: Option<Edition>,
     /// How long ago the sender last heard of each node that follows through it.
     pub heard: Vec<(NodeId, Duration)>,
+    /// The sender's address, until its cluster state has it. The log can't record a new one while the voters
+    /// are waiting for that very node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
 }
 
 /// The reply to a poll: any new commands, and the parent's announcement if that is newer than the child's.

@@ -172,6 +172,11 @@ impl LogTail {
         self.recent.lock().committed.max(self.witness.before.get().and_then(|mark| mark.committed))
     }
 
+    /// The same, without what only the node's mark says.
+    pub fn committed_since_start(&self) -> Option<Tip> {
+        self.recent.lock().committed
+    }
+
     pub fn note_committed(&self, lineage: Lineage, tip: Option<Tip>) {
         let mut recent = self.recent.lock();
         if recent.lineage == Some(lineage) {

@@ -3,16 +3,17 @@
 //! Every node is a witness, whether or not it votes. `tail` compares what arrives with what is kept here, and
 //! `voter::mark` keeps it on disk and tells the other nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tideline_model::{Lineage, NodeId, Snapshot};
+use tideline_model::{NodeId, Snapshot};
 use tideline_state::ClusterState;
 use tokio::sync::watch;
 
+use crate::recovery::Tip;
 use crate::store::marks::{Mark, Objection};
 
 #[derive(Default)]
@@ -31,6 +32,8 @@ pub struct Witness {
     pub absent: Mutex<Vec<NodeId>>,
     /// The same, as the last voter that this one polled has said of its own recovery.
     pub absent_elsewhere: Mutex<Vec<NodeId>>,
+    /// The nodes that have told this one their addresses, which may be newer than those of a roll.
+    pub callers: Mutex<BTreeSet<NodeId>>,
     /// The objection to the latest lineage that has met one.
     pub objection: watch::Sender<Option<Objection>>,
 }
@@ -51,17 +54,17 @@ impl Witness {
 /// The nodes that voters which have all restarted must hear from, with their addresses, according to one cluster state.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Roll {
-    /// Where that state is in the log. The latest roll counts, since an earlier one may have removed nodes.
-    pub at: (Lineage, Snapshot),
+    /// The term and the position of that state. The latest roll counts, since an earlier one may have removed nodes.
+    /// The term comes first, because a deposed leader's log may be the longest.
+    pub at: (u64, Snapshot),
     pub nodes: BTreeMap<NodeId, String>,
 }
 
 impl Roll {
-    /// A draining node is left out, because its operator has said that it may go.
-    pub fn of(lineage: Lineage, cluster_state: &ClusterState) -> Self {
-        let staying = cluster_state.nodes().filter(|node| !node.draining);
-        let nodes = staying.map(|node| (node.spec.id, node.spec.address.clone())).collect();
-        Self { at: (lineage, cluster_state.position()), nodes }
+    /// A draining node is on it too, since it hears of writes until it is removed.
+    pub fn of(tip: Option<Tip>, cluster_state: &ClusterState) -> Self {
+        let nodes = cluster_state.nodes().map(|node| (node.spec.id, node.spec.address.clone())).collect();
+        Self { at: (tip.map_or(0, |tip| tip.term), cluster_state.position()), nodes }
     }
 }
 

@@ -45,10 +45,10 @@ impl Voter {
     /// The latest roll that this node has, if it is a member of the Raft group.
     pub(super) fn roll(&self) -> Option<Arc<Roll>> {
         let is_member = self.store.read(|image| members(&image.membership()).contains(&self.context.me));
-        let (lineage, cluster_state) = is_member.then(|| self.context.tail.whole())?;
+        let tail = &self.context.tail;
+        let applied = is_member.then(|| Roll::of(tail.committed_since_start(), &tail.cluster_state()))?;
         let replayed = self.state.lock().replayed_roll.clone();
-        let replayed = replayed.filter(|roll| roll.at > (lineage, cluster_state.position()));
-        Some(replayed.unwrap_or_else(|| Arc::new(Roll::of(lineage, &cluster_state))))
+        Some(replayed.filter(|roll| roll.at > applied.at).unwrap_or_else(|| Arc::new(applied)))
     }
 
     /// The nodes that must still answer before a survey with these reports may end.
@@ -78,7 +78,7 @@ impl Voter {
         if is_due {
             // A snapshot that can't be decoded also keeps Raft from starting, which reports it.
             let cluster_state = self.store.replay().await.unwrap_or_default();
-            let roll = Roll::of(tip.map(Tip::lineage).unwrap_or_default(), &cluster_state);
+            let roll = Roll::of(tip, &cluster_state);
             self.state.lock().replayed_roll = Some(Arc::new(roll));
         }
     }
@@ -91,7 +91,8 @@ impl Voter {
         nodes.truncate(ASKED_AT_ONCE);
         call.asked_last = nodes.last().copied().unwrap_or_default();
         let known = &self.context.contacts() | &self.context.bystanders();
-        for node in nodes.iter().filter(|node| !known.contains(node)) {
+        let callers = self.context.tail.witness.callers.lock();
+        for node in nodes.iter().filter(|node| !known.contains(node) && !callers.contains(node)) {
             self.context.router.network().introduce(*node, &call.roll.nodes[node]);
         }
         nodes

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tideline_model::{ErrorCode, Lineage, NodeId, Version};
-use tideline_runtime::{Disk, MemoryDisk};
-use tideline_state::Command;
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
+use tideline_state::{CollectionSpec, Command};
 use tokio::time::sleep;
 
 use crate::A_WHILE;
@@ -124,23 +125,42 @@ async fn former_voters_remember_who_votes_now() {
 
 #[tokio::test(start_paused = true)]
 async fn nodes_find_their_cluster_when_the_seeds_are_gone() {
-    let mut cluster = named(3, 7, 0).await;
-    for seed in 1..=3 {
-        cluster.move_vote_off(seed, 4).await;
-        cluster.crash(seed);
-    }
-    sleep(MARKING).await;
-    cluster.crash_all(4..=7);
-    cluster.start_all(4..=7);
-    cluster.expect_collections(1).await;
-    for node in 4..=7 {
-        cluster.put_back(node, Image::default());
-        cluster.start(node);
+    for is_removed in [true, false] {
+        let mut cluster = named(3, 7, 0).await;
+        for seed in 1..=3 {
+            cluster.move_vote_off(seed, 4).await;
+            cluster.crash(seed);
+        }
+        if is_removed {
+            // No replica ever moves in these tests, so the collection is made anew, away from the seeds.
+            let (log, early) =
+                (cluster.log(4), cluster.log(4).cluster_state().collection("early").unwrap().id);
+            log.commit(Command::DropCollection(early)).await.unwrap().unwrap();
+            let spec = CollectionSpec { name: "early".into(), shards: Some(1), ..CollectionSpec::default() };
+            let seen = log.cluster_state().position();
+            log.commit(Command::CreateCollection { spec, seen }).await.unwrap().unwrap();
+            for seed in (1..=3).map(NodeId) {
+                log.commit(Command::RemoveNode(seed)).await.unwrap().unwrap();
+            }
+        }
+        sleep(MARKING).await;
+        cluster.crash_all(4..=7);
+        cluster.start_all(4..=7);
+        if !is_removed {
+            cluster.expect_refusal(4..=7, "nodes [1, 2, 3] to answer").await;
+            (4..=7).for_each(|node| cluster.log(node).force_recovery());
+        }
+        cluster.expect_collections(1).await;
+        assert_eq!(cluster.log(4).lineage(), Lineage(0));
+        for node in 4..=7 {
+            cluster.put_back(node, Image::default());
+            cluster.start(node);
+            cluster.expect_collections(1).await;
+        }
+        cluster.peers = vec![7];
+        cluster.start(8);
         cluster.expect_collections(1).await;
     }
-    cluster.peers = vec![7];
-    cluster.start(8);
-    cluster.expect_collections(1).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -556,6 +576,22 @@ async fn a_seed_that_has_forgotten_that_its_cluster_grew_rejoins_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_whose_old_log_has_no_other_voter_does_not_elect_itself() {
+    // Some of these moments are after its recovery, but before it has caught up.
+    for cut_after_ms in (50..500).step_by(25) {
+        let (mut cluster, (alone, _)) = grown(0).await;
+        (1..=3).for_each(|node| cluster.delay(node, Duration::from_millis(20)));
+        cluster.restart_on(1, alone);
+        sleep(Duration::from_millis(cut_after_ms)).await;
+        cluster.cut_off(&[1]);
+        sleep(A_WHILE / 3).await;
+        assert_eq!(cluster.log(1).status().leader, None);
+        cluster.cut_off(&[]);
+        cluster.expect_collections(2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_seed_that_went_on_alone_refuses_once_the_other_voters_reach_it() {
     for is_replaced in [false, true] {
         let (mut cluster, alone) = grown(0).await;
@@ -660,24 +696,84 @@ async fn nodes_that_start_before_the_voters_find_them_soon() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_voters_wait_for_no_node_that_was_drained_or_removed_or_never_started() {
+async fn restarted_voters_wait_for_no_node_that_was_removed_or_never_started() {
     let mut cluster = named(3, 5, 0).await;
     cluster.peers = vec![6];
     // Voter 3 never learns of either change.
     cluster.crash(3);
     sleep(MARKING).await;
-    let nodes = [4, 5].map(NodeId);
     cluster
         .log(1)
         .commit(Command::DropCollection(cluster.log(1).cluster_state().collection("early").unwrap().id))
         .await
         .unwrap()
         .unwrap();
-    cluster.log(1).commit(Command::DrainNode { node: nodes[0], draining: true }).await.unwrap().unwrap();
-    cluster.log(1).commit(Command::RemoveNode(nodes[1])).await.unwrap().unwrap();
+    for node in [4, 5].map(NodeId) {
+        cluster.log(1).commit(Command::RemoveNode(node)).await.unwrap().unwrap();
+    }
     cluster.crash_all([1, 2, 4, 5]);
     cluster.start_all(1..=3);
     cluster.expect_collections(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_long_log_of_a_deposed_leader_puts_no_removed_node_back_on_the_roll() {
+    let mut cluster = named(3, 3, 0).await;
+    cluster.start_all(4..=5);
+    cluster.wait_ready().await;
+    let deposed = cluster.leader();
+    let other = deposed % 3 + 1;
+    cluster.cut_off(&[deposed]);
+    join_all((0..30).map(|number| cluster.create(deposed, number))).await;
+    cluster.crash(deposed);
+    cluster.log(other).commit(Command::RemoveNode(NodeId(4))).await.unwrap().unwrap();
+    cluster.crash_all(1..=5);
+    cluster.cut_off(&[]);
+    cluster.start_all(1..=3);
+    sleep(MARKING).await;
+    cluster.start(5);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_full_or_empty_disk_answers_the_roll_call() {
+    for is_empty in [false, true] {
+        let mut cluster = named(3, 4, 0).await;
+        cluster.crash_all(1..=4);
+        if is_empty {
+            cluster.replace(4);
+        }
+        cluster.disks[&4].set_fault(DiskFault::Full);
+        cluster.bootstrap_disk[&4].set_fault(DiskFault::Full);
+        cluster.start_all(1..=4);
+        sleep(A_WHILE).await;
+        assert!((1..=3).all(|node| cluster.log(node).is_ready()), "{:?}", cluster.log(1).status());
+    }
+}
+
+/// The voter's configuration names a second node, as a seed or as a peer, but that one has gone for good.
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_goes_back_whole_to_when_it_was_alone_listens_although_it_knows_of_a_former_node() {
+    for (founders, seed) in (1..=2).flat_map(|founders| (0..crate::SEEDS).map(move |seed| (founders, seed))) {
+        let mut cluster = Cluster::new(founders, seed);
+        (cluster.voters, cluster.peers) = (3, Vec::from_iter((founders == 1).then_some(2)));
+        cluster.start_all(1..=2);
+        cluster.wait_ready().await;
+        cluster.raise_version(Version::V4).await;
+        cluster.wait_for("two voters", |log| log.status().voters.len() == 2).await;
+        cluster.log(1).commit(Command::RemoveNode(NodeId(2))).await.unwrap().unwrap();
+        cluster.wait_for("one voter", |log| log.status().voters.len() == 1).await;
+        cluster.crash(2);
+        sleep(MARKING).await;
+        let alone = cluster.image(1);
+        cluster.start_all(3..=4);
+        cluster.wait_for("three voters", |log| log.status().voters.len() == 3 && log.is_ready()).await;
+        cluster.create(3, "late").await.unwrap();
+        cluster.put_back(1, alone);
+        cluster.start(1);
+        cluster.expect_all_or_nothing(1, 1).await;
+        cluster.expect_collections(1).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -746,9 +842,7 @@ async fn seeds_that_are_all_replaced_found_nothing_while_the_other_nodes_are_awa
     }
 }
 
-/// A known issue: see the README. To the voters, this is a power cut after a drained node was switched off.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves without a write")]
 async fn machines_that_all_go_back_serve_nothing_while_a_draining_witness_is_away() {
     let mut cluster = named(3, 4, 0).await;
     cluster.move_vote_off(4, 1).await;

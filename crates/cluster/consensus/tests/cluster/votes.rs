@@ -55,6 +55,7 @@ async fn the_only_voter_hands_its_vote_on_when_it_is_drained() {
     await_voters(&cluster, &[2]).await;
     cluster.crash(1);
     cluster.create(2, "kept").await.unwrap();
+    cluster.log(2).commit(Command::RemoveNode(NodeId(1))).await.unwrap().unwrap();
     cluster.crash(2);
     cluster.start(2);
     cluster.expect_collections(1).await;
