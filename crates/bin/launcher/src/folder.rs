@@ -348,6 +348,9 @@ mod tests {
         assert_eq!([ids("n1"), ids("n2")], [vec![2], vec![]]);
         folder.add(&site(2)).unwrap();
         assert_eq!([ids("n1"), ids("n3")], [vec![3, 2], vec![2]]);
+        let sites = Vec::from_iter((0..4).map(site));
+        ClusterFolder::found(&root.path().join("four"), &sites, Security::Loopback).unwrap();
+        assert_eq!([ids("four/n1"), ids("four/n3"), ids("four/n4")], [vec![4], vec![4], vec![]]);
     }
 
     #[test]
