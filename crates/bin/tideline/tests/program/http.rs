@@ -40,8 +40,14 @@ async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
 
     let named =
         SearchOptions { timeout: Some(Duration::from_secs(600)), request_id: Some("r/1".into()), ..hasty };
-    let cancel = eventually("the search to begin", || async { client.cancel("r/1").await.ok() });
-    let (outcome, ()) = tokio::join!(client.search("cases", &search, &named), cancel);
+    // A cancellation that came too early would wait a second for the paused node, which is given up after a few.
+    let mut stuck = Box::pin(client.search("cases", &search, &named));
+    tokio::select! {
+        outcome = &mut stuck => panic!("{outcome:?}"),
+        () = await_metric(&client, "tideline_searches_running", 1.0) => {}
+    }
+    client.cancel("r/1").await.unwrap();
+    let outcome = stuck.await;
     let Err(Failure::Refused(cancelled)) = outcome else { panic!("served") };
     assert!(
         cancelled.code == ErrorCode::Incomplete && cancelled.message.contains("cancelled"),
