@@ -8,8 +8,8 @@
 operator is promised only once every node is back, and the runbook removes a node before it is stopped. Recording in the log that a drained node has gone silent would have
 kept those tests, and the bug too, for a node that then returns.
 
-**Tests.** `machines_that_all_go_back_serve_nothing_while_a_draining_witness_is_away`, which was expected to fail. Three tests now remove the drained nodes before the restart:
-`nodes_find_their_cluster_when_the_seeds_are_gone`, `the_only_voter_hands_its_vote_on_when_it_is_drained` and `restarted_voters_wait_for_no_node_that_was_removed_or_never_started`.
+**Tests.** `machines_that_all_go_back_serve_nothing_while_a_draining_witness_is_away`, which was expected to fail. Four tests now remove the drained nodes before the restart:
+`nodes_find_their_cluster_when_the_seeds_are_gone`, `the_only_voter_hands_its_vote_on_when_it_is_drained`, `a_voter_that_the_others_have_forgotten_tells_them_who_votes` and `restarted_voters_wait_for_no_node_that_was_removed_or_never_started`.
 The first also runs as before, without the removal, and then demands a refusal by name, and that force loses nothing.
 
 **Cost.** A node that was drained and switched off, but not removed, stops the cluster after most voters restart together, as any other dead node does.

@@ -74,6 +74,19 @@ impl Cluster {
         self.wait_for("a new voter", |log| !log.status().voters.contains(&node) && log.is_ready()).await;
     }
 
+    /// No replica ever moves in these tests, so the one collection is first made anew, away from these nodes.
+    async fn remove_drained(&self, nodes: impl IntoIterator<Item = u32>, through: u32) {
+        let log = self.log(through);
+        let early = log.cluster_state().collection("early").unwrap().id;
+        log.commit(Command::DropCollection(early)).await.unwrap().unwrap();
+        let spec = CollectionSpec { name: "early".into(), shards: Some(1), ..CollectionSpec::default() };
+        let seen = log.cluster_state().position();
+        log.commit(Command::CreateCollection { spec, seen }).await.unwrap().unwrap();
+        for node in nodes {
+            log.commit(Command::RemoveNode(NodeId(node))).await.unwrap().unwrap();
+        }
+    }
+
     /// Asserts that after a while these nodes are not ready, and refuse to read with an error that has `words`.
     async fn expect_refusal(&self, nodes: impl IntoIterator<Item = u32>, words: &str) {
         sleep(A_WHILE).await;
@@ -132,16 +145,7 @@ async fn nodes_find_their_cluster_when_the_seeds_are_gone() {
             cluster.crash(seed);
         }
         if is_removed {
-            // No replica ever moves in these tests, so the collection is made anew, away from the seeds.
-            let (log, early) =
-                (cluster.log(4), cluster.log(4).cluster_state().collection("early").unwrap().id);
-            log.commit(Command::DropCollection(early)).await.unwrap().unwrap();
-            let spec = CollectionSpec { name: "early".into(), shards: Some(1), ..CollectionSpec::default() };
-            let seen = log.cluster_state().position();
-            log.commit(Command::CreateCollection { spec, seen }).await.unwrap().unwrap();
-            for seed in (1..=3).map(NodeId) {
-                log.commit(Command::RemoveNode(seed)).await.unwrap().unwrap();
-            }
+            cluster.remove_drained(1..=3, 4).await;
         }
         sleep(MARKING).await;
         cluster.crash_all(4..=7);
@@ -170,6 +174,7 @@ async fn a_voter_that_the_others_have_forgotten_tells_them_who_votes() {
     cluster.start(4);
     cluster.wait_ready().await;
     cluster.move_vote_off(3, 4).await;
+    cluster.remove_drained([3], 4).await;
     cluster.crash(3);
     cluster.put_back(1, Image::default());
     cluster.put_back(2, old);
