@@ -142,8 +142,10 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
 - [A: A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md)
 - [A: A cluster of two stopped for good when its voter's disk was lost](bug-a-cluster-of-two.md)
+- [A: The roll of a deposed leader named a node that had been removed](bug-a-deposed-roll.md)
 - [A: A disk from more than 64 starts ago kept purged content](bug-a-disk-of-many-starts-ago.md)
 - [A: Documents that only the replicas still had could not be got out](bug-a-documents-only-in-replicas.md)
+- [A: Voters that went back whole served without writes that a draining node had seen](bug-a-draining-witness.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
 - [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
@@ -155,8 +157,10 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
+- [A: A lone voter that knew of a former node didn't listen for later ones](bug-a-lone-voter-with-former-nodes.md)
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
+- [A: A node that had moved never answered the roll call](bug-a-moved-node.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
@@ -165,6 +169,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
 - [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
+- [A: A voter whose old log named no other voter elected itself](bug-a-self-election.md)
 - [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
 - [A: The spare file got writes refused for good](bug-a-spare-file-gets-writes-refused.md)
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
