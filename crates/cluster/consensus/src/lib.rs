@@ -244,7 +244,8 @@ impl Log {
         Ok((outcome, self.context.tail.update_from(position)))
     }
 
-    fn waiting_for(&self) -> Option<String> {
+    /// What keeps this node from being ready, if anything does.
+    pub fn waiting_for(&self) -> Option<String> {
         let witness = &self.context.tail.witness;
         if let Some(impasse) = self.context.impasse() {
             return Some(impasse);

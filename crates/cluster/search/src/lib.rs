@@ -434,14 +434,17 @@ impl Searcher {
             result = work => if registration.end() { "was cancelled" } else { return result },
             () = tokio::time::sleep(options.timeout) => "ran past its deadline",
         };
-        Err(incomplete(cause, trace.abandoned()))
+        Err(self.incomplete(cause, trace.abandoned()))
     }
-}
 
-fn incomplete(cause: &str, shards: Vec<ShardId>) -> Error {
-    let message = match shards.is_empty() {
-        true => format!("the search {cause} while no shard was at work"),
-        false => format!("the search {cause} while waiting for {}", name_shards(&shards)),
-    };
-    Error::new(ErrorCode::Incomplete, message).at(shards)
+    fn incomplete(&self, cause: &str, shards: Vec<ShardId>) -> Error {
+        let message = if !shards.is_empty() {
+            format!("the search {cause} while waiting for {}", name_shards(&shards))
+        } else if let Some(reason) = self.log.waiting_for() {
+            format!("the search {cause} while its node was waiting for {reason}")
+        } else {
+            format!("the search {cause} while no shard was at work")
+        };
+        Error::new(ErrorCode::Incomplete, message).at(shards)
+    }
 }

@@ -647,6 +647,17 @@ async fn voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away(
     cluster.expect_refusal(1..=3, "none has all the changes").await;
 }
 
+/// A known issue: see the README. To the voters this is the case above, where they must not serve.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a majority of the voters is up, and serves nothing")]
+async fn voters_that_restart_together_serve_although_another_node_is_dead() {
+    let mut cluster = named(3, 4, 0).await;
+    cluster.crash_all(1..=4);
+    cluster.start_all(1..=3);
+    sleep(Duration::from_secs(60)).await;
+    assert!(cluster.log(1).read_index().await.is_ok(), "a majority of the voters is up, and serves nothing");
+}
+
 #[tokio::test(start_paused = true)]
 async fn voters_without_marks_wait_for_a_witness_that_only_their_logs_name() {
     let mut cluster = rolled_back_but_for_node_4().await;

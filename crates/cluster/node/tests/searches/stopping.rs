@@ -10,7 +10,7 @@ use tideline_search::{Options, Settings};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::cluster::{CASES, Cluster, SHARDS};
+use crate::cluster::{CASES, Cluster, Delivery, SHARDS};
 
 const MS: Duration = Duration::from_millis(1);
 /// In simulated time a scan lasts three milliseconds. Requests are held back so that all scans begin
@@ -135,4 +135,16 @@ async fn one_search_too_many_is_refused_at_once() {
     let refusals: Vec<_> = answers.into_iter().filter_map(Result::err).map(|error| error.code).collect();
     assert_eq!(refusals, [ErrorCode::Overloaded; 2]);
     cluster.check(0, &search).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_whose_time_runs_out_before_the_log_gives_up_names_the_cause() {
+    let mut cluster = Cluster::start(1, 3).await;
+    cluster.decide_calls(|_| Delivery::IsLost);
+    sleep(Duration::from_secs(10)).await;
+    let options = Options { timeout: 100 * MS, ..Options::default() };
+    let search = cluster.vector_search();
+    let error = cluster.nodes[0].searcher.search(CASES, search, options).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Incomplete);
+    assert!(error.message.contains("waiting for a leader of the log"), "{error}");
 }
