@@ -350,6 +350,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: 143 writes that failed as `shard_unavailable`, not reproduced](bug-e-unexplained-shard-unavailable.md)
 - [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
 - [E: Requests for versions took a node past its memory limit](bug-e-versions-fill-memory.md)
+- [F: One dead node stops a cluster whose voters have restarted together](bug-f-dead-node-stops-a-restart.md)
+- [F: A search with a short deadline didn't say that its node had no quorum](bug-f-deadline-hides-no-quorum.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
