@@ -7,9 +7,9 @@ Without a `From:`, the rest of the text became a bad record. Release 0.3.0 had k
 
 **Cause.** Any header of delivered mail was taken for proof of another message.
 
-**Fix.** An envelope after a colon and a space is text, and so is one after a space if its headers name no author. Wherever a line is still split, the later message's text ends with its envelope and raw headers.
+**Fix.** An envelope after a space is text if its headers name no author. Wherever a line is still split, the later message's text ends with its envelope and raw headers.
 
 **Test.** `test_an_envelope_pasted_into_a_plain_message_loses_no_words`.
 
-**Cost.** A true second message is joined to a mailbox that ends in a colon and a space. Other pasted mail with full headers still becomes a document of its own, as it does at the start of a line,
+**Cost.** Mail that is pasted after a colon and a space [is set aside](bug-b-mailbox-ends-in-a-colon.md). Other pasted mail with full headers still becomes a document of its own, as it does at the start of a line,
 since its bytes are those of two mailboxes that were put together.

@@ -7,7 +7,7 @@ or a custodian of whom some mail was found.
 
 **Fix.** The import is refused by two facts that depend on no id. One is whether the collection has had a purge, which any key could read already. The other is whether a deleted document
 has been shown to this key and then hidden. Mail that the key can write was shown to it when it was first imported, so deletions of what it never saw, as in other matters, don't count.
-Nothing that the key writes later changes that fact, so it is no probe.
+What happened to an id before the key saw it [doesn't count](bug-d-deletions-of-a-hidden-past.md), so it is no probe.
 
 **Tests.** `test_a_key_with_a_filter_brings_back_no_purged_mail_that_it_gives_as_new`, `test_a_key_with_a_filter_brings_back_no_mail_that_was_hidden_and_deleted`,
 `test_a_key_with_a_filter_brings_back_no_hidden_and_deleted_mail_that_it_gives_as_new` and `test_what_a_key_is_told_of_deletions_depends_on_nothing_that_is_hidden`.

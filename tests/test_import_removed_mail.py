@@ -169,7 +169,7 @@ def test_a_deleted_mailbox_keeps_out_none_of_another_name_or_custodian(cluster, 
 @pytest.mark.parametrize("file", ["in.mbox", "in.eml"])
 @pytest.mark.parametrize(
     "before, author, count",
-    [(b"It is: ", b"From: ken@enron.com\n", 1), (b"See ", b"", 1), (b"See ", b"From: ken@enron.com\n", 2)],
+    [(b"It is: ", b"", 1), (b"See ", b"", 1), (b"See ", b"From: ken@enron.com\n", 2)],
 )
 def test_an_envelope_pasted_into_a_plain_message_loses_no_words(cluster, cases, file, before, author, count):
     pasted = b"From raptor@enron.com Fri Dec  7 13:14:00 2001\nReceived: by chewco\n" + author

@@ -20,7 +20,7 @@ impl View {
     }
 
     /// Whether a version that passed `sought` and `access` in the end has been deleted. It is also true, whatever
-    /// is sought, if `access` has shown and then hidden any document that has been deleted. So the answer says
+    /// is sought, if a document that `access` showed has since been both hidden and deleted. So the answer says
     /// nothing of what a hidden document holds. Both filters test only attributes, and purged versions don't count.
     pub async fn may_have_deleted(&self, sought: &Filter, access: &Filter, pace: &mut Pacer) -> Result<bool> {
         let segments = self.all_segments();
@@ -42,13 +42,17 @@ impl View {
             verdicts.push((shown, hidden, found));
         }
         for id in &ids {
-            // Only what was shown before a hidden version counts, or a key could probe an id by writing it.
-            let (mut was_shown, mut was_found) = (false, false);
+            // Nothing counts from before the id was first shown, or a key could probe its past by writing it.
+            // That also leaves out the deletes that found no document, which only some replicas have in memory.
+            let (mut was_shown, mut was_hidden, mut was_deleted, mut was_found) =
+                (false, false, false, false);
             for (_, place, ordinal) in self.unpurged_changes(id, pace).await {
                 let (shown, hidden, found) = &verdicts[place as usize];
                 let is_deletion = !segments[place as usize].rows.is_version(ordinal);
                 was_shown |= shown.contains(ordinal);
-                if (was_shown && hidden.contains(ordinal)) || (was_found && is_deletion) {
+                was_hidden |= was_shown && hidden.contains(ordinal);
+                was_deleted |= was_shown && is_deletion;
+                if (was_hidden && was_deleted) || (was_found && is_deletion) {
                     return Ok(true);
                 }
                 was_found = found.contains(ordinal);

@@ -14,6 +14,7 @@ use std::ops::Range;
 use super::{charset, mail_date, mime};
 
 const ENVELOPE_START: &[u8] = b"From ";
+const COLON: &[u8] = b": ";
 /// How many lines after a possible envelope are searched for headers.
 const MAX_HEADER_LINES: usize = 200;
 /// Mail that somebody has pasted into a body hardly ever has these.
@@ -114,14 +115,14 @@ impl Mailbox {
                 }
                 (FromLine::Text, (FromLine::Text, _)) => {}
                 _ if doubtful_line.is_some() => {}
-                (_, (_, start)) => {
-                    let doubtful = String::from_utf8_lossy(text[start..].trim_ascii());
-                    doubtful_line = Some(doubtful.chars().take(80).collect());
-                }
+                (_, (_, start)) => doubtful_line = Some(excerpt(&text[start..])),
             }
             bytes.extend(text);
         }
         drop_joints_within_parts(&bytes, &mut joints);
+        // A colon may announce mail that is pasted after it, but a mailbox can end in one too.
+        let announced = joints.iter().find(|joint| bytes[..joint.start].ends_with(COLON));
+        let doubtful_line = doubtful_line.or_else(|| announced.map(|joint| excerpt(&bytes[joint.clone()])));
         Ok(Some(Message {
             number,
             id_length: id_length.unwrap_or(bytes.len()),
@@ -176,7 +177,9 @@ impl Mailbox {
         let (before, end) = line.split_at(start);
         // An envelope may be quoted, or be the value of a header such as X-Mailbox-Line.
         let is_quoted = before.iter().all(|byte| b">| \t".contains(byte));
-        let is_value = before.trim_ascii_end().ends_with(b":") && mime::header_name(before).is_some();
+        let is_header = |name: String| !is_in_body || name.contains('-') || !has_usual_form(end);
+        let is_value =
+            before.trim_ascii_end().ends_with(b":") && mime::header_name(before).is_some_and(is_header);
         let is_like_envelope = has_usual_form(end) || (is_in_body && (is_dated(end) || is_sender_alone(end)));
         if is_quoted || is_value || !is_like_envelope {
             return Ok(TEXT);
@@ -187,10 +190,11 @@ impl Mailbox {
         let is_glued = !before.ends_with(b" ");
         let has_author = count(&["from", "message-id"]) > 0 || count(&VISIBLE_HEADERS) > 1;
         let may_be_mail = has_author || (is_delivered && is_glued);
-        // A sentence that ends in a colon announces what is pasted after it.
-        let is_announced = is_in_body && before.ends_with(b": ");
+        // Whether it lies within a part, and so is text, shows only at the end of the message.
+        let is_announced = is_in_body && before.ends_with(COLON);
         Ok(match has_usual_form(end) {
-            _ if is_announced || !may_be_mail => TEXT,
+            _ if !may_be_mail => TEXT,
+            is_usual if is_announced && (is_usual || is_delivered) => (FromLine::Envelope, start),
             true if is_glued || is_delivered => (FromLine::Envelope, start),
             false if is_glued && is_delivered => (FromLine::Envelope, start),
             true => (FromLine::Doubtful, start),
@@ -247,6 +251,10 @@ fn drop_joints_within_parts(bytes: &[u8], joints: &mut Vec<Range<usize>>) {
     let end = format!("\n{end}");
     let place = bytes.windows(end.len()).position(|it| it == end.as_bytes());
     joints.retain(|joint| place.is_none_or(|place| joint.start > place));
+}
+
+fn excerpt(line: &[u8]) -> String {
+    String::from_utf8_lossy(line.trim_ascii()).chars().take(80).collect()
 }
 
 fn is_sender_alone(line: &[u8]) -> bool {

@@ -133,10 +133,8 @@ pub struct KnownMail {
     brings_back: Vec<Removal>,
     /// The last family of which the collection has an attachment that differs from the one read.
     doubtful_family: String,
-    /// The last mailbox that may have been purged as one document, by the id that it would have had.
-    doubtful_host: Option<DocId>,
-    /// The last mailbox that may have been one document, by that id, and whether such a document was deleted.
-    last_host: Option<(DocId, bool)>,
+    /// The last mailbox that may have been one document, by the id that it would have had, and the doubt about it.
+    last_host: Option<(DocId, Option<&'static str>)>,
     /// It is asked only once, since the node goes through every deletion for it.
     has_hidden_deletions: OnceCell<bool>,
 }
@@ -149,7 +147,6 @@ impl KnownMail {
             novelty,
             brings_back: arguments.bring_back.clone(),
             doubtful_family: String::new(),
-            doubtful_host: None,
             last_host: None,
             has_hidden_deletions: OnceCell::new(),
         }
@@ -180,11 +177,10 @@ impl KnownMail {
                 new.push(record);
                 continue;
             };
-            if held.is_none() && self.may_be_purged_whole(remote, &origin, &removed).await? {
-                self.doubtful_host = origin.former_hosts.first().cloned();
-            }
-            let is_deleted_whole =
-                self.is_deleted_whole(remote, &origin, &record.document, held.is_some()).await?;
+            let is_removed = ids_with_family(&origin).any(|id| removed.contains(&id));
+            let doubt = self
+                .doubt_about_mailbox(remote, &origin, &record.document, held.is_some(), is_removed)
+                .await?;
             origin.record.reason = match held {
                 Some(held) if origin.former_hosts.contains(id) && !covers(&record.document, &held) => {
                     format!("{id} is in the collection with the text of the next message, {LEFT_ALONE}")
@@ -199,13 +195,10 @@ impl KnownMail {
                     }
                     format!("{} is in the collection with less of its content, {LEFT_ALONE}", held.id)
                 }
-                None if ids_with_family(&origin).any(|id| removed.contains(&id)) => {
+                None if is_removed => {
                     "it or its message was deleted or purged from the collection; see --bring-back".into()
                 }
-                None if is_deleted_whole => MAY_BE_DELETED.into(),
-                None if self.doubtful_host.as_ref().is_some_and(|it| origin.former_hosts.contains(it)) => {
-                    MAY_BE_PURGED.into()
-                }
+                None if doubt.is_some() => doubt.unwrap_or_default().into(),
                 None if family_of(id) == self.doubtful_family => {
                     format!("it may be in the collection under another number, {LEFT_ALONE}")
                 }
@@ -219,39 +212,34 @@ impl KnownMail {
         Ok(new)
     }
 
-    /// Whether a message that the collection lacks begins a mailbox that may have been purged as one document.
-    /// That had its id from the bytes that the file had then, and a purge leaves no `source` to find it by.
-    async fn may_be_purged_whole(
-        &self,
-        remote: &Remote,
-        origin: &MailOrigin,
-        removed: &BTreeSet<DocId>,
-    ) -> Result<bool> {
-        let is_first = begins_former_document(origin) && family_of(&origin.ids[0]) == origin.ids[0].as_str();
-        let is_unexplained = is_first && !ids_with_family(origin).any(|id| removed.contains(&id));
-        let is_wanted = self.novelty == Novelty::GivenAsNew || self.brings_back.contains(&Removal::Purged);
-        Ok(is_unexplained && !is_wanted && has_purges(remote).await?)
-    }
-
-    /// Whether a message is from a mailbox that was deleted as one document. If the file has changed since, only its
-    /// `source` and the values of `--set` lead to that. The first message that is read decides for all.
-    async fn is_deleted_whole(
+    /// Why a message is left out, if its mailbox may have been removed as one document. That had its id from the
+    /// bytes that the file had then. Its `source` and the values of `--set` lead to a deleted one, but nothing leads
+    /// to a purged one. The first message that is read decides for all.
+    async fn doubt_about_mailbox(
         &mut self,
         remote: &Remote,
         origin: &MailOrigin,
         read: &Document,
         is_held: bool,
-    ) -> Result<bool> {
+        is_removed: bool,
+    ) -> Result<Option<&'static str>> {
         let Some((source, host)) = origin.former_source.as_ref().zip(origin.former_hosts.first()) else {
-            return Ok(false);
+            return Ok(None);
         };
-        if let Some((_, is_deleted)) = self.last_host.as_ref().filter(|(last, _)| last == host) {
-            return Ok(*is_deleted);
+        if let Some((_, doubt)) = self.last_host.as_ref().filter(|(last, _)| last == host) {
+            return Ok(*doubt);
         }
-        let is_wanted = is_held || self.brings_back.contains(&Removal::Deleted);
-        let is_deleted = !is_wanted && may_have_deleted(remote, self.former_document(source, read)?).await?;
-        self.last_host = Some((host.clone(), is_deleted));
-        Ok(is_deleted)
+        let is_unwanted = |removal| !is_held && !self.brings_back.contains(&removal);
+        let doubt = if is_unwanted(Removal::Deleted)
+            && may_have_deleted(remote, self.former_document(source, read)?).await?
+        {
+            Some(MAY_BE_DELETED)
+        } else {
+            (is_unwanted(Removal::Purged) && !is_removed && has_purges(remote).await?)
+                .then_some(MAY_BE_PURGED)
+        };
+        self.last_host = Some((host.clone(), doubt));
+        Ok(doubt)
     }
 
     /// A filter for the one document that a mailbox was. Its `source` may have been renamed or left out.

@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tideline_api::{FilterBody, SnapshotRange, VersionsRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 use tokio::sync::OnceCell;
 
 use crate::data::Remote;
+
+const NOT_TOLD: &str = "can't find out whether this mail was deleted, which a node of 0.3.0 or earlier doesn't answer; \
+                        finish any upgrade and try again, or give --bring-back deleted to add it in any case";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Removal {
@@ -98,7 +101,7 @@ pub async fn may_have_deleted(remote: &Remote, filter: FilterBody) -> Result<boo
     let request = &VersionsRequest { ids: Vec::new(), since: Snapshot(0), deleted: Some(filter) };
     match remote.nodes.with_retries(|node| async move { node.versions(&remote.name, request).await }).await {
         Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(false),
-        answer => Ok(answer?.deleted == Some(true)),
+        answer => Ok(answer.context(NOT_TOLD)?.deleted == Some(true)),
     }
 }
 

@@ -1,0 +1,66 @@
+"""An import that can't tell what it was given says so, and what it asks a node gives nothing hidden away."""
+
+from pathlib import Path
+
+import pytest
+
+from test_import_again import SECOND, messages, new_key
+from test_import_keeps_tags import mail, texts  # noqa: F401
+from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
+from test_import_removed_mail import LAY, UNMARKED, import_as_one_document
+from test_load_files import rejects
+
+
+@pytest.fixture
+def cases(mail):  # noqa: F811
+    Path("box").mkdir()
+    return mail
+
+
+@pytest.mark.parametrize("past", ["none", "idle delete", "hidden", "purged"])
+def test_a_key_learns_of_no_deletion_in_an_ids_past_by_hiding_it(cluster, cases, past):
+    if past in ["hidden", "purged"]:
+        cases.write([{"id": "a", "privileged": past == "hidden"}])
+    if past != "none":
+        cases.write(delete=["a"])
+    if past == "purged":
+        cluster.run("purge", cases.name, "a", "--yes")
+    cases.write([{"id": "a"}])
+    cases.write(patch=[{"id": "a", "set": {"privileged": True}}])
+    headers = {"Authorization": f"Bearer {new_key(cluster, filter=UNMARKED).removeprefix('--key=')}"}
+    url = f"{cluster.urls[0]}/v1/collections/{cases.name}/versions"
+    request = {"ids": [], "since": 0, "deleted": {"or": []}}
+    assert cluster.http.post(url, json=request, headers=headers).json()["deleted"] is False
+    cases.write(delete=["a"])
+    assert cluster.http.post(url, json=request, headers=headers).json()["deleted"] is True
+
+
+@pytest.mark.parametrize("flags", [[], [LAY]], ids=["plain", "custodian"])
+@pytest.mark.parametrize("start", [b"", ENVELOPE + b"X-Note: no message\n\n"], ids=["grown", "bad-start"])
+def test_a_mailbox_that_was_purged_as_one_document_stays_out_however_it_has_changed(
+    cluster, cases, flags, start
+):
+    whole = import_as_one_document(cluster, cases, messages(range(3)), flags)
+    cluster.run("purge", cases.name, whole, "--yes")
+    Path("box/new/U.S. v. Lay").write_bytes(start + messages(range(4)))
+    command = ["import", cases.name, "box", *flags, "--batch-size=2", "--rejects=rejects.jsonl"]
+    cluster.run(*command)
+    assert not texts(cases) and sum("--bring-back purged" in it["reason"] for it in rejects()) == 4
+    cluster.run(*command, "--bring-back=purged")
+    assert len(texts(cases)) == 4
+
+
+@pytest.mark.parametrize("file", ["in.mbox", "U.S. v. Lay"])
+@pytest.mark.parametrize("end", [b"Please sign here: ", b"Signature: "])
+@pytest.mark.parametrize("delivery", [b"", b"Message-ID: <2@x>\n"])
+def test_a_mailbox_that_ends_in_a_colon_takes_in_no_other_message(cluster, cases, file, end, delivery):
+    Path("box", file).write_bytes(ENVELOPE + HEADERS + b"\n" + end + ENVELOPE + delivery + SECOND)
+    assert "may begin another message" in cluster.refuse("import", cases.name, "box", "--create")
+    assert not texts(cases)
+
+
+def test_mail_that_is_pasted_into_a_part_after_a_colon_is_text(cluster, cases):
+    body = b"\nHe wrote: " + ENVELOPE + SECOND
+    Path("in.eml").write_bytes(ENVELOPE + HEADERS + multipart(b"mixed", body, attached(b"text/plain", b"Hi")))
+    cluster.run("import", cases.name, "in.eml", "--create")
+    assert len(texts(cases)) == 2 and texts(cases, text="wrote") == texts(cases, text="privileged")
