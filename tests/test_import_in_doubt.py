@@ -1,14 +1,17 @@
 """An import that can't tell what it was given says so, and what it asks a node gives nothing hidden away."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from support import Proxy, eventually
 from test_import_again import SECOND, messages, new_key
 from test_import_keeps_tags import mail, texts  # noqa: F401
 from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
 from test_import_removed_mail import LAY, UNMARKED, import_as_one_document
 from test_load_files import rejects
+from test_strangers_and_audit import CASES, Node
 
 
 @pytest.fixture
@@ -64,3 +67,23 @@ def test_mail_that_is_pasted_into_a_part_after_a_colon_is_text(cluster, cases):
     Path("in.eml").write_bytes(ENVELOPE + HEADERS + multipart(b"mixed", body, attached(b"text/plain", b"Hi")))
     cluster.run("import", cases.name, "in.eml", "--create")
     assert len(texts(cases)) == 2 and texts(cases, text="wrote") == texts(cases, text="privileged")
+
+
+def test_an_import_that_is_not_told_of_deletions_says_what_to_do(cluster, cases):
+    Path("box/U.S. v. Lay").write_bytes(messages(range(3)))
+    cluster.run("import", cases.name, "lay", "--create")
+    with Proxy(cluster, lambda _, request, answer: "forbidden" if "deleted" in request else answer) as proxy:
+        command = ["import", cases.name, "box", "--url", proxy.url]
+        assert "finish any upgrade" in cluster.refuse(*command) and len(texts(cases)) == 1
+        cluster.run(*command, "--bring-back=deleted")
+    assert len(texts(cases)) == 4
+
+
+def test_many_questions_about_deletions_keep_a_node_within_its_memory_limit(tmp_path):
+    ids = [f"n{number}" for number in range(1000)]
+    with Node(tmp_path, "--memory-limit", "256MiB", threads=32) as node, ThreadPoolExecutor(100) as pool:
+        for write in 400 * [{"upsert": [{"id": id} for id in ids]}] + [{"delete": ids}]:
+            eventually("room", lambda write=write: node.ask(node.key, f"POST {CASES}/write", write)[0] == 200)
+        request = [node.key, f"POST {CASES}/versions", {"ids": [], "since": 0, "deleted": {"or": []}}]
+        statuses = set(pool.map(lambda _: node.ask(*request)[0], range(400)))
+        assert node.peak_mib() < 256 and statuses - {429} == {200}

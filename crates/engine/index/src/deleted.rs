@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tideline_model::{Filter, Result, Snapshot};
-use tideline_postings::{DocSet, Pacer};
+use tideline_postings::{DocSetBuilder, Pacer};
 
 use crate::View;
 use crate::hidden::LOOK_UP_EFFORT;
@@ -25,16 +25,18 @@ impl View {
     pub async fn may_have_deleted(&self, sought: &Filter, access: &Filter, pace: &mut Pacer) -> Result<bool> {
         let segments = self.all_segments();
         let ids = self.deleted_ids(pace).await;
-        let mut ordinals = vec![Vec::new(); segments.len()];
+        // An id can have countless versions, so each takes only a bit.
+        let mut ordinals =
+            Vec::from_iter(segments.iter().map(|it| DocSetBuilder::new(0..it.rows.documents())));
         for id in &ids {
             for (_, place, ordinal) in self.unpurged_changes(id, pace).await {
-                let is_upsert = segments[place as usize].rows.is_upsert(ordinal);
-                ordinals[place as usize].extend(is_upsert.then_some(ordinal));
+                // The range leaves out every change but an upsert.
+                ordinals[place as usize].set_all(&[ordinal]);
             }
         }
         let mut verdicts = Vec::new();
         for (place, ordinals) in (0..).zip(ordinals) {
-            let versions: DocSet = ordinals.into_iter().collect();
+            let versions = ordinals.into_set();
             let at_first = self.passing_at(place, versions.clone(), Snapshot(0), access, pace).await?;
             let at_last = self.passing_at(place, versions.clone(), self.snapshot(), access, pace).await?;
             let (shown, hidden) = (at_first.or(&at_last), versions.and_not(&at_last));
