@@ -208,6 +208,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
 - [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
+- [B: A mailbox that ended in a colon took in the next one's first message](bug-b-mailbox-ends-in-a-colon.md)
 - [B: An export missed a mark between two deletions](bug-b-mark-between-two-deletions.md)
 - [B: An export missed a mark that was made in another scope](bug-b-mark-beyond-the-scope.md)
 - [B: An export missed the mark of a document that looked unchanged](bug-b-mark-on-a-version-in-between.md)
@@ -217,6 +218,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: Python's `upload` dropped a named index](bug-b-named-index.md)
 - [B: A key with a filter could not import a new custodian](bug-b-new-custodian-refused.md)
 - [B: a missing blank line hid the first paragraph](bug-b-no-blank-line.md)
+- [B: An import of mail failed during an upgrade without saying why](bug-b-no-hint-during-an-upgrade.md)
 - [B: Removed mail came back if none of it was left](bug-b-no-mail-left.md)
 - [B: An export's receipts held values of an omitted attribute](bug-b-omitted-attribute-in-receipts.md)
 - [B: a nested timestamp in Parquet became an integer](bug-b-parquet-nested-timestamp.md)
@@ -224,6 +226,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: Parquet files were read unchecked](bug-b-parquet-unchecked.md)
 - [B: A pasted envelope cost a plain message some words](bug-b-pasted-envelope-loses-words.md)
 - [B: a private header was taken for the start of the body](bug-b-private-header.md)
+- [B: A purged mailbox came back if it had changed and was given as new](bug-b-purged-mailbox-given-as-new.md)
 - [B: `--rejects` truncated any file](bug-b-rejects-truncates.md)
 - [B: A key with a filter or scopes adds removed mail again](bug-b-removed-mail-and-confined-keys.md)
 - [B: A mailbox that was purged as one document came back](bug-b-removed-mailbox-comes-back.md)
@@ -287,6 +290,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: audit files got the umask's mode](bug-d-audit-file-mode.md)
 - [D: the bodies of writes that wait on HTTP/2 are not reserved](bug-d-bodies-read-ahead.md)
 - [D: the read buffers of connections with a key were not reserved](bug-d-buffers-of-connections.md)
+- [D: The question about deletions told of an id's hidden past](bug-d-deletions-of-a-hidden-past.md)
+- [D: Questions about deletions took a node past its memory limit](bug-d-deletions-past-the-memory-limit.md)
 - [D: a flood of connections from many addresses keeps new clients out](bug-d-flood-locks-the-porch.md)
 - [D: the HTTP/2 requests of a client with a key took a node past its memory limit](bug-d-headers-with-a-key.md)
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
