@@ -209,6 +209,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
 - [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
 - [B: A mailbox that ended in a colon took in the next one's first message](bug-b-mailbox-ends-in-a-colon.md)
+- [B: A mailbox that ends in a quoting mark takes in the next message](bug-b-mailbox-ends-in-a-quoting-mark.md)
 - [B: An export missed a mark between two deletions](bug-b-mark-between-two-deletions.md)
 - [B: An export missed a mark that was made in another scope](bug-b-mark-beyond-the-scope.md)
 - [B: An export missed the mark of a document that looked unchanged](bug-b-mark-on-a-version-in-between.md)
