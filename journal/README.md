@@ -271,7 +271,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
-- [C: a second rotation lets a stolen key sign for more snapshots (open)](bug-c-second-rotation.md)
+- [C: a second rotation let a stolen key sign for more snapshots](bug-c-second-rotation.md)
 - [C: a purge took the room of its own erasure](bug-c-small-erasure.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
 - [C: purged content stayed in a resent part](bug-c-traces-of-a-purge.md)

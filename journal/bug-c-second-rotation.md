@@ -1,13 +1,18 @@
-# C: a second rotation lets a stolen key sign for more snapshots (open)
+# C: a second rotation let a stolen key sign for more snapshots
 
-**How it shows.** A thief puts a false name and time on a true answer from after the rotation that retired the key. The list of that time refuses
-the receipt, but one from after the next rotation passes it. The hits can't be false. In the same way, the keys that came with an archive can sign for all that
-a later backup holds, once that has been restored in turn.
+**How it showed.** A thief put a false name and time on a true answer from after the rotation that retired the key. The list of that time refused
+the receipt, but one from after the next rotation passed it. The hits couldn't be false.
 
-**Cause.** The state keeps only the last rotation, and takes it for the end of every retired key.
+**Cause.** The state kept only the last rotation, and took it for the end of every retired key.
 
-**What was considered.** The list could end a key where its node registered the next one. But a node that has lost its key makes another without any rotation, and
-signs with the first again if its old disk comes back, so honest receipts would be refused. A cure has to record each key's rotation in the state. That needs a new
-cluster version, can't help for rotations that have already happened, and was not built.
+**Fix.** `RotateSigners` now also keeps the rotation before it, and the list gives each key the first one after its registration, as `retired_at`. That needs no
+new version. No rule reads the field, and a node whose snapshot an older program wrote only knows fewer rotations, which makes the bound later and never
+too early. Nothing is recorded below version 4, so that the logs of those versions replay to the very states that they had.
+A key keeps the old bound if it also came with an archive whose numbers were ahead of the log, since it may have signed in a cluster that was lost.
 
-**Test.** `a_second_rotation_gives_a_retired_key_no_more_snapshots_to_sign_for` is expected to fail.
+**Tests.** `a_second_rotation_gives_a_retired_key_no_more_snapshots_to_sign_for` and `each_key_keeps_its_own_snapshots_through_rotations_and_a_restore_in_place`.
+
+**Cost.** A number for each rotation in the state, and one for each key in the list. Nodes may differ in the former.
+
+**What it doesn't reach.** Rotations that an older program has forgotten. And a seal names its cluster's keys without their rotations, so another cluster that restores
+the archive trusts each of them up to the archive's end, as the guide says. The list of the cluster that retired the key refuses such a receipt.

@@ -82,7 +82,7 @@ impl KnownHistory {
 
     /// Fails if the collection may have had other writes at that snapshot than the cluster now knows of.
     fn require_kept(&self, at: Snapshot) -> Result<(), Doubt> {
-        if at > self.through || is_among(at, &self.lost) { Err(Doubt::GONE) } else { Ok(()) }
+        if at > self.through || is_among(at, &self.lost) { Err(Doubt::Unknown(GONE)) } else { Ok(()) }
     }
 }
 
@@ -94,12 +94,9 @@ pub(crate) enum Doubt {
     Unknown(&'static str),
 }
 
-impl Doubt {
-    pub const GONE: Self = Self::Unknown(
-        "the list has no such collection at that snapshot, as happens after a drop. Use the last list from \
-         before the drop, or ask the operator to restore a backup that they trust and then take a new list",
-    );
-}
+pub(crate) const GONE: &str = "the list has no such collection at that snapshot, as happens after a drop. Use the \
+    last list from before the drop, or ask the operator to restore a backup that they trust and then take a \
+    new list";
 
 pub(crate) fn is_among(at: Snapshot, ranges: &[(Snapshot, Snapshot)]) -> bool {
     ranges.iter().any(|&(first, last)| (first..=last).contains(&at))

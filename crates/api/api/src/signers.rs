@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Result, Snapshot};
 use utoipa::ToSchema;
 
-use crate::known_history::{Doubt, is_among, name_digest};
+use crate::known_history::{Doubt, GONE, is_among, name_digest};
 use crate::{KnownHistory, Receipt, Seal};
 
 /// The public keys that sign this cluster's receipts, or that once did.
@@ -34,6 +34,10 @@ pub struct SignerBody {
     pub node: Option<String>,
     /// Whether the key no longer signs in this cluster. What it has signed stays valid.
     pub retired: bool,
+    /// The snapshot of the rotation that retired the key. Where this is absent, `rotated_at` counts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub retired_at: Option<Snapshot>,
     /// For a key without a node, the archives that it came with. It is valid for no other collection.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub came_with: Vec<HistoryEnd>,
@@ -98,22 +102,23 @@ impl SignerList {
     /// Compares all that rests on a retired key alone with the cluster's past, since the key may have been
     /// stolen. It fails if the two contradict each other.
     pub fn check_history(&self, receipt: &Receipt, seal: &Seal) -> Result<Confirmation> {
-        self.check_inherited(receipt)?;
+        let inherited = self.check_inherited(receipt)?;
         let is_retired = |key: &str| self.signers.iter().any(|signer| signer.key == key && signer.retired);
         let doubts_seal = is_retired(&seal.signer);
         let is_sealed = receipt.snapshot <= seal.through && !is_among(receipt.snapshot, &seal.lost);
         let doubts_receipt = is_retired(&receipt.signer) && (doubts_seal || !is_sealed);
         if !doubts_seal && !doubts_receipt {
-            return Ok(Confirmation::Confirmed);
+            return Ok(inherited);
         }
         let Some(histories) = &self.histories else { return Ok(Confirmation::ListTooOld) };
-        let history = histories.iter().find(|history| history.is_of(&seal.collection)).ok_or(Doubt::GONE);
+        let history =
+            histories.iter().find(|history| history.is_of(&seal.collection)).ok_or(Doubt::Unknown(GONE));
         let checks = [
             doubts_seal.then(|| ("archive", &seal.signer, history.and_then(|it| it.confirm_seal(seal)))),
             doubts_receipt
                 .then(|| ("receipt", &receipt.signer, history.and_then(|it| it.confirm_receipt(receipt)))),
         ];
-        let mut confirmation = Confirmation::Confirmed;
+        let mut confirmation = inherited;
         for (what, key, outcome) in checks.into_iter().flatten() {
             match outcome {
                 Ok(()) => {}
@@ -124,17 +129,21 @@ impl SignerList {
         Ok(confirmation)
     }
 
-    /// Fails if the receipt's key came with an archive, and the receipt is for later writes than that had.
+    /// Fails if the receipt's key came with an archive, and the receipt is for writes after its restore.
     fn check_inherited(
         &self,
         Receipt { signer: key, collection, snapshot, chain, .. }: &Receipt,
-    ) -> Result<()> {
+    ) -> Result<Confirmation> {
         let mut ends = self.signers.iter().filter(|signer| signer.key == *key).flat_map(|it| &it.came_with);
-        if ends.any(|end| end.contradicts(collection, *snapshot, chain)) {
-            let reason = "it came with an archive, and signed for writes after that archive";
-            return Err(untrusted("receipt", key, reason));
+        if !ends.any(|end| end.contradicts(collection, *snapshot, chain)) {
+            return Ok(Confirmation::Confirmed);
         }
-        Ok(())
+        // A later archive of the same key may have been restored before, and then dropped.
+        let mut histories = self.histories.iter().flatten();
+        if histories.any(|history| history.is_of(collection) && is_among(*snapshot, &history.lost)) {
+            return Ok(Confirmation::Undecided(GONE));
+        }
+        Err(untrusted("receipt", key, "it came with an archive, and signed for writes after that archive"))
     }
 
     fn signer(&self, what: &str, key: &str, collection: &str, at: Snapshot) -> Result<&SignerBody> {
@@ -142,7 +151,7 @@ impl SignerList {
         let Some(signer) = self.signers.iter().find(|signer| signer.key == key) else {
             return refuse("it is not in the list");
         };
-        match (&signer.node, self.rotated_at) {
+        match (&signer.node, signer.retired_at.or(self.rotated_at)) {
             (None, _) if signer.came_with.is_empty() => {
                 refuse("it came with an archive, and the list doesn't say which. Ask for a newer list")
             }

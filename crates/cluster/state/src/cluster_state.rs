@@ -38,6 +38,10 @@ pub struct ClusterState {
     pub(crate) signers: Arc<BTreeMap<PublicKey, SignerRecord>>,
     /// Signing keys that were registered before this position are retired.
     pub(crate) rotated_at: Snapshot,
+    /// The rotations before that one, in order. Older programs drop this, so nodes may differ in it, and no
+    /// rule may read it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) earlier_rotations: Arc<Vec<Snapshot>>,
     pub(crate) api_keys: Arc<ApiKeys>,
     /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]

@@ -80,6 +80,12 @@ impl ClusterState {
         Some(self.rotated_at).filter(|&at| at > Snapshot(0))
     }
 
+    /// The first known rotation after the key was registered. If an older program has forgotten some, this is
+    /// later than the true one, and so never refuses an honest receipt.
+    pub fn retired_at(&self, signer: &SignerRecord) -> Option<Snapshot> {
+        self.earlier_rotations.iter().copied().chain([self.rotated_at]).find(|&at| signer.since < at)
+    }
+
     /// The nodes that have yet to register the key with which they will sign.
     pub fn nodes_without_signer(&self) -> impl Iterator<Item = &NodeState> {
         let in_use = self.signers.values().filter(|signer| !self.is_retired(signer));
@@ -204,6 +210,10 @@ impl ClusterState {
 
     pub(crate) fn rotate_signers(&mut self, at: Snapshot, seen: Snapshot) -> Snapshot {
         if self.rotated_at <= seen {
+            // The logs of earlier versions must replay to the states that they had.
+            if let Some(last) = self.rotated_at().filter(|_| self.version >= Version::V4) {
+                Arc::make_mut(&mut self.earlier_rotations).push(last);
+            }
             self.rotated_at = at;
         }
         self.rotated_at

@@ -184,11 +184,17 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
     let cluster_state = app.node.log.read_index().await?;
     let collections = || cluster_state.collections().filter(|it| caller.grant().names(&it.name));
     let mut all = inherited_signers(collections());
+    let from_other_logs: Vec<_> = collections()
+        .filter_map(|it| it.origin.as_ref().filter(|origin| origin.through > Snapshot(it.id.0)))
+        .collect();
     for (key, signer) in cluster_state.signers() {
         let (node, retired) = (Some(signer.node.clone()), cluster_state.is_retired(signer));
+        // A key that a cluster kept when it lost its log may have signed for higher numbers before.
+        let has_signed_elsewhere = from_other_logs.iter().any(|origin| origin.signers.contains(key));
+        let retired_at = cluster_state.retired_at(signer).filter(|_| !has_signed_elsewhere);
         all.insert(
             key.to_string(),
-            SignerBody { key: key.to_string(), node, retired, came_with: Vec::new() },
+            SignerBody { key: key.to_string(), node, retired, retired_at, came_with: Vec::new() },
         );
     }
     let rotated_at = cluster_state.rotated_at();
@@ -220,8 +226,13 @@ fn inherited_signers<'a>(
     for collection in collections {
         let Some(origin) = &collection.origin else { continue };
         for key in &origin.signers {
-            let new =
-                || SignerBody { key: key.to_string(), node: None, retired: true, came_with: Vec::new() };
+            let new = || SignerBody {
+                key: key.to_string(),
+                node: None,
+                retired: true,
+                retired_at: None,
+                came_with: Vec::new(),
+            };
             let end = HistoryEnd::new(&collection.name, origin.last_write, origin.chain);
             all.entry(key.to_string()).or_insert_with(new).came_with.push(end);
         }

@@ -247,7 +247,6 @@ async fn a_key_that_came_with_an_archive_signs_for_no_snapshot_after_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a key signed for a snapshot after its retirement")]
 async fn a_second_rotation_gives_a_retired_key_no_more_snapshots_to_sign_for() {
     let (folder, firm) = Serve::in_new_folder().await;
     let archive = folder.path().join("archive");
@@ -261,6 +260,52 @@ async fn a_second_rotation_gives_a_retired_key_no_more_snapshots_to_sign_for() {
     firm.client.rotate_signers().await.unwrap();
     let verdict = verify(&forged, &archive, &signers(&firm).await).await;
     assert!(verdict.is_err(), "a key signed for a snapshot after its retirement");
+}
+
+#[tokio::test]
+async fn each_key_keeps_its_own_snapshots_through_rotations_and_a_restore_in_place() {
+    let (folder, firm) = Serve::in_new_folder().await;
+    let archive = folder.path().join("archive");
+    let mut signed = Vec::new();
+    for text in ["breakfast", "lunch", "tea", "dinner"] {
+        signed.push((receipt_of(&fill(&firm, "cases", text).await), signing_key(folder.path())));
+        firm.client.rotate_signers().await.unwrap();
+    }
+    back_up(&firm, &archive).await;
+    firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    tideline(&format!("restore --archive {} --url {}", archive.display(), firm.url)).await.unwrap();
+    let list = signers(&firm).await;
+    for (place, (receipt, _)) in signed.iter().enumerate() {
+        verify(&json!(receipt), &archive, &list).await.unwrap();
+        for (_, stolen) in &signed[..place] {
+            let forged = json!(receipt.clone().signed(stolen));
+            assert!(verify(&forged, &archive, &list).await.unwrap_err().contains("was retired"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_honest_receipt_is_not_called_false_after_an_earlier_archive_replaced_its_own() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let [early, late, own] = ["early", "late", "own"].map(|it| folder.path().join(it));
+    let restore = async |archive: &Path| {
+        tideline(&format!("restore --archive {} --url {}", archive.display(), firm.url)).await.unwrap()
+    };
+    let first = fill(&other, "cases", "breakfast").await;
+    back_up(&other, &early).await;
+    let honest = fill(&other, "cases", "lunch").await;
+    back_up(&other, &late).await;
+    restore(&late).await;
+    back_up(&firm, &own).await;
+    verify(&honest, &own, &signers(&firm).await).await.unwrap();
+
+    firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    restore(&early).await;
+    let list = signers(&firm).await;
+    verify(&first, &own, &list).await.unwrap();
+    let refusal = verify(&honest, &own, &list).await.unwrap_err();
+    assert!(refusal.contains("undecided"), "{refusal}");
+    verify(&honest, &late, &signers(&other).await).await.unwrap();
 }
 
 #[tokio::test]
