@@ -258,8 +258,10 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a basis outlasted the purge of vectors that it was fitted on](bug-c-basis-after-a-purge.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
+- [C: Purged content stays on a disk that has no room to erase it](bug-c-erasure-without-room.md)
 - [C: one seal could make all later backups unrestorable](bug-c-highest-seal.md)
 - [C: an honest backup of a dropped collection was refused as if it were forged](bug-c-honest-backup-after-a-drop.md)
+- [C: an honest receipt was called untrusted after an earlier archive had replaced its own](bug-c-inherited-key-after-an-earlier-restore.md)
 - [C: a key that came with an archive could sign for later writes](bug-c-inherited-key-signs-later.md)
 - [C: the keys of an archive could take a leader past its memory limit](bug-c-keys-of-an-archive-fill-a-leader.md)
 - [C: a large patch was refused for as long as purges went on](bug-c-large-patch-beside-purges.md)

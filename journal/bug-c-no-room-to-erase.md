@@ -24,6 +24,5 @@ The test is `writes_to_a_collection_of_smaller_files_leave_the_room_that_an_eras
 **What is open.** A node can refuse to store a write, but must follow it if a majority has taken it. So a disk that fills before its peers' do
 still loses the room. Letting that replica fall behind is no cure, since the purge then waits behind the writes that it lacks, and failing the write
 would let one full disk stop the cluster. Copies of shards, the audit log and other programs can take the room too.
-The node could delete its replica once the others have erased, and copy theirs. But a copy needs the margin that such a disk lacks, so the shard would stay a
-replica short, and only a replica that serves can report and so end `erasing`. That was not built.
+[Two cures were built and undone](bug-c-erasure-without-room.md).
 `a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs` is expected to fail.
