@@ -12,5 +12,5 @@ and dropped: httpx copies the rest of a body for each frame, so large uploads to
 **The test.** `test_the_buffers_of_connections_with_a_key_keep_a_node_within_its_memory_limit` and
 `test_the_large_frames_of_connections_with_a_key_keep_a_node_within_its_memory_limit`.
 
-**The cost.** A node keeps about 900 connections for each 128 MiB, and a quarter of that while it is three quarters full. Up to 1 GiB, the head of an
+**The cost.** A node keeps about 900 connections ([680 idle ones](bug-d-idle-clients-evict-uploads.md) on HTTP/1.1) for each 128 MiB, and a quarter of that while it is three quarters full. Up to 1 GiB, the head of an
 HTTP/1.1 request may have only 16 KiB, as with HTTP/2. A large frame that finds no room closes its connection.

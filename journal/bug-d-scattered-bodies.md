@@ -12,4 +12,5 @@ The two attacks now reach 42 and 50 MiB.
 **The test.** `test_the_scattered_bytes_of_waiting_writes_keep_a_node_within_its_memory_limit`, its neighbour for searches, and
 `a_body_that_was_copied_together_is_read_whole_or_is_overloaded`.
 
-**The cost.** Copying opens the windows of all unread bodies on that connection, so they use up the room for waiting sooner.
+**The cost.** Copying opens the windows of all unread bodies on that connection, so they use up the room for waiting sooner. On a node of 256 MiB, 11 of
+20 waiting writes of 1 MiB were `overloaded` when sent in frames of 4 KB, and none in frames of 16 KiB. 0.3.0 served them all.

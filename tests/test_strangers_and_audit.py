@@ -287,18 +287,49 @@ def test_the_scattered_bytes_of_waiting_writes_keep_a_node_within_its_memory_lim
         assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
-def test_the_buffers_of_connections_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
-    """Each has sent a body that filled its buffer, and stays open. Those without room are served too."""
-    count, body = 3000, b"{}" + b" " * 100_000
+def allow_connections(count):
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files < 2 * count:
         pytest.skip("too few files may be open")
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+
+def test_the_buffers_of_connections_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
+    """Each has sent a body that filled its buffer, and stays open. Those without room are served too."""
+    count, body = 3000, b"{}" + b" " * 100_000
+    allow_connections(count)
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
         for _ in range(count):
             client = clients.enter_context(node.begin(f"POST {CASES}/search", "large", len(body), body))
             assert client.recv(12) == b"HTTP/1.1 200"
             assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+def test_idle_connections_with_a_key_leave_room_for_http2(tmp_path):
+    allow_connections(1000)
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        for _ in range(1000):
+            client = clients.enter_context(node.begin("GET /v1/whoami", "idle", 0))
+            assert client.recv(12) == b"HTTP/1.1 200"
+        frames, numbers = log_in(node, client := clients.enter_context(node.connect())), range(1, 41)
+        client.sendall(b"".join(post(number, "search") for number in numbers))
+        client.sendall(b"".join(frame(DATA, 1, 1 + 2 * number, b"{}") for number in numbers))
+        outcomes = (kind for kind, _ in frames if kind in (HEADERS, RESET))
+        assert [next(outcomes) for _ in numbers] == [HEADERS] * len(numbers)
+
+
+def test_uploads_are_answered_while_other_connections_have_all_the_room(tmp_path):
+    allow_connections(1000)
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        for _ in range(930):
+            log_in(node, clients.enter_context(node.connect()))
+        body = b"{" + b" " * 400_000
+        begun = (node.begin(f"POST {CASES}/search", "upload", len(body) + 1, body) for _ in range(30))
+        uploads = [clients.enter_context(upload) for upload in begun]
+        time.sleep(0.5)
+        for upload in uploads:
+            upload.sendall(b"}")
+            assert upload.recv(8) == b"HTTP/1.1"
 
 
 def test_the_large_frames_of_connections_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
@@ -309,6 +340,22 @@ def test_the_large_frames_of_connections_with_a_key_keep_a_node_within_its_memor
                 client.sendall(frame(UNKNOWN, 0, 0, bytes(256 << 10))[:-1])
         assert node.ask(node.key, f"GET {CASES}")[0] == 200
         assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="connections and requests have separate budgets")
+def test_a_client_that_fills_several_budgets_keeps_a_node_within_its_memory_limit(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        searcher = clients.enter_context(node.connect())
+        frames = log_in(node, searcher)
+        for _ in range(600):
+            with suppress(OSError):
+                log_in(node, client := clients.enter_context(node.connect()))
+                client.sendall(frame(UNKNOWN, 0, 0, bytes(256 << 10))[:-1])
+        searcher.sendall(waiting_searches())
+        wait_until_read(searcher, frames)
+        time.sleep(0.5)
+        if node.peak_mib() >= MEMORY_LIMIT_MIB:
+            raise MemoryError(f"the node took {node.peak_mib()} MiB")
 
 
 def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):

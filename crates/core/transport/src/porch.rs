@@ -207,6 +207,7 @@ impl Drop for Ticket {
 mod tests {
     use std::future::{pending, ready};
 
+    use tokio::sync::mpsc;
     use tokio::task::JoinSet;
 
     use super::*;
@@ -262,6 +263,57 @@ mod tests {
         for have_sent in [false, true] {
             assert!(wait_behind_idle(porch_for(400), |_| OTHER, have_sent).await < 2 * GRACE);
         }
+    }
+
+    /// Opens connections from ever new addresses, at twice the rate at which a porch of 400 becomes overdue.
+    /// Those that aren't accepted wait in a backlog as long as the porch, which drops any further ones.
+    /// Returns how many of 20 clients among them were dropped, and how many were accepted and sent away.
+    async fn clients_lost_in_flood(have_sent: bool) -> (usize, usize) {
+        let (porch, mut dropped, mut clients) = (porch_for(400), 0, Vec::new());
+        let (backlog, mut accepted) = mpsc::channel::<(u32, Option<oneshot::Sender<()>>)>(400);
+        tokio::spawn(async move {
+            while let Some((address, client)) = accepted.recv().await {
+                let ticket = porch.enter(address.to_be_bytes().into()).await;
+                tokio::spawn(async move {
+                    let first_bytes = sleep(GRACE * if have_sent || client.is_some() { 0 } else { 100 });
+                    match (ticket.seat(first_bytes).await, client) {
+                        (Some(_), Some(client)) => _ = client.send(()),
+                        (Some(seat), None) => seat.evicted().await,
+                        (None, _) => {}
+                    }
+                });
+            }
+        });
+        for number in 0..8000 {
+            let (served, client) = (number % 400 == 250).then(oneshot::channel).unzip();
+            match backlog.try_send((number, served)) {
+                Ok(()) => clients.extend(client),
+                Err(_) => dropped += usize::from(client.is_some()),
+            }
+            if number % 4 == 3 {
+                sleep(LOOK_EVERY).await;
+            }
+        }
+        let mut sent_away = 0;
+        for client in clients {
+            sent_away += usize::from(client.await.is_err());
+        }
+        (dropped, sent_away)
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "clients were not accepted")]
+    async fn a_flood_of_silent_connections_keeps_no_client_out() {
+        let (dropped, sent_away) = clients_lost_in_flood(false).await;
+        assert_eq!(sent_away, 0);
+        assert!(dropped == 0, "{dropped} clients were not accepted");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "clients were sent away")]
+    async fn a_flood_of_single_bytes_from_many_addresses_sends_no_client_away() {
+        let (_, sent_away) = clients_lost_in_flood(true).await;
+        assert!(sent_away == 0, "{sent_away} clients were sent away");
     }
 
     #[tokio::test(start_paused = true)]

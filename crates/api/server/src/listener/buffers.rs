@@ -57,8 +57,18 @@ impl Buffers {
         (self.memory.limit_bytes() / BUFFER_DIVISOR).clamp(LEAST_BUFFER_BYTES as u64, MOST_BUFFER_BYTES)
     }
 
+    /// What one connection is taken to hold.
+    pub fn connection_bytes(&self) -> u64 {
+        CONNECTION_BYTES + 2 * self.read_bytes()
+    }
+
     pub fn reserve_connection(&self) -> Option<Charge> {
-        self.connections.charge_within(CONNECTION_BYTES + 2 * self.read_bytes(), self.room_for_connections())
+        self.connections.charge_within(self.connection_bytes(), self.room_for_connections())
+    }
+
+    /// Idle HTTP/1.1 connections must leave the last quarter of the room to HTTP/2 and to running requests.
+    pub fn has_room_for_idle(&self) -> bool {
+        self.connections.bytes() <= self.room_for_connections() / 4 * 3
     }
 
     /// Reserves for a read buffer that grows by `bytes`. New connections can't take the last of this room.

@@ -193,7 +193,7 @@ async fn answer(
         response = router.call(request) => response,
         () = socket.hung_up(), if !is_multiplexed => return Err(h2::Reason::CANCEL.into()),
     };
-    // Its seat would otherwise keep the next client waiting.
+    // Its seat or its room would otherwise keep the next client out.
     if !is_multiplexed && streams.stranger.lacks_room() {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }

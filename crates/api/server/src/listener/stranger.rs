@@ -92,8 +92,9 @@ impl Stranger {
         }
     }
 
+    /// Whether it has shown a key, and there is no room for it to stay open after its answer.
     pub(super) fn lacks_room(&self) -> bool {
-        self.has_shown_key.load(SeqCst) && !self.is_admitted()
+        self.has_shown_key.load(SeqCst) && !(self.is_admitted() && self.buffers.has_room_for_idle())
     }
 
     pub(super) fn is_worn_out(&self) -> bool {
@@ -142,8 +143,11 @@ impl Stranger {
     }
 
     fn charge(&self, bytes: u64) {
+        // A route reserves for the body of a client with a key, so a few uploads must not fill the lobby.
+        let most_bytes =
+            if self.has_shown_key.load(SeqCst) { self.buffers.connection_bytes() } else { MOST_HTTP1_BYTES };
         let is_free =
-            self.is_admitted() || (self.speaks_http1.load(SeqCst) && self.seat.bytes() >= MOST_HTTP1_BYTES);
+            self.is_admitted() || (self.speaks_http1.load(SeqCst) && self.seat.bytes() >= most_bytes);
         if !is_free {
             self.seat.grow(bytes);
         }
