@@ -299,9 +299,11 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: the HTTP/2 requests of a client with a key took a node past its memory limit](bug-d-headers-with-a-key.md)
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
 - [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
+- [D: idle connections with a key made a node hang up on uploads](bug-d-idle-clients-evict-uploads.md)
 - [D: idle connections without a key delayed new clients](bug-d-idle-connections.md)
 - [D: HTTP/2 requests with few headers were counted too low](bug-d-requests-with-few-headers.md)
 - [D: single bytes of an HTTP/2 body kept whole buffers alive](bug-d-scattered-bodies.md)
+- [D: several full budgets pass the memory limit together](bug-d-separate-budgets.md)
 - [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
 - [D: A key learned an id's hidden past by writing it](bug-d-versions-of-a-hidden-past.md)
 - [E1: deletes put every node into a crash loop](bug-e1-deletes-fill-memory.md)
