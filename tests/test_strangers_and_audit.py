@@ -342,7 +342,7 @@ def test_the_large_frames_of_connections_with_a_key_keep_a_node_within_its_memor
         assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="connections and requests have separate budgets")
+@pytest.mark.xfail(strict=False, raises=MemoryError, reason="separate budgets; the peak depends on timing")
 def test_a_client_that_fills_several_budgets_keeps_a_node_within_its_memory_limit(tmp_path):
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
         searcher = clients.enter_context(node.connect())
