@@ -363,6 +363,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: One dead node stops a cluster whose voters have restarted together](bug-f-dead-node-stops-a-restart.md)
 - [F: A search with a short deadline didn't say that its node had no quorum](bug-f-deadline-hides-no-quorum.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
+- [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)

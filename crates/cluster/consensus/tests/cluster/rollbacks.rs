@@ -843,6 +843,17 @@ async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_all_are
     cluster.expect_collections(2).await;
 }
 
+/// A known issue: see the README. To the seed, this is its first start, permission included.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves without a write")]
+async fn a_lone_seed_on_a_copy_from_before_its_first_start_founds_nothing_while_all_are_away() {
+    let (mut cluster, _) = grown(0).await;
+    cluster.cut_off(&[1]);
+    cluster.put_back(1, Image::default());
+    cluster.start(1);
+    cluster.expect_all_or_nothing(1, 2).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn seeds_that_are_all_replaced_found_nothing_while_the_other_nodes_are_away() {
     for (has_first_folders, words) in [(false, "no permission to found"), (true, "until nodes [4] have said")]
