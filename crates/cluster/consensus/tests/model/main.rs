@@ -82,6 +82,14 @@ const NEWCOMER_WIPED: Scope =
     Scope { restarts: &[(3, Empty)], rounds: &[0b1011, 0b1101, 0b1110, 0b1111], ..REPLACED };
 const FORMER_VOTER_WIPED: Scope =
     Scope { restarts: &[(2, Empty), (0, Old)], candidates: &[0, 1], ..REPLACED };
+/// The voter that is on its way out restarts, perhaps when it alone has the entry that removes it.
+const LEAVER_RESTARTS: Scope = Scope {
+    restarts: &[(2, Same), (0, Old)],
+    candidates: &[1, 2],
+    campaigns: 2,
+    rounds: &[0b0111, 0b1111],
+    ..REPLACED
+};
 const GROWN: Scope = Scope {
     groups: &[0b00111, 0b11111],
     candidates: &[1, 3],
@@ -260,6 +268,11 @@ fn every_doubtful_voter_must_be_counted() {
 #[test]
 fn two_voters_that_are_left_survive_the_loss_of_either_disk() {
     holds(SHRUNK);
+}
+
+#[test]
+fn a_voter_may_restart_and_campaign_during_its_own_removal() {
+    holds(LEAVER_RESTARTS);
 }
 
 #[test]

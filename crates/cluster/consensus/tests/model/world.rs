@@ -156,7 +156,9 @@ impl Scope {
     fn campaign(&self, world: &mut World, candidate: usize) -> Option<()> {
         let node = &mut world.nodes[candidate];
         let is_fit = node.is_reached_by(node.store.tip()) || !self.keeps(Rule::CampaignAboveTarget);
-        let is_voter = has(self.voters(node.store.log.last()?.stage), candidate);
+        // A node may campaign until it knows that its removal is committed, and after a restart it may not know.
+        let stage = node.store.log.last()?.stage;
+        let is_voter = has(self.voters(stage) | self.voters(stage.saturating_sub(1)), candidate);
         if !node.is_running() || !is_fit || !is_voter || world.campaigns == self.campaigns {
             return None;
         }
@@ -233,14 +235,14 @@ impl World {
         self.committed.iter().flatten().map(|entry| entry.lineage()).max().unwrap_or_default()
     }
 
-    /// Every later leader has what was committed, and no two committed logs disagree. A forced recovery may give
-    /// up the commits of earlier lineages.
-    fn is_safe(&self) -> bool {
+    /// Every later leader has what was committed, and no two committed logs disagree. Only if an operator has
+    /// `forced` the recoveries may a lineage give up the commits of earlier ones.
+    fn is_safe(&self, forced: bool) -> bool {
         let author = |log: &[Entry]| log.last().map(|last| (last.vote, last.reign)).unwrap_or_default();
         let lineage = |log: &[Entry]| log.last().map(|last| last.lineage());
         !self.has_forked
             && self.committed.iter().all(|committed| {
-                let is_kin = |log: &&Vec<Entry>| lineage(log) == lineage(committed);
+                let is_kin = |log: &&Vec<Entry>| !forced || lineage(log) == lineage(committed);
                 let is_earlier =
                     |log| author(log).0 < author(committed).0 || author(log) == author(committed);
                 let agrees = |log| is_earlier(log) && committed.starts_with(log);
@@ -309,7 +311,7 @@ impl Model for Scope {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let safe = Property::always(SAFE, |_, world: &World| world.is_safe());
+        let safe = Property::always(SAFE, |scope: &Scope, world: &World| world.is_safe(scope.forced));
         let recovers = Property::sometimes(RECOVERS, |_, world: &World| world.has_recovered);
         if self.without.is_some() { vec![safe] } else { vec![safe, recovers] }
     }
