@@ -16,7 +16,7 @@ use super::Voter;
 use crate::context::Context;
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::LogRequest;
-use crate::recovery::{Tip, VoterReport};
+use crate::recovery::{Tip, VoterReport, VoterReports};
 use crate::store::marks::{self, IDENTITY, Identity, MARK, Mark, Objection};
 use crate::types::members;
 
@@ -67,19 +67,30 @@ impl Voter {
     pub(super) async fn check_log_against(&self, cluster: ClusterId, named: &[VoterReport]) {
         // Only a node that has seen the named cluster commit is sure to have got as far as the name.
         let has_seen_name = named.iter().any(|report| report.witnessed.is_some_and(|tip| tip.term > 0));
-        if !has_seen_name || !self.state.lock().is_unchecked {
+        if !self.state.lock().is_unchecked {
             return;
         }
-        let is_unnamed = !self.store.is_of(cluster).await.unwrap_or(false);
+        let was_unnamed = self.state.lock().is_unnamed;
+        let is_unnamed = was_unnamed && !has_seen_name || !self.store.is_of(cluster).await.unwrap_or(false);
         let furthest = named.iter().filter_map(|report| report.tip.max(report.witnessed)).max();
-        if is_unnamed && self.store.read(|image| image.last()).map(Tip::from) >= furthest {
+        if has_seen_name && is_unnamed && self.store.read(|image| image.last()).map(Tip::from) >= furthest {
             let reason = format!(
                 "its own disk: the log is of another cluster than the other nodes. {CURE}, and the same for its marks"
             );
             _ = self.context.tail.witness.misplaced.set(reason);
         }
         let mut state = self.state.lock();
-        (state.is_unnamed, state.is_unchecked) = (is_unnamed, false);
+        (state.is_unnamed, state.is_unchecked) = (is_unnamed, is_unnamed && !has_seen_name);
+    }
+
+    /// Notes whether a log without the cluster's name goes as far as any node of a round has got. The name was
+    /// committed, so either that log is another cluster's, or all of them have lost entries.
+    pub(super) fn check_best_log(&self, reports: &VoterReports) {
+        let seen = reports.values().map(|report| report.tip.max(report.witnessed));
+        let furthest = seen.fold(self.witnessed(), Option::max);
+        let is_best = self.store.read(|image| image.last()).map(Tip::from) >= furthest;
+        let mut state = self.state.lock();
+        state.is_suspect = is_best && state.is_unnamed && !state.is_forced;
     }
 
     pub fn is_misplaced(&self) -> bool {

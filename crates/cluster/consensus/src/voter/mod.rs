@@ -88,6 +88,8 @@ struct State {
     is_unnamed: bool,
     /// Whether the node started with a log that may be another cluster's, and has yet to compare it with other nodes'.
     is_unchecked: bool,
+    /// Whether the recovery under way has found no better log than this node's, which lacks the cluster's name.
+    is_suspect: bool,
     /// The last node that took this one for a voter of a cluster that exists.
     caller: Option<NodeId>,
     /// What the recovery is waiting for, if one is under way.

@@ -35,6 +35,9 @@ const ROUND_PAUSE: Duration = Duration::from_millis(100);
 const INTRODUCTIONS: usize = 16;
 const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no permission to found a new cluster. \
                              See \"A seed that founds no cluster\" in the runbook";
+const SUSPECT_LOG: &str = "its own disk: the log lacks the cluster's name, so it is probably of another cluster. Stop the \
+                           node, and put its own folder or an empty one in that place. Force a recovery only if \
+                           every voter's disk has gone back to before version 4";
 
 impl Voter {
     /// Runs a recovery to its end and sets the target. Returns the voter that is best placed to campaign, or
@@ -66,6 +69,9 @@ impl Voter {
             self.context.tail.witness.absent.lock().clone_from(&absent);
             match step {
                 _ if !absent.is_empty() => self.wait_for(absence(&absent) + &foreign_disks(&strangers)).await,
+                Some(RecoveryStep::Ask(_) | RecoveryStep::Start(_)) if self.state.lock().is_suspect => {
+                    self.wait_for(SUSPECT_LOG.into()).await
+                }
                 None => self.wait_for_more(&recovery, &reports, &strangers).await,
                 Some(RecoveryStep::Found) if !config.may_found => self.wait_for(NOT_PERMITTED.into()).await,
                 Some(RecoveryStep::Found) => self.found().await,
@@ -88,6 +94,7 @@ impl Voter {
         let mut state = self.state.lock();
         state.recovering = None;
         state.is_forced = false;
+        state.is_suspect = false;
     }
 
     /// Tells nodes that may be lost who the members are, since a node without marks knows only the nodes of
@@ -174,6 +181,7 @@ impl Voter {
         if let Some(cluster) = cluster {
             self.check_log_against(cluster, &named).await;
         }
+        self.check_best_log(&reports);
         reports
     }
 
@@ -296,6 +304,8 @@ impl Voter {
             // The founders go on as soon as all report the first entry, so it must be durable before this
             // node reports it.
             RecoveryRequest::Survey => {}
+            // The asker would take this log for its target, and might set its own aside.
+            RecoveryRequest::Fence(_) if self.state.lock().is_suspect => return None,
             _ if self.store.failure().is_some() => return None,
             RecoveryRequest::Reserve(era) if self.store.read(|image| image.reserved < era) => {
                 self.store.write([JournalRecord::Reserve(era)])

@@ -216,6 +216,69 @@ async fn a_disk_of_another_cluster_is_refused_by_name_and_harms_no_other_node() 
     }
 }
 
+/// A node without `seen` reports what one does that has only its first mark: the cluster's name, but no commit.
+#[tokio::test(start_paused = true)]
+async fn a_foreign_log_without_a_name_is_not_elected_although_no_mark_names_a_commit() {
+    let foreign = foreign_image(false).await.0;
+    foreign.remove("identity").unwrap();
+    let mut cluster = named(3, 3, 0).await;
+    cluster.crash_all(1..=3);
+    cluster.bootstrap_disk.values().for_each(|marks| marks.remove("seen").unwrap());
+    cluster.disks.insert(1, foreign);
+    cluster.start_all(1..=3);
+    sleep(A_WHILE).await;
+    let refusal = cluster.log(1).read_index().await.err();
+    cluster.replace(1);
+    cluster.start(1);
+    cluster.expect_collections(1).await;
+    assert!(refusal.is_some_and(|error| error.message.contains("another cluster")));
+}
+
+/// A voter sets its own log aside if its target is of a later lineage, so the foreign log must not become one.
+#[tokio::test(start_paused = true)]
+async fn a_foreign_log_of_a_later_lineage_makes_no_voter_set_its_own_aside() {
+    let mut earlier = Cluster::ready(3, 3, 1).await;
+    earlier.crash_all(1..=3);
+    (2..=3).for_each(|node| _ = earlier.disks.insert(node, MemoryDisk::default()));
+    earlier.start_all(1..=3);
+    sleep(A_WHILE).await;
+    (1..=3).for_each(|node| earlier.log(node).force_recovery());
+    earlier.wait_ready().await;
+    assert_eq!(earlier.log(1).lineage(), Lineage(1));
+
+    let mut cluster = named(3, 3, 0).await;
+    cluster.create_many(1, "late", 60).await;
+    cluster.crash_all(1..=3);
+    cluster.bootstrap_disk.values().for_each(|marks| marks.remove("seen").unwrap());
+    cluster.disks.insert(1, earlier.disks[&1].copy());
+    cluster.start_all(1..=3);
+    sleep(A_WHILE).await;
+    cluster.replace(1);
+    cluster.start(1);
+    cluster.expect_collections(61).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_voter_on_an_old_or_foreign_disk_leaves_the_leader_alone() {
+    let unnamed = foreign_image(false).await.0;
+    for foreign in [None, Some(foreign_image(true).await), Some((unnamed, MemoryDisk::default()))] {
+        let mut cluster = named(3, 4, 0).await;
+        let old = cluster.image(1);
+        cluster.move_vote_off(1, 4).await;
+        cluster.put_back(1, foreign.unwrap_or(old));
+        cluster.start(1);
+        sleep(A_WHILE).await;
+        let leader = cluster.log(2).leader();
+        for number in 0..10 {
+            cluster.create(2, format!("late{number}")).await.unwrap();
+            sleep(MARKING).await;
+            assert_eq!(cluster.log(2).leader(), leader);
+        }
+        cluster.crash(1);
+        cluster.expect_collections(11).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_roll_call_names_the_follower_that_has_another_cluster_s_disk() {
     let foreign = named(3, 4, 1).await.image(4);
