@@ -44,6 +44,7 @@ impl Voter {
     /// `None` if this node turns out not to be a member.
     pub(super) async fn recover(&self) -> Option<NodeId> {
         self.state.lock().recovering = Some("the other voters".into());
+        self.check_best_log(&VoterReports::new());
         let Context { me, config, .. } = &*self.context;
         let [seeds, peers] = [&config.seeds, &config.peers].map(|nodes| nodes.keys().copied().collect());
         let mut recovery =
@@ -166,6 +167,9 @@ impl Voter {
                 strangers.insert(node);
                 continue;
             }
+            if matches!(request, RecoveryRequest::Fence(_)) && self.is_overruled_by_nameless(&reply) {
+                continue;
+            }
             self.context.learn_members(&reply.membership);
             named.extend(reply.cluster.filter(|_| node != self.context.me).map(|_| reply.report.clone()));
             reports.insert(node, reply.report);
@@ -183,6 +187,14 @@ impl Voter {
         }
         self.check_best_log(&reports);
         reports
+    }
+
+    /// Whether this node would set its log aside for that of a node which doesn't know the cluster's name, and so
+    /// may have yet to find out that its log is foreign.
+    fn is_overruled_by_nameless(&self, reply: &RecoveryReply) -> bool {
+        let own = self.store.read(|image| image.snapshot.as_ref().and(image.last())).map(Tip::from);
+        let is_later = own.zip(reply.report.tip).is_some_and(|(own, other)| own.lineage() < other.lineage());
+        is_later && reply.cluster.is_none() && self.context.tail.cluster_id().is_some()
     }
 
     /// Whether it is doubtful that the reports are of the cluster which this node was configured for.

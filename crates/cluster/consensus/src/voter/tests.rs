@@ -159,6 +159,8 @@ async fn a_log_without_the_name_is_checked_although_the_mark_names_no_commit() {
     let context = Context::new(env, LocalHub::default().join(NodeId(1)), config);
     let voter = Voter::open(Arc::new(context)).await.unwrap();
     let mut report = voter.answer(RecoveryRequest::Survey).await.unwrap().report;
+    voter.check_best_log(&Default::default());
+    assert!(voter.answer(RecoveryRequest::Fence(Era(1))).await.is_none(), "the log would become a target");
     (report.tip, report.witnessed) = (Some(log_id(5).into()), Some(log_id(5).into()));
     voter.check_log_against(cluster, &[report]).await;
     assert!(voter.is_misplaced(), "the longest log would be elected");

@@ -246,16 +246,21 @@ async fn a_foreign_log_of_a_later_lineage_makes_no_voter_set_its_own_aside() {
     earlier.wait_ready().await;
     assert_eq!(earlier.log(1).lineage(), Lineage(1));
 
-    let mut cluster = named(3, 3, 0).await;
-    cluster.create_many(1, "late", 60).await;
-    cluster.crash_all(1..=3);
-    cluster.bootstrap_disk.values().for_each(|marks| marks.remove("seen").unwrap());
-    cluster.disks.insert(1, earlier.disks[&1].copy());
-    cluster.start_all(1..=3);
-    sleep(A_WHILE).await;
-    cluster.replace(1);
-    cluster.start(1);
-    cluster.expect_collections(61).await;
+    // A peer that is down makes the first survey so slow that the others ask for a fence before it ends.
+    for peers in [vec![], vec![9]] {
+        let mut cluster = named(3, 3, 0).await;
+        cluster.create_many(1, "late", 60).await;
+        cluster.crash_all(1..=3);
+        cluster.bootstrap_disk.values().for_each(|marks| marks.remove("seen").unwrap());
+        cluster.disks.insert(1, earlier.disks[&1].copy());
+        cluster.start_all(2..=3);
+        cluster.peers = peers;
+        cluster.start(1);
+        sleep(A_WHILE).await;
+        cluster.replace(1);
+        cluster.start(1);
+        cluster.expect_collections(61).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
