@@ -152,6 +152,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Forcing the last voter could end the others](bug-a-forced-twice.md)
 - [A: A foreign log without a name was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md)
 - [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
+- [A: A foreign log without a name was elected if no node's mark named a commit](bug-a-foreign-log-without-a-witness.md)
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
@@ -173,6 +174,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
 - [A: The spare file got writes refused for good](bug-a-spare-file-gets-writes-refused.md)
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
+- [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
 - [A: A resumed copy blamed its peer for zeros on its own disk](bug-a-zeros-in-a-half-copy.md)
