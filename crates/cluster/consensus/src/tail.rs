@@ -61,6 +61,12 @@ impl LogUpdate {
             _ => Moment { position: *at, ..before },
         }))
     }
+
+    /// Whether the sender's history has gone past `position` without a command there.
+    fn passes_over(&self, position: Snapshot) -> bool {
+        let next = self.commands.iter().find(|(at, _)| *at >= position);
+        self.from.is_some_and(|from| from.position < position) && next.is_some_and(|(at, _)| *at > position)
+    }
 }
 
 /// The one place where a node's cluster state advances.
@@ -276,7 +282,8 @@ impl LogTail {
         if !self.accepts(&mut self.recent.lock(), update.cluster, update.lineage) {
             return None;
         }
-        if update.moment_by(before.position()).is_some_and(|moment| before.contradicts(moment)) {
+        let moment = update.moment_by(before.position());
+        if moment.is_some_and(|moment| before.contradicts(moment)) || update.passes_over(before.position()) {
             self.object(update.lineage);
             return None;
         }
@@ -418,6 +425,17 @@ mod tests {
         assert_eq!(tail.accept(ahead.update_from(Snapshot(0))), Some(Snapshot(8)));
         assert!(tail.position() > Snapshot(0));
         assert_eq!(tail.accept(ahead.page_from(tail.position()).unwrap()), None);
+    }
+
+    #[tokio::test]
+    async fn a_late_update_that_has_no_command_at_this_position_is_objected_to() {
+        let (tail, other) = (empty_tail(), empty_tail());
+        tail.accept(ticks(0, 1..=3));
+        other.accept(ticks(0, 1..=2));
+        let commands = vec![(Snapshot(4), Arc::new(Command::BeginReign(tideline_state::Reign(1))))];
+        other.accept(LogUpdate { commands, head: Snapshot(4), ..LogUpdate::default() });
+        tail.accept(other.update_from(Snapshot(1)));
+        assert!(tail.objection().is_some() && tail.position() == Snapshot(3));
     }
 
     #[tokio::test]

@@ -1,6 +1,6 @@
 //! The names of a cluster, of a reign and of a moment in its history. `reigns.rs` has their rules.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tideline_model::Snapshot;
@@ -26,4 +26,8 @@ pub struct Moment {
 pub(crate) struct Reigns {
     pub cluster: ClusterId,
     pub latest: VecDeque<(Snapshot, Reign)>,
+    /// For the position at which a reign began, that of the last command before it. No rule reads this, and a
+    /// state that has passed through release 0.3 lacks it for the reigns until then.
+    #[serde(default)]
+    pub gaps: BTreeMap<Snapshot, Snapshot>,
 }

@@ -2,8 +2,10 @@
 //!
 //! Each leader begins its commands with a random number, which names its *reign*. A leader only appends, so
 //! two logs that are in the same reign at some position hold the same commands up to there.
+//!
+//! Elections take positions too, which may be those of lost commands. So a reign counts from just after the
+//! last command before it. No node of the same history ever stands in that gap.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tideline_model::Snapshot;
@@ -31,7 +33,8 @@ impl ClusterState {
             return None;
         }
         let Some(reigns) = &self.reigns else { return Some(Moment { position, reign: None }) };
-        match reigns.latest.partition_point(|(began, _)| *began <= position) {
+        let has_begun = |began| reigns.gaps.get(&began).map_or(began <= position, |last| *last < position);
+        match reigns.latest.partition_point(|(began, _)| has_begun(*began)) {
             0 => (reigns.latest.len() < REIGNS_KEPT).then_some(Moment { position, reign: None }),
             begun => Some(Moment { position, reign: Some(reigns.latest[begun - 1].1) }),
         }
@@ -46,11 +49,16 @@ impl ClusterState {
         if self.moment().reign == Some(reign) {
             return self.position;
         }
-        let first = || Arc::new(Reigns { cluster: ClusterId(reign.0), latest: VecDeque::new() });
-        let latest = &mut Arc::make_mut(self.reigns.get_or_insert_with(first)).latest;
+        let first = || {
+            let (latest, gaps) = Default::default();
+            Arc::new(Reigns { cluster: ClusterId(reign.0), latest, gaps })
+        };
+        let Reigns { latest, gaps, .. } = Arc::make_mut(self.reigns.get_or_insert_with(first));
         if latest.len() == REIGNS_KEPT {
+            gaps.remove(&latest[0].0);
             latest.pop_front();
         }
+        gaps.insert(at, self.position);
         latest.push_back((at, reign));
         at
     }
@@ -72,7 +80,11 @@ mod tests {
     #[test]
     fn a_history_contradicts_only_a_moment_that_it_has_passed_in_another_reign() {
         let seen = Moment { position: Snapshot(7), reign: Some(Reign(1)) };
-        assert!(!history([(2, 1), (8, 2)]).contradicts(seen));
+        let mut continued = history([(2, 1)]);
+        continued.apply(seen.position, &Command::Tick(1)).unwrap();
+        continued.apply(Snapshot(9), &Command::BeginReign(Reign(2))).unwrap();
+        assert!(!continued.contradicts(seen));
+        assert!(history([(2, 1), (8, 2)]).contradicts(seen));
         assert!(!history([(2, 1), (5, 2)]).contradicts(seen));
         assert!(history([(2, 1), (5, 2), (9, 3)]).contradicts(seen));
         assert!(history([(8, 1)]).contradicts(seen));

@@ -948,3 +948,49 @@ async fn machines_that_all_go_back_serve_nothing_while_a_draining_witness_is_awa
     cluster.start_all(1..=3);
     cluster.expect_all_or_nothing(1, 2).await;
 }
+
+/// A new leader's first entries are no commands, so its reign begins only after the position of the lost one.
+#[tokio::test(start_paused = true)]
+async fn a_witness_of_a_single_lost_command_objects() {
+    for (is_restarted, others) in [(false, 1), (false, 40), (true, 1), (true, 40)] {
+        let mut cluster = Cluster::new(3, 0);
+        // A tick would be a second lost command.
+        cluster.settings.tick_interval = Duration::from_secs(3600);
+        cluster.start_all(1..=4);
+        cluster.wait_ready().await;
+        name(&cluster, 4).await;
+        let old = [1, 2, 3].map(|node| cluster.image(node));
+        cluster.create(4, "late").await.unwrap();
+        sleep(MARKING).await;
+        (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
+        cluster.cut_off(&[4]);
+        cluster.start_all(1..=3);
+        sleep(A_WHILE / 3).await;
+        (1..=3).for_each(|node| cluster.log(node).force_recovery());
+        sleep(A_WHILE / 3).await;
+        cluster.create_many(1, "other", others).await;
+        if is_restarted {
+            cluster.restart_on(4, cluster.disks[&4].copy());
+        }
+        cluster.cut_off(&[]);
+        cluster.expect_refusal(1..=4, "node 4 has seen changes that the log has lost").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_seen_the_last_command_of_a_reign_does_not_object() {
+    for (is_restarted, others) in [(false, 1), (false, 40), (true, 1), (true, 40)] {
+        let mut cluster = named(3, 4, 0).await;
+        cluster.cut_off(&[4]);
+        for node in 1..=3 {
+            cluster.restart_on(node, cluster.disks[&node].copy());
+            sleep(A_WHILE / 3).await;
+        }
+        cluster.create_many(1, "other", others).await;
+        if is_restarted {
+            cluster.restart_on(4, cluster.disks[&4].copy());
+        }
+        cluster.cut_off(&[]);
+        cluster.expect_collections(1 + others as usize).await;
+    }
+}
