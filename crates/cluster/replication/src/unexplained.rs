@@ -72,15 +72,16 @@ impl Followed {
     fn leads_to(&self, lineage: Lineage, cluster_state: &ClusterState, me: NodeId) -> bool {
         let reign = cluster_state.moment_at(self.position).and_then(|moment| moment.reign);
         let is_same_reign = reign.is_some() && reign == self.reign;
+        let is_other_reign = reign.zip(self.reign).is_some_and(|(theirs, own)| theirs != own);
         // Only later starts make the log forget one, and before version 4 a single one does. The reign alone is no
-        // proof: the next leader's first entry is no command, and may have taken the registration's position.
+        // proof if the state is from release 0.3, where an election may have taken the registration's position.
         let is_forgotten = (self.version < Version::V4 || is_same_reign)
             && cluster_state.incarnation(me) > Some(self.incarnation);
         let knows_start =
             is_forgotten || cluster_state.node(me).is_some_and(|it| it.started_with(self.nonce));
         let is_as_far =
             self.position <= cluster_state.position() && self.placed_at <= cluster_state.placed_at();
-        knows_start && is_as_far && self.lineage == lineage
+        knows_start && is_as_far && !is_other_reign && self.lineage == lineage
     }
 }
 

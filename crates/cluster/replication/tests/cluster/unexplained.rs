@@ -162,3 +162,33 @@ async fn a_log_that_ends_just_before_a_registration_explains_nothing_of_that_sta
     restart_with_log(&cluster, old_log).await;
     assert_kept(&cluster.node(1).disk, &parts);
 }
+
+/// Node 1 takes a write, which the log then loses. The node runs on an empty disk, and then on its own again.
+async fn lose_a_write_and_return_later(is_start_lost: bool) {
+    let checkpoint_age = Duration::from_secs(3600);
+    let mut cluster = Cluster::with(Settings { checkpoint_age, ..Settings::small() }, 3).await;
+    sleep(Duration::from_secs(10)).await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    if is_start_lost {
+        cluster.replace_disk(1, cluster.node(1).disk.copy()).await;
+    }
+    cluster.write(1).await;
+    sleep(Duration::from_secs(2)).await;
+    let own = cluster.node(1).disk.copy();
+    let parts = contents(&own, "parts/");
+    cluster.replace_disk(1, MemoryDisk::default()).await;
+    restart_with_log(&cluster, old_log).await;
+    cluster.replace_disk(1, own.clone()).await;
+    sleep(Duration::from_secs(20)).await;
+    assert_kept(&own, &parts);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_start_on_another_disk_explains_nothing_of_a_start_that_the_log_has_lost() {
+    lose_a_write_and_return_later(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_knows_the_start_but_went_on_in_another_reign_explains_nothing() {
+    lose_a_write_and_return_later(false).await;
+}
