@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use tideline_index::{ShardStore as Index, View};
-use tideline_model::{Change, Digest, DocId, Document, Error, ErrorCode, Result, Snapshot};
+use tideline_model::{Change, CollectionId, Digest, DocId, Document, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::Disk;
 use tideline_state::{ClusterId, ShardRef};
 
@@ -22,6 +22,8 @@ const PAGE_BYTES: usize = 64 << 20;
 pub enum Salvaged {
     /// A checkpoint has the document, and no later part touches it.
     Saved(Document),
+    /// As `Saved`, but the checkpoint may be of another collection, which was given the number of a lost one.
+    Unrelated(Document),
     /// These `changes`, which may never have been committed, lead from `saved` to `latest`. `None` is no document.
     Unconfirmed { id: DocId, changes: Vec<Change>, saved: Option<Document>, latest: Option<Document> },
     /// A purge names the id, and nothing shows that what is left of it was written afterwards.
@@ -34,6 +36,8 @@ pub struct Salvage {
     shards: BTreeMap<ShardRef, Vec<Holding>>,
     /// The cluster that the folders name, and the first of them that did.
     cluster: Option<(ClusterId, String)>,
+    /// For each collection that has been begun, whether its number may stand for two.
+    is_ambiguous: BTreeMap<CollectionId, bool>,
     /// What could not be read or is of another history, and so is missing from the result.
     pub damage: Vec<String>,
 }
@@ -104,9 +108,13 @@ impl Salvage {
         shard: ShardRef,
         mut take: impl FnMut(Salvaged) -> Result<(), E>,
     ) -> Result<Option<(String, Snapshot)>, E> {
+        let may_be_two = || may_be_two(&self.shards, shard.collection);
+        let is_ambiguous = *self.is_ambiguous.entry(shard.collection).or_insert_with(may_be_two);
         let holdings = self.shards.remove(&shard).unwrap_or_default();
-        let checkpoints = self.open_checkpoints(&holdings);
+        let checkpoints = open_checkpoints(&holdings, &mut self.damage);
         let best = best_of(&checkpoints);
+        let is_unrelated = is_ambiguous && best.is_some_and(|best| !best.is_kept);
+        let untouched = if is_unrelated { Salvaged::Unrelated } else { Salvaged::Saved };
         if let Some(best) = best {
             let name = |it: &Checkpoint| format!("{} is of another history than {}", it.path, best.path);
             self.damage.extend(checkpoints.iter().filter(|it| !it.leads_to(best)).map(name));
@@ -132,25 +140,10 @@ impl Salvage {
                     let latest = changes.iter().fold(saved.clone(), changed);
                     take(Salvaged::Unconfirmed { id: id.clone(), changes: changes.clone(), saved, latest })?
                 }
-                None => saved.map_or(Ok(()), |document| take(Salvaged::Saved(document)))?,
+                None => saved.map_or(Ok(()), |document| take(untouched(document)))?,
             }
         }
         Ok(best.map(|best| (best.path.clone(), best.last_write())))
-    }
-
-    fn open_checkpoints(&mut self, holdings: &[Holding]) -> Vec<Checkpoint> {
-        let mut checkpoints = Vec::new();
-        for (place, holding) in holdings.iter().enumerate() {
-            for (folder, is_kept) in &holding.replicas {
-                let path = format!("{}/{folder}", holding.name);
-                let view = Index::view_of_files(holding.disk.clone(), folder);
-                match view.and_then(|view| Checkpoint::read(view, path.clone(), place, *is_kept)) {
-                    Ok(checkpoint) => checkpoints.push(checkpoint),
-                    Err(error) => self.damage.push(format!("{path}: {error}")),
-                }
-            }
-        }
-        checkpoints
     }
 
     fn unsaved_changes(
@@ -261,6 +254,42 @@ impl Checkpoint {
     fn leads_to(&self, other: &Self) -> bool {
         self.writes.last_key_value().is_none_or(|(number, digest)| other.writes.get(number) == Some(digest))
     }
+}
+
+fn open_checkpoints(holdings: &[Holding], damage: &mut Vec<String>) -> Vec<Checkpoint> {
+    let mut checkpoints = Vec::new();
+    for (place, holding) in holdings.iter().enumerate() {
+        for (folder, is_kept) in &holding.replicas {
+            let path = format!("{}/{folder}", holding.name);
+            let view = Index::view_of_files(holding.disk.clone(), folder);
+            match view.and_then(|view| Checkpoint::read(view, path.clone(), place, *is_kept)) {
+                Ok(checkpoint) => checkpoints.push(checkpoint),
+                Err(error) => damage.push(format!("{path}: {error}")),
+            }
+        }
+    }
+    checkpoints
+}
+
+/// Whether the kept replicas of this number may be of another collection than the others. A number is a position
+/// of the log, so a log that went back can give it again. A write that both sides have shows that it has not.
+fn may_be_two(shards: &BTreeMap<ShardRef, Vec<Holding>>, collection: CollectionId) -> bool {
+    let has_kept = |holding: &Holding| holding.replicas.iter().any(|(_, is_kept)| *is_kept);
+    let own = shards.iter().filter(|(shard, _)| shard.collection == collection).map(|(_, holdings)| holdings);
+    let mut has_kept_write = false;
+    for holdings in own.filter(|holdings| holdings.iter().any(has_kept)) {
+        let checkpoints = open_checkpoints(holdings, &mut Vec::new());
+        let first_writes = |is_kept| -> BTreeSet<_> {
+            let side = checkpoints.iter().filter(|it| it.is_kept == is_kept);
+            side.filter_map(|it| it.writes.first_key_value()).collect()
+        };
+        let kept = first_writes(true);
+        if !kept.is_disjoint(&first_writes(false)) {
+            return false;
+        }
+        has_kept_write |= !kept.is_empty();
+    }
+    has_kept_write
 }
 
 /// The checkpoint that has got furthest. After a forced recovery there are two histories, and the one that

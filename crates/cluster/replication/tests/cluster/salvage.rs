@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Change, DocId, Document, Error, Write};
+use tideline_model::{Change, DocId, Document, Error, NodeId, Write};
 use tideline_replication::{Salvage, Salvaged, Settings};
 use tideline_runtime::MemoryDisk;
 use tideline_state::{Backlog, Command};
@@ -44,7 +44,10 @@ fn salvage(disks: &[MemoryDisk]) -> (BTreeMap<DocId, Document>, Vec<String>) {
     let mut documents = BTreeMap::new();
     for shard in salvage.shards() {
         let take = |found| {
-            if let Salvaged::Saved(it) | Salvaged::Unconfirmed { latest: Some(it), .. } = found {
+            if let Salvaged::Saved(it)
+            | Salvaged::Unrelated(it)
+            | Salvaged::Unconfirmed { latest: Some(it), .. } = found
+            {
                 documents.insert(it.id.clone(), it);
             }
             Ok::<_, Error>(())
@@ -207,4 +210,73 @@ async fn a_repeated_write_counts_although_the_last_saved_one_is_repeated_after_i
     cluster.await_collection_of_parts().await;
     write(&mut cluster, [first, last]).await;
     assert_eq!(salvage(&disks(&cluster)).0, acknowledged(&cluster));
+}
+
+/// Loses a collection of two shards from the log, and makes one of four that gets the same number.
+async fn with_a_number_used_twice() -> Cluster {
+    let mut cluster = cluster().await;
+    cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
+    sleep(CHECKPOINT_AGE).await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    for draining in [false, true].repeat(20) {
+        cluster.commit(Command::DrainNode { node: NodeId(SPARE), draining }).await;
+    }
+    cluster.create("cases", 2, 3).await;
+    let lost = cluster.collection("cases").id;
+    write(&mut cluster, (0..20).map(|number| upsert(&format!("lost{number}"), ""))).await;
+    cluster.await_collection_of_parts().await;
+    let disks = [1, 2, 3, SPARE].map(|node| cluster.kill(node));
+    cluster.kill(VOTER);
+    (1..).zip(disks.into_iter().chain([old_log])).for_each(|(node, disk)| cluster.start(node, disk));
+    sleep(CHECKPOINT_AGE).await;
+    let idle = Command::DrainNode { node: NodeId(SPARE), draining: true };
+    let position = cluster.commit(Command::DrainNode { node: NodeId(SPARE), draining: false }).await.0;
+    for _ in position + 1..lost.0 {
+        cluster.commit(idle.clone()).await;
+    }
+    cluster.create("cases", 4, 3).await;
+    assert_eq!(cluster.collection("cases").id, lost);
+    sleep(CHECKPOINT_AGE).await;
+    write(&mut cluster, (0..20).map(|number| upsert(&format!("new{number}"), ""))).await;
+    sleep(3 * CHECKPOINT_AGE).await;
+    cluster
+}
+
+/// The ids that come out without any doubt.
+fn certain(disks: &[MemoryDisk]) -> Vec<String> {
+    let mut salvage = Salvage::default();
+    disks.iter().for_each(|disk| salvage.add("disk", Arc::new(disk.clone())).unwrap());
+    let mut ids = Vec::new();
+    for shard in salvage.shards() {
+        let take = |found| {
+            if let Salvaged::Saved(document) = found {
+                ids.push(document.id.to_string());
+            }
+            Ok::<_, Error>(())
+        };
+        salvage.read(shard, take).unwrap();
+    }
+    ids
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_with_the_number_of_a_lost_one_does_not_pass_for_it() {
+    let ids = certain(&disks(&with_a_number_used_twice().await));
+    assert!(ids.len() == 20 && ids.iter().all(|id| id.starts_with("lost")), "{ids:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_lost_nothing_is_certain_beside_one_that_did() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, (0..20).map(|number| upsert(&format!("early{number}"), ""))).await;
+    sleep(Duration::from_secs(2)).await;
+    let (old_log, old) = (cluster.node(VOTER).disk.copy(), disks(&cluster));
+    write(&mut cluster, [upsert("lost", "")]).await;
+    cluster.await_collection_of_parts().await;
+    let own = cluster.node(1).disk.copy();
+    (1..=VOTER).for_each(|node| _ = cluster.kill(node));
+    let given = [own, old[1].clone(), old[2].clone(), MemoryDisk::default(), old_log];
+    (1..).zip(given).for_each(|(node, disk)| cluster.start(node, disk));
+    sleep(3 * CHECKPOINT_AGE).await;
+    assert_eq!(certain(&disks(&cluster)).len(), 21);
 }

@@ -42,6 +42,7 @@ struct Output {
     written: u64,
     unconfirmed: u64,
     withheld: u64,
+    unrelated: u64,
     dimensions: Option<usize>,
     attributes: BTreeMap<String, AttributeKind>,
 }
@@ -88,12 +89,17 @@ fn write_collection(salvage: &mut Salvage, shards: &[ShardRef], folder: &Path) -
         file.flush()?;
         file.get_ref().sync_all()?;
     }
-    let Output { written, unconfirmed, withheld, .. } = output;
+    let Output { written, unconfirmed, withheld, unrelated, .. } = output;
     println!("  {}: {written} documents", documents.display());
     println!(
         "  {}: {unconfirmed} ids with unconfirmed changes, {withheld} withheld for a purge",
         doubts.display()
     );
+    if unrelated > 0 {
+        println!(
+            "  it also lists {unrelated} documents that may be of a later collection with the same number"
+        );
+    }
     println!("  they fit: tideline collection create NAME {}", output.schema_flags());
     Ok(())
 }
@@ -101,14 +107,19 @@ fn write_collection(salvage: &mut Salvage, shards: &[ShardRef], folder: &Path) -
 impl Output {
     fn create(documents: &Path, doubts: &Path) -> Result<Self> {
         let create = |path| File::create_new(path).map(BufWriter::new);
-        let (written, unconfirmed, withheld, dimensions, attributes) = Default::default();
+        let (written, unconfirmed, withheld, unrelated, dimensions, attributes) = Default::default();
         let (documents, doubts) = (create(documents)?, create(doubts)?);
-        Ok(Self { documents, doubts, written, unconfirmed, withheld, dimensions, attributes })
+        Ok(Self { documents, doubts, written, unconfirmed, withheld, unrelated, dimensions, attributes })
     }
 
     fn add(&mut self, found: Salvaged) -> Result<()> {
         match found {
             Salvaged::Saved(document) => self.write(document),
+            Salvaged::Unrelated(document) => {
+                self.unrelated += 1;
+                write_line(&mut self.doubts, &json!({"id": document.id, "doubt": "unrelated"}))?;
+                self.write(document)
+            }
             Salvaged::Unconfirmed { id, changes, saved, latest } => {
                 self.unconfirmed += 1;
                 let doubt = if latest.is_some() { "written" } else { "deleted" };
