@@ -9,5 +9,5 @@ journal, which left less than the reserve, and answered `disk_full`.
 
 **Test.** `the_spare_file_does_not_keep_the_room_that_writes_need`.
 
-**Cost.** On such a disk a voter writes snapshots more often, and as the leader sends one sooner to a voter that lags. Writes may
+**Cost.** On such a disk a voter writes snapshots more often, and as the leader sends one sooner to a voter that lags, [at first without end](bug-a-one-snapshot-after-another.md). Writes may
 still be refused until the first compaction has ended.

@@ -9,10 +9,10 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use tideline_model::{Result, Snapshot};
 use tideline_runtime::Purpose;
-use tideline_state::{Command, KeptKey};
+use tideline_state::{Command, Health, KeptKey};
 use tokio::time::sleep;
 
-use super::Voter;
+use super::{Voter, metrics};
 use crate::message::KeysWanted;
 use crate::state_machine::Raft;
 use crate::store::Image;
@@ -62,10 +62,26 @@ impl Voter {
             if self.store.read(|image| image.bytes_after_snapshot()) > max_bytes {
                 _ = raft.trigger().snapshot().await;
             }
-            if let Some(index) = self.store.read(|image| image.excess_behind_snapshot(max_bytes)) {
+            let kept_bytes = max_bytes.max(self.awaited_bytes(raft));
+            if let Some(index) = self.store.read(|image| image.excess_behind_snapshot(kept_bytes)) {
                 _ = raft.trigger().purge_log(index).await;
             }
         }
+    }
+
+    /// How much of the log a leader keeps for a live member that is behind its snapshot. Less than the snapshot's
+    /// size may be gone by the time that it has arrived, so that the member would get one after another.
+    fn awaited_bytes(&self, raft: &Raft) -> usize {
+        let now = metrics(raft);
+        let is_alive =
+            |node| self.context.liveness.announcement().is_some_and(|it| it.health(node) == Health::Alive);
+        let mut members = now.replication.iter().flatten();
+        if !members.any(|(&node, matched)| *matched < now.snapshot && is_alive(node)) {
+            return 0;
+        }
+        let snapshot_bytes =
+            self.store.read(|image| image.snapshot.as_ref().map_or(0, |it| it.snapshot.len()));
+        snapshot_bytes.min(self.context.config.settings.raft_snapshot_bytes)
     }
 
     /// The journal takes its room twice, because of the spare file. If that gets writes refused, the log stops
