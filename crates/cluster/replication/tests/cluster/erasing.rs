@@ -186,3 +186,27 @@ async fn a_part_that_is_abandoned_after_two_expiries_leaves_the_disks_with_the_p
     sleep(Duration::from_secs(30)).await;
     assert!(cluster.node(1).replication.status().part_bytes == 0, "the purged document is still in a part");
 }
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "code: Overloaded")]
+async fn a_slow_write_gets_through_beside_frequent_purges() {
+    let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
+    let mut cluster =
+        Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
+    let node = cluster.node(2);
+    let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
+    let shard_of = |id| upsert(id).changes[0].id().shard(2);
+    let neighbour = (1..).find(|&id| shard_of(id) == shard_of(0)).unwrap();
+    let purging = async {
+        loop {
+            cluster.try_write(upsert(neighbour), None).await.unwrap();
+            cluster.try_write(purge(neighbour), None).await.unwrap();
+            sleep(Duration::from_secs(3)).await;
+        }
+    };
+    tokio::select! {
+        written = node.replication.write_if("cases", upsert(0), None, Some(&slow_check)) => assert!(written.is_ok(), "{written:?}"),
+        () = purging => {}
+    }
+}
