@@ -42,7 +42,13 @@ impl ClusterState {
 
     /// Whether this history has come to the position of `moment` by other commands.
     pub fn contradicts(&self, moment: Moment) -> bool {
-        self.moment_at(moment.position).is_some_and(|own| own != moment)
+        // The first reign has the cluster's name in every history, so its name alone doesn't show its gap.
+        self.moment_at(moment.position).is_some_and(|own| own != moment) || self.is_in_gap(moment.position)
+    }
+
+    fn is_in_gap(&self, position: Snapshot) -> bool {
+        let next = self.reigns.as_ref().and_then(|reigns| reigns.gaps.range(position..).next());
+        next.is_some_and(|(began, last)| *last < position && position < *began)
     }
 
     pub(crate) fn begin_reign(&mut self, at: Snapshot, reign: Reign) -> Snapshot {
