@@ -162,13 +162,16 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A node that had moved never answered the roll call](bug-a-moved-node.md)
+- [A: A voter got one snapshot after another from a leader with a tight disk](bug-a-one-snapshot-after-another.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
+- [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
+- [A: Salvage passed a new collection's documents as those of a lost one](bug-a-salvage-of-a-number-used-twice.md)
 - [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
 - [A: A voter whose old log named no other voter elected itself](bug-a-self-election.md)
 - [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
@@ -177,6 +180,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
+- [A: A witness of a single lost command never objected](bug-a-witness-of-one-command.md)
 - [A: A resumed copy blamed its peer for zeros on its own disk](bug-a-zeros-in-a-half-copy.md)
 - [B1: a resumed import wiped tags](bug-b1-resume-wipes-tags.md)
 - [B2: two custodians' copies became one document](bug-b2-custodians-merged.md)
@@ -353,6 +357,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
 - [E: A node that answered no peer after an early restart, not reproduced](bug-e-silent-after-an-early-restart.md)
+- [E: A write with a slow check is refused beside frequent purges](bug-e-slow-check-beside-purges.md)
 - [E: small unsaved writes pass a lowered limit](bug-e-small-writes-under-a-lowered-limit.md)
 - [E: whether a sort was `too_large` depended on the layout](bug-e-sort-too-large.md)
 - [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
