@@ -105,6 +105,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Bugs found](bugs-found.md): every one, and what found it.
 - [Simulating the cluster](simulation.md): real nodes on one thread, replayed from a seed.
 - [Fault runs](fault-runs.md): real processes and machines, failing under load.
+- [The faults of recovery](faults-of-recovery.md): what the simulation finds when each cure is taken out.
 - [Planted pruning bugs](planted-pruning-bugs.md): other engines' bugs, put into ours to try the tests.
 - [Mutation testing](mutation-testing.md): over a thousand small breakages, a majority that was only ever of three, a flood that was none, and constructors that the tool skipped.
 - [Fuzzing](fuzzing.md): forged segments, hostile peers and nested `W/n`.
