@@ -75,9 +75,8 @@ struct State {
     /// Whether the log has reached a recovery target since this process started.
     is_verified: bool,
     is_forced: bool,
-    /// Whether a recovery has set a target since this process started. A later one calls no roll, because this
-    /// node has forgotten nothing since.
-    has_recovered: bool,
+    /// Whether a forced recovery has set a target since this process started. A later one then calls no roll.
+    was_forced: bool,
     replayed_roll: Option<Arc<Roll>>,
     /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
     /// a name, since a node on an old disk may lead in it twice.

@@ -81,7 +81,7 @@ impl Voter {
                 Some(RecoveryStep::Start(target)) => {
                     self.record_founding().await;
                     self.state.lock().target = Some(target);
-                    self.state.lock().has_recovered = true;
+                    self.state.lock().was_forced |= recovery.forced;
                     break self.best_candidate(&reports);
                 }
             }

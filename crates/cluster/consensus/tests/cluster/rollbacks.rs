@@ -994,3 +994,32 @@ async fn a_node_that_has_seen_the_last_command_of_a_reign_does_not_object() {
         cluster.expect_collections(1 + others as usize).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_recovers_again_before_it_has_caught_up_calls_the_roll() {
+    for voters in 2..=4 {
+        let witness = voters + 1;
+        let mut cluster = named(voters, witness, 0).await;
+        let mut old = Vec::from_iter((1..=voters).map(|node| (node, cluster.image(node))));
+        let last = old.split_off(voters.div_ceil(2) as usize);
+        cluster.create_many(witness, &"long".repeat(15), 60).await;
+        sleep(MARKING).await;
+        for (node, image) in old {
+            cluster.put_back(node, image);
+            cluster.slow_down(node, 10_000);
+            cluster.start(node);
+        }
+        // This is long enough to recover, but not for the slow links to bring the log.
+        sleep(Duration::from_millis(200)).await;
+        cluster.cut_off(&[witness]);
+        for (node, image) in last {
+            cluster.put_back(node, image);
+            cluster.start(node);
+        }
+        (1..=voters).for_each(|node| cluster.slow_down(node, 1_000_000_000));
+        sleep(A_WHILE).await;
+        if let Ok(cluster_state) = cluster.log(1).read_index().await {
+            assert_eq!(cluster_state.collections().count(), 61, "{voters} voters serve without a write");
+        }
+    }
+}
