@@ -30,13 +30,22 @@ async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
     let mut record = Record::create(&client, "cases", adversary.schema(), 4, 1).await;
     record.write(&client, &adversary.write()).await;
     let search = Search::top(10, Ranking::Listing);
+
+    // On a busy machine the deadline may pass before any shard is asked. Each try has its own pause, because a node
+    // that stays paused is given up after a few seconds.
+    let hasty = SearchOptions { timeout: Some(Duration::from_millis(500)), ..SearchOptions::default() };
+    eventually("a late search that names its shards", || async {
+        record.verify(&client, &search).await;
+        cluster.pause(3);
+        let outcome = client.search("cases", &search, &hasty).await;
+        cluster.resume(3);
+        let Err(Failure::Refused(late)) = outcome else { panic!("served") };
+        assert!(late.code == ErrorCode::Incomplete && late.message.contains("deadline"), "{late:?}");
+        (!late.shards.is_empty()).then_some(())
+    })
+    .await;
     record.verify(&client, &search).await;
     cluster.pause(3);
-
-    let hasty = SearchOptions { timeout: Some(Duration::from_millis(500)), ..SearchOptions::default() };
-    let Err(Failure::Refused(late)) = client.search("cases", &search, &hasty).await else { panic!("served") };
-    assert!(late.code == ErrorCode::Incomplete && late.message.contains("deadline"), "{late:?}");
-    assert!(!late.shards.is_empty(), "{late:?}");
 
     let named =
         SearchOptions { timeout: Some(Duration::from_secs(600)), request_id: Some("r/1".into()), ..hasty };
