@@ -174,9 +174,11 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
 - [A: Salvage passed a new collection's documents as those of a lost one](bug-a-salvage-of-a-number-used-twice.md)
 - [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
+- [A: A second recovery called no roll, although the voter had never caught up](bug-a-second-recovery.md)
 - [A: A voter whose old log named no other voter elected itself](bug-a-self-election.md)
 - [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
 - [A: The spare file got writes refused for good](bug-a-spare-file-gets-writes-refused.md)
+- [A: The test of a stuck search failed now and then](bug-a-stuck-search-test.md)
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
