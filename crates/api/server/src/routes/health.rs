@@ -38,6 +38,9 @@ pub fn waiting_for(node: &Node) -> Option<Error> {
     }
     Some(match node.log.status().waiting_for {
         Some(reason) => Error::new(ErrorCode::NoQuorum, reason),
-        None => Error::new(ErrorCode::ShardRejoining, "some replicas on this node are catching up"),
+        None => Error::new(
+            ErrorCode::ShardRejoining,
+            "some replicas on this node are catching up, or wait for room on its disk",
+        ),
     })
 }

@@ -176,6 +176,10 @@ impl PartFiles {
         }
     }
 
+    pub fn has(&self, name: Digest) -> bool {
+        self.catalog.lock().entries.contains_key(&name)
+    }
+
     /// Garbage collection: forgets the parts whose leases are over, and frees their files.
     ///
     /// `cluster_state` must include the registration of this start. Otherwise a commit could still count on a

@@ -64,6 +64,10 @@ impl PartStore {
         })
     }
 
+    pub fn has(&self, name: Digest) -> bool {
+        self.files.has(name)
+    }
+
     /// Records that the part belongs to write `number`. It can then be deleted as soon as that write is
     /// trimmed, which may be long before it would expire.
     pub fn note_commit(&self, name: Digest, number: Snapshot) {

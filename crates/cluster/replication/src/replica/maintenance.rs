@@ -208,6 +208,7 @@ impl Replica {
         // The size of the segments is checked too, because they can be many times as large as their parts,
         // for example if the documents are bare ids.
         index.unsaved_bytes() > limit.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD / 2
+            || self.phase().takes_searches() && self.owes_a_checkpoint()
             || is_checkpoint_due(&goal.shard, index.durable(), index.applied(), limit)
     }
 }

@@ -79,6 +79,8 @@ struct State {
     disk_error: Option<Error>,
     /// The writes whose parts the replica has asked its peers for, and has not received yet.
     sought: BTreeSet<Snapshot>,
+    /// The last write that the replica took while it rejoined, without having its part on the disk.
+    unstored: Snapshot,
 }
 
 impl Replica {
@@ -105,6 +107,7 @@ impl Replica {
             since: None,
             disk_error: None,
             sought: BTreeSet::new(),
+            unstored: Snapshot(0),
         };
         let goal = watch::Sender::new(None);
         let state = watch::Sender::new(state);
@@ -240,6 +243,20 @@ impl Replica {
 
     pub fn phase(&self) -> ReplicaPhase {
         self.state.borrow().phase.clone()
+    }
+
+    /// Notes that the write's part is not on the disk. That matters only while the replica rejoins, since the
+    /// write's majority may then count on a copy that went with an earlier disk.
+    fn note_unstored(&self, write: Snapshot) {
+        if !self.phase().takes_searches() {
+            self.state.send_modify(|state| state.unstored = write.max(state.unstored));
+        }
+    }
+
+    /// Whether a write that the replica took while it rejoined is only in memory.
+    pub fn owes_a_checkpoint(&self) -> bool {
+        let unstored = self.state.borrow().unstored;
+        unstored > Snapshot(0) && self.index().is_none_or(|index| index.durable() < unstored)
     }
 
     pub fn stored_bytes(&self) -> u64 {

@@ -3,6 +3,7 @@
 mod charging;
 mod erasing;
 mod exhaustion;
+mod full_rejoin;
 mod groups;
 mod harness;
 mod memory;
