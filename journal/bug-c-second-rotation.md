@@ -16,3 +16,4 @@ A key keeps the old bound if it also came with an archive whose numbers were ahe
 
 **What it doesn't reach.** Rotations that an older program has forgotten. And a seal names its cluster's keys without their rotations, so another cluster that restores
 the archive trusts each of them up to the archive's end, as the guide says. The list of the cluster that retired the key refuses such a receipt.
+That is [still open](bug-c-rotations-that-a-list-lacks.md).

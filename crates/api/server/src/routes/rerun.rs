@@ -10,10 +10,12 @@ use tideline_api::{
     Done, Findings, HistoryEnd, MAX_RERUN_BYTES, Receipt, ReportRequest, RerunRequest, RerunResponse,
     SearchResponse, SignerBody, SignerList, check_timeout, parse,
 };
-use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search, Snapshot};
+use tideline_model::{
+    AccessRole, Answer, CollectionId, Digest, Error, ErrorCode, Report, Result, Search, Snapshot,
+};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
-use tideline_state::Collection;
+use tideline_state::{ClusterState, Collection, Origin, SignerRecord};
 use tokio::time::Instant;
 
 use super::Shared;
@@ -184,14 +186,11 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
     let cluster_state = app.node.log.read_index().await?;
     let collections = || cluster_state.collections().filter(|it| caller.grant().names(&it.name));
     let mut all = inherited_signers(collections());
-    let from_other_logs: Vec<_> = collections()
-        .filter_map(|it| it.origin.as_ref().filter(|origin| origin.through > Snapshot(it.id.0)))
-        .collect();
+    let restored: Vec<_> = collections().filter_map(|it| Some((it.id, it.origin.as_deref()?))).collect();
     for (key, signer) in cluster_state.signers() {
         let (node, retired) = (Some(signer.node.clone()), cluster_state.is_retired(signer));
-        // A key that a cluster kept when it lost its log may have signed for higher numbers before.
-        let has_signed_elsewhere = from_other_logs.iter().any(|origin| origin.signers.contains(key));
-        let retired_at = cluster_state.retired_at(signer).filter(|_| !has_signed_elsewhere);
+        let archives = restored.iter().copied().filter(|(_, origin)| origin.signers.contains(key));
+        let retired_at = end_of_key(&cluster_state, signer, archives);
         all.insert(
             key.to_string(),
             SignerBody { key: key.to_string(), node, retired, retired_at, came_with: Vec::new() },
@@ -216,6 +215,26 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
         to_json(&list)
     };
     Ok(app.responses.send(bytes, body).await?)
+}
+
+/// The last snapshot that a retired key may have signed for. That is its rotation, unless the cluster kept
+/// the key when it lost an earlier log, from which one of the restored `archives` that name the key comes.
+fn end_of_key<'a>(
+    cluster_state: &ClusterState,
+    signer: &SignerRecord,
+    archives: impl Iterator<Item = (CollectionId, &'a Origin)>,
+) -> Option<Snapshot> {
+    let retired_at = cluster_state.retired_at(signer)?;
+    let is_of_lost_log = |(id, origin): &(CollectionId, &Origin)| {
+        // An archive that this log made after the rotation would name the newer key that sealed it.
+        let mut known = origin.signers.iter().filter_map(|key| cluster_state.signer(key));
+        let missed_the_rotation = origin.through > retired_at && !known.any(|it| it.since > retired_at);
+        missed_the_rotation || origin.through > Snapshot(id.0)
+    };
+    match archives.filter(is_of_lost_log).map(|(_, origin)| origin.through).max() {
+        Some(end) => cluster_state.rotated_at().max(Some(end)),
+        None => Some(retired_at),
+    }
 }
 
 /// The keys that came with the archives from which these collections were restored.

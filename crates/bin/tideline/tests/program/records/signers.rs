@@ -263,6 +263,59 @@ async fn a_second_rotation_gives_a_retired_key_no_more_snapshots_to_sign_for() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a key signed for a snapshot after its retirement")]
+async fn a_retired_key_gets_no_more_snapshots_to_sign_for_in_a_cluster_that_restores_the_archive() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let archive = folder.path().join("archive");
+    fill(&firm, "cases", "breakfast").await;
+    let stolen = signing_key(folder.path());
+    firm.client.rotate_signers().await.unwrap();
+    let later = receipt_of(&fill(&firm, "cases", "lunch").await);
+    let forged = json!(Receipt { asked_by: Some("the judge".into()), ..later.clone() }.signed(&stolen));
+    back_up(&firm, &archive).await;
+    assert!(verify(&forged, &archive, &signers(&firm).await).await.unwrap_err().contains("was retired"));
+    tideline(&format!("restore --archive {} --url {}", archive.display(), other.url)).await.unwrap();
+    let list = signers(&other).await;
+    verify(&json!(later), &archive, &list).await.unwrap();
+    let verdict = verify(&forged, &archive, &list).await;
+    assert!(verdict.is_err(), "a key signed for a snapshot after its retirement");
+}
+
+/// The new log is behind the archive when it is restored, or else ahead of it.
+#[tokio::test]
+async fn a_key_that_outlived_its_log_keeps_its_receipts_although_it_is_retired_before_the_restore() {
+    let (folder, lost) = Serve::in_new_folder().await;
+    let [archive, newer] = ["archive", "newer"].map(|it| folder.path().join(it));
+    for _ in 0..30 {
+        fill(&lost, "cases", "breakfast").await;
+    }
+    let honest = fill(&lost, "cases", "lunch").await;
+    back_up(&lost, &archive).await;
+    for other_writes in [60, 0] {
+        let kept = tempfile::tempdir().unwrap();
+        std::fs::copy(folder.path().join("signing-key"), kept.path().join("signing-key")).unwrap();
+        let firm = Serve::spawn(kept.path(), &[]);
+        with_retries(|| firm.client.ready()).await.unwrap();
+        assert_eq!(receipt_of(&fill(&firm, "other", "tea").await).signer, receipt_of(&honest).signer);
+        firm.client.rotate_signers().await.unwrap();
+        if other_writes > 0 {
+            for _ in 0..other_writes {
+                fill(&firm, "other", "tea").await;
+            }
+            firm.client.rotate_signers().await.unwrap();
+        }
+        tideline(&format!("restore --archive {} --url {}", archive.display(), firm.url)).await.unwrap();
+        verify(&honest, &archive, &signers(&firm).await).await.unwrap();
+
+        let later = receipt_of(&fill(&firm, "cases", "dinner").await);
+        let forged = json!(later.signed(&signing_key(folder.path())));
+        let newer = newer.with_extension(other_writes.to_string());
+        back_up(&firm, &newer).await;
+        assert!(verify(&forged, &newer, &signers(&firm).await).await.unwrap_err().contains("was retired"));
+    }
+}
+
+#[tokio::test]
 async fn each_key_keeps_its_own_snapshots_through_rotations_and_a_restore_in_place() {
     let (folder, firm) = Serve::in_new_folder().await;
     let archive = folder.path().join("archive");
