@@ -167,6 +167,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
+- [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
@@ -272,6 +273,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: an honest backup of a dropped collection was refused as if it were forged](bug-c-honest-backup-after-a-drop.md)
 - [C: an honest receipt was called untrusted after an earlier archive had replaced its own](bug-c-inherited-key-after-an-earlier-restore.md)
 - [C: a key that came with an archive could sign for later writes](bug-c-inherited-key-signs-later.md)
+- [C: an honest receipt was refused if its key had outlived its log](bug-c-key-that-outlived-its-log.md)
 - [C: the keys of an archive could take a leader past its memory limit](bug-c-keys-of-an-archive-fill-a-leader.md)
 - [C: a large patch was refused for as long as purges went on](bug-c-large-patch-beside-purges.md)
 - [C: a restore of all collections failed on lost+found](bug-c-lost-and-found.md)
@@ -282,6 +284,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
+- [C: a retired key signs for later snapshots if the list doesn't know its rotation (open)](bug-c-rotations-that-a-list-lacks.md)
 - [C: a second rotation let a stolen key sign for more snapshots](bug-c-second-rotation.md)
 - [C: a purge took the room of its own erasure](bug-c-small-erasure.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
