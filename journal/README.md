@@ -154,6 +154,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A foreign log without a name was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md)
 - [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
 - [A: A foreign log without a name was elected if no node's mark named a commit](bug-a-foreign-log-without-a-witness.md)
+- [A: A cluster below version 4 takes the log of a foreign disk (open)](bug-a-a-foreign-disk-before-the-name.md)
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)

@@ -1023,3 +1023,85 @@ async fn a_voter_that_recovers_again_before_it_has_caught_up_calls_the_roll() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_while_the_cluster_gets_its_name_needs_no_operator() {
+    for (voters, lags) in [(1, false), (2, false), (3, false), (3, true), (5, true)] {
+        for cut_after_ms in (0..120).step_by(4).chain((200..1400).step_by(200)) {
+            let mut cluster = Cluster::ready(voters, voters, cut_after_ms).await;
+            cluster.create(1, "early").await.unwrap();
+            for node in (1..=voters).map(NodeId) {
+                let register = Command::Register { node, replaces: None, nonce: 0, supports: Version::V4 };
+                cluster.log(1).commit(register).await.unwrap().unwrap();
+            }
+            (1..=voters).for_each(|node| cluster.delay(node, Duration::from_millis(2 * u64::from(node))));
+            let leader = cluster.leader();
+            if lags {
+                cluster.disks[&(leader % voters + 1)].set_fault(DiskFault::Full);
+            }
+            let log = cluster.log(leader);
+            tokio::spawn(async move {
+                _ = log.require_version(Version::V4, "the test").await;
+                log.commit(Command::Tick(1)).await
+            });
+            sleep(Duration::from_millis(cut_after_ms)).await;
+            let is_named = cluster.log(leader).cluster_state().cluster_id().is_some();
+            assert!(is_named || cut_after_ms < 200, "the short steps miss the naming");
+            cluster.crash_all(1..=voters);
+            cluster.start_all(1..=voters);
+            cluster.expect_collections(1).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_from_before_the_name_catch_up_after_a_power_cut() {
+    for (old, marks) in (1..=2).flat_map(|old| ["kept", "first", "old", "none"].map(|marks| (old, marks))) {
+        for seed in 0..3 {
+            let mut cluster = Cluster::ready(3, 3, seed).await;
+            sleep(MARKING).await;
+            let images: Vec<_> = (1..=old).map(|node| (node, cluster.image(node))).collect();
+            name(&cluster, 3).await;
+            cluster.crash_all(1..=3);
+            if marks == "first" {
+                cluster.bootstrap_disk.values().for_each(|marks| marks.remove("seen").unwrap());
+            }
+            for (node, (data, old_marks)) in images {
+                let marks = match marks {
+                    "old" => old_marks,
+                    "none" => MemoryDisk::default(),
+                    _ => cluster.image(node).1,
+                };
+                cluster.put_back(node, (data, marks));
+            }
+            cluster.start_all(1..=3);
+            cluster.expect_collections(1).await;
+        }
+    }
+}
+
+/// A known issue: see the README. To the nodes, the other two have gone back whole to before the cluster had its name.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves the other cluster's collections")]
+async fn a_cluster_that_has_no_name_yet_takes_no_log_from_a_foreign_disk() {
+    for (is_named, restarts) in [(true, true), (true, false), (false, false)] {
+        let foreign = foreign_image(is_named).await;
+        let mut cluster = Cluster::ready(3, 3, 0).await;
+        cluster.create(1, "own").await.unwrap();
+        sleep(MARKING).await;
+        cluster.put_back(1, foreign);
+        if restarts {
+            cluster.crash_all(2..=3);
+            cluster.start_all(2..=3);
+        }
+        cluster.start(1);
+        sleep(A_WHILE).await;
+        if let Ok(cluster_state) = cluster.log(2).read_index().await {
+            let is_own = cluster_state.collection("foreign0").is_err();
+            assert!(is_own, "node 2 serves the other cluster's collections ({is_named}, {restarts})");
+        }
+        cluster.replace(1);
+        cluster.start(1);
+        cluster.expect_collections(1).await;
+    }
+}
