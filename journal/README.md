@@ -140,6 +140,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A11: A forced recovery discarded the best log](bug-a11-distant-survivor.md)
 - [A12: Removed nodes kept their votes](bug-a12-removed-voters.md)
 - [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
+- [A: A cluster below version 4 takes the log of a foreign disk (open)](bug-a-a-foreign-disk-before-the-name.md)
 - [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
 - [A: A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md)
 - [A: A cluster of two stopped for good when its voter's disk was lost](bug-a-cluster-of-two.md)
@@ -154,7 +155,6 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A foreign log without a name was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md)
 - [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
 - [A: A foreign log without a name was elected if no node's mark named a commit](bug-a-foreign-log-without-a-witness.md)
-- [A: A cluster below version 4 takes the log of a foreign disk (open)](bug-a-a-foreign-disk-before-the-name.md)
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
