@@ -21,6 +21,15 @@ async fn await_metric(client: &Client, name: &str, value: f64) {
     eventually(name, || async { (metric(client, name).await == Some(value)).then_some(()) }).await;
 }
 
+/// Grows whenever a request ends that had begun a round of questions to shards.
+async fn rounds_begun(client: &Client) -> f64 {
+    let mut count = 0.0;
+    for phase in ["statistics", "scan", "other_rounds"] {
+        count += metric(client, &format!("tideline_phase_seconds_count{{phase=\"{phase}\"}}")).await.unwrap();
+    }
+    count
+}
+
 #[tokio::test]
 async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
     // n4 has no vote, so with it paused a search gets its snapshot and then waits for shards.
@@ -31,19 +40,24 @@ async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
     record.write(&client, &adversary.write()).await;
     let search = Search::top(10, Ranking::Listing);
 
-    // On a busy machine the deadline may pass before any shard is asked. Each try has its own pause, because a node
-    // that stays paused is given up after a few seconds.
+    // On a busy machine the deadline may pass before any shard is asked, and only then is there another try. Each
+    // has its own pause, because a node that stays paused is given up after a few seconds.
     let hasty = SearchOptions { timeout: Some(Duration::from_millis(500)), ..SearchOptions::default() };
-    eventually("a late search that names its shards", || async {
+    for tries in 1.. {
         record.verify(&client, &search).await;
+        let before = rounds_begun(&client).await;
         cluster.pause(3);
         let outcome = client.search("cases", &search, &hasty).await;
         cluster.resume(3);
         let Err(Failure::Refused(late)) = outcome else { panic!("served") };
         assert!(late.code == ErrorCode::Incomplete && late.message.contains("deadline"), "{late:?}");
-        (!late.shards.is_empty()).then_some(())
-    })
-    .await;
+        let has_asked = rounds_begun(&client).await > before;
+        assert_eq!(!late.shards.is_empty(), has_asked, "{late:?}");
+        if has_asked {
+            break;
+        }
+        assert!(tries < 5, "{late:?}");
+    }
     record.verify(&client, &search).await;
     cluster.pause(3);
 
