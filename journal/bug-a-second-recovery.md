@@ -7,7 +7,8 @@ committed entries that no log held any more.
 **Cause.** A voter that has no leader recovers again, and that may lower its target. The second recovery skipped the roll call. The voter reached the lower target at once, and so counted
 as beyond doubt, which ended the other voter's roll call too.
 
-**Fix.** A recovery skips the roll call only if the log has reached a target since the process started, or an operator has forced a recovery since then.
+**Fix.** A recovery skips the roll call only if the log has reached a target since the process started, or an operator has forced a recovery since then
+[whose target is still in reach](bug-a-force-outlives-its-log.md).
 
 **Test.** `a_voter_that_recovers_again_before_it_has_caught_up_calls_the_roll`.
 

@@ -76,6 +76,11 @@ impl RecoveryTarget {
         log >= self.0
     }
 
+    /// Whether one of the voters that have answered has a log that reaches the target.
+    pub(crate) fn is_in_reach(self, reports: &VoterReports) -> bool {
+        self.is_reached_by(best_log(reports).and_then(|best| best_of_voters(best, reports)))
+    }
+
     pub fn lineage(self) -> Lineage {
         self.0.map(Tip::lineage).unwrap_or_default()
     }

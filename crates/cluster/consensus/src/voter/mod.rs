@@ -75,7 +75,7 @@ struct State {
     /// Whether the log has reached a recovery target since this process started.
     is_verified: bool,
     is_forced: bool,
-    /// Whether a forced recovery has set a target since this process started. A later one then calls no roll.
+    /// Whether a forced recovery has set a target since this process started.
     was_forced: bool,
     replayed_roll: Option<Arc<Roll>>,
     /// The last term in which this node led, and the name that it drew for that reign. The term would not do as

@@ -54,10 +54,11 @@ impl Voter {
     /// The nodes that must still answer before a survey with these reports may end.
     pub(super) async fn absent_nodes(&self, call: &mut RollCall, reports: &VoterReports) -> Vec<NodeId> {
         // An earlier recovery counts only once the log has reached its target, since those who had more may have
-        // gone back meanwhile.
+        // gone back meanwhile. A forced one also counts for as long as some voter has the log that it accepted.
         let is_settled = {
             let state = self.state.lock();
-            state.is_verified || state.is_forced || state.was_forced
+            let is_in_reach = state.target.is_some_and(|target| target.is_in_reach(reports));
+            state.is_verified || state.is_forced || state.was_forced && is_in_reach
         };
         let stays_alone = self.context.config.voters == 1 && self.context.bystanders().is_empty();
         call.is_open = !is_settled && !stays_alone && !is_conclusive(reports);

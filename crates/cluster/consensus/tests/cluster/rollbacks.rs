@@ -1105,3 +1105,27 @@ async fn a_cluster_that_has_no_name_yet_takes_no_log_from_a_foreign_disk() {
         cluster.expect_collections(1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_force_excuses_no_roll_call_once_the_log_that_it_accepted_has_gone_back() {
+    let mut cluster = named(2, 3, 0).await;
+    let [first, second] = [1, 2].map(|node| cluster.image(node));
+    cluster.create_many(3, &"long".repeat(15), 60).await;
+    sleep(MARKING).await;
+    cluster.cut_off(&[3]);
+    cluster.crash(2);
+    cluster.put_back(1, first);
+    cluster.slow_down(1, 10_000);
+    cluster.start_all(1..=2);
+    cluster.expect_refusal(1..=2, "nodes [3] to answer").await;
+    (1..=2).for_each(|node| cluster.log(node).force_recovery());
+    while cluster.log(1).waiting_for().is_some_and(|reason| reason.contains("[3]")) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    // This is long enough to recover, but not for the slow link to bring the log.
+    sleep(Duration::from_millis(800)).await;
+    cluster.put_back(2, second);
+    cluster.start(2);
+    cluster.slow_down(1, 1_000_000_000);
+    cluster.expect_refusal(1..=2, "nodes [3] to answer").await;
+}
