@@ -150,6 +150,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Voters that went back whole served without writes that a draining node had seen](bug-a-draining-witness.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
+- [A: A force excused later roll calls, although the log that it had accepted was gone](bug-a-force-outlives-its-log.md)
 - [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
 - [A: Forcing the last voter could end the others](bug-a-forced-twice.md)
 - [A: A foreign log without a name was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md)
