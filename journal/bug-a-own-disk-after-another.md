@@ -9,6 +9,6 @@ forgotten. If the log still knew that start, it only had to have passed the posi
 
 **Tests.** `a_later_start_on_another_disk_explains_nothing_of_a_start_that_the_log_has_lost`, `a_log_that_knows_the_start_but_went_on_in_another_reign_explains_nothing`.
 
-**What it can't see.** `data/followed` may be ten seconds old. If the log lost less than that, only the marks show it.
+**What it can't see.** `data/followed` [may be a second old](bug-a-last-second-of-the-log.md). If the log lost less than that, only the marks show it.
 
 **Cost.** None.

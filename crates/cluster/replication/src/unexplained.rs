@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Lineage, NodeId, Result, Snapshot, Version};
 use tideline_runtime::Disk;
 use tideline_state::{ClusterState, Command, Incarnation, Reign, ShardRef};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::parts::KEPT;
 use crate::{Replication, parts, replica};
@@ -32,8 +32,6 @@ use crate::{Replication, parts, replica};
 const FOLLOWED: &str = "followed";
 const MARK: &str = "unexplained";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// While no replica comes or goes, `followed` is written no more often than this.
-const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A point in the history of a log. It is stored after the hash of its encoding.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -163,9 +161,10 @@ impl Replication {
     }
 
     /// Keeps `followed` up to date. Nothing waits for that, so that a full disk stops no search. A file that
-    /// is out of date after a forced recovery only makes the next start keep more.
+    /// is out of date after a forced recovery only makes the next start keep more. But a log that goes back no
+    /// further than the file goes unnoticed, so every change is recorded at the next check.
     pub(crate) async fn keep_recording_history(self: Arc<Self>, incarnation: Incarnation, nonce: u64) {
-        let mut recorded: Option<(Followed, Instant)> = None;
+        let mut recorded = None;
         loop {
             let cluster_state = self.log.cluster_state();
             let followed = Followed {
@@ -177,14 +176,10 @@ impl Replication {
                 incarnation,
                 nonce,
             };
-            let is_due = |(old, at): (Followed, Instant)| {
-                let is_urgent = old.placed_at < followed.placed_at || old.version < followed.version;
-                is_urgent || old != followed && at.elapsed() >= RECORD_INTERVAL
-            };
-            if recorded.is_none_or(is_due) {
+            if recorded != Some(followed) {
                 let disk = self.env.disk.clone();
                 match self.env.blocking(move || followed.write(&*disk)).await {
-                    Ok(()) => recorded = Some((followed, Instant::now())),
+                    Ok(()) => recorded = Some(followed),
                     Err(error) => tracing::debug!(%error, "can't record how far the log was followed"),
                 }
             }

@@ -192,3 +192,28 @@ async fn a_later_start_on_another_disk_explains_nothing_of_a_start_that_the_log_
 async fn a_log_that_knows_the_start_but_went_on_in_another_reign_explains_nothing() {
     lose_a_write_and_return_later(false).await;
 }
+
+/// The log and the marks lose nothing but a write, which was acknowledged `age` before all nodes stopped.
+async fn lose_the_last_write(age: Duration) {
+    let checkpoint_age = Duration::from_secs(3600);
+    let mut cluster = Cluster::with(Settings { checkpoint_age, ..Settings::small() }, 3).await;
+    sleep(Duration::from_millis(2500)).await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    cluster.write(1).await;
+    sleep(age).await;
+    let parts = contents(&cluster.node(1).disk, "parts/");
+    assert!(!parts.is_empty(), "the node has stored nothing");
+    restart_with_log(&cluster, old_log).await;
+    assert_kept(&cluster.node(1).disk, &parts);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_the_log_has_lost_is_kept_if_it_was_a_second_old() {
+    lose_the_last_write(Duration::from_millis(1100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "files were deleted")]
+async fn a_write_that_the_log_has_lost_is_kept_however_new_it_was() {
+    lose_the_last_write(Duration::from_millis(100)).await;
+}
