@@ -212,8 +212,9 @@ async fn a_repeated_write_counts_although_the_last_saved_one_is_repeated_after_i
     assert_eq!(salvage(&disks(&cluster)).0, acknowledged(&cluster));
 }
 
-/// Loses a collection of two shards from the log, and makes one of four that gets the same number.
-async fn with_a_number_used_twice() -> Cluster {
+/// Loses a collection of two shards from the log, and makes one of four that gets the same number. Unless
+/// `is_saved`, the lost one has had no checkpoint.
+async fn with_a_number_used_twice(is_saved: bool) -> Cluster {
     let mut cluster = cluster().await;
     cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
     sleep(CHECKPOINT_AGE).await;
@@ -224,7 +225,11 @@ async fn with_a_number_used_twice() -> Cluster {
     cluster.create("cases", 2, 3).await;
     let lost = cluster.collection("cases").id;
     write(&mut cluster, (0..20).map(|number| upsert(&format!("lost{number}"), ""))).await;
-    cluster.await_collection_of_parts().await;
+    if is_saved {
+        cluster.await_collection_of_parts().await;
+    } else {
+        sleep(Duration::from_secs(2)).await;
+    }
     let disks = [1, 2, 3, SPARE].map(|node| cluster.kill(node));
     cluster.kill(VOTER);
     (1..).zip(disks.into_iter().chain([old_log])).for_each(|(node, disk)| cluster.start(node, disk));
@@ -261,8 +266,16 @@ fn certain(disks: &[MemoryDisk]) -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_with_the_number_of_a_lost_one_does_not_pass_for_it() {
-    let ids = certain(&disks(&with_a_number_used_twice().await));
+    let ids = certain(&disks(&with_a_number_used_twice(true).await));
     assert!(ids.len() == 20 && ids.iter().all(|id| id.starts_with("lost")), "{ids:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "new documents pass as certain")]
+async fn a_new_collection_does_not_pass_for_a_lost_one_of_which_only_parts_are_left() {
+    let disks = disks(&with_a_number_used_twice(false).await);
+    assert_eq!(salvage(&disks).0.keys().filter(|id| id.to_string().starts_with("lost")).count(), 20);
+    assert!(certain(&disks).is_empty(), "new documents pass as certain");
 }
 
 #[tokio::test(start_paused = true)]
