@@ -159,6 +159,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
+- [A: The parts of the last writes are deleted if the log and the marks lose nothing else](bug-a-last-second-of-the-log.md)
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
 - [A: A lone voter that knew of a former node didn't listen for later ones](bug-a-lone-voter-with-former-nodes.md)
@@ -176,6 +177,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
 - [A: Salvage passed a new collection's documents as those of a lost one](bug-a-salvage-of-a-number-used-twice.md)
+- [A: Salvage passes a new collection's documents for those of a lost one that had no checkpoint](bug-a-salvage-of-parts-alone.md)
 - [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
 - [A: A second recovery called no roll, although the voter had never caught up](bug-a-second-recovery.md)
 - [A: A voter whose old log named no other voter elected itself](bug-a-self-election.md)
