@@ -163,6 +163,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
 - [A: A lone voter that knew of a former node didn't listen for later ones](bug-a-lone-voter-with-former-nodes.md)
+- [A: A young cluster that had lost every log named no way out](bug-a-lost-logs-name-no-way-out.md)
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A node that had moved never answered the roll call](bug-a-moved-node.md)

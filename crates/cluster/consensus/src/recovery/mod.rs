@@ -215,7 +215,9 @@ impl Recovery {
 
     /// Whether there is evidence that even the best log of a voter lacks an entry that may have been committed.
     pub fn has_gone_back(&self, reports: &VoterReports) -> bool {
-        let Some(best) = best_log(reports) else { return self.witnessed.is_some() };
+        let Some(best) = best_log(reports) else {
+            return self.witnessed.is_some() || reports.values().any(|it| it.forgotten > Some(Tip::FIRST));
+        };
         let tip = best_of_voters(best, reports);
         // If some node has recorded a later change of members than the best log has, these may all be former
         // voters. Those never catch up, so any number of them may have forgotten that they were replaced.

@@ -196,3 +196,14 @@ fn a_learner_that_has_the_last_entries_does_not_hide_that_the_voters_have_lost_t
     assert!(Recovery { witnessed: tip(6), ..Recovery::default() }.has_gone_back(&reports));
     assert!(!Recovery { witnessed: tip(5), ..Recovery::default() }.has_gone_back(&reports));
 }
+
+#[test]
+fn a_voter_that_held_entries_shows_that_all_logs_are_lost_before_any_mark_names_a_commit() {
+    let blank = VoterReport { tip: None, configs: Vec::new(), ..report(2, Lost, 0) };
+    let has_gone_back = |forgotten| {
+        let reports = [blank.clone(), VoterReport { forgotten, ..blank.clone() }];
+        Recovery::default().has_gone_back(&(1..).map(NodeId).zip(reports).collect())
+    };
+    assert!(has_gone_back(tip(6)));
+    assert!(!has_gone_back(None) && !has_gone_back(tip(0)));
+}
