@@ -174,6 +174,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
+- [A: After a force, the last replica is of no use if it was ahead of its own log](bug-a-replica-ahead-of-its-log.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
@@ -380,6 +381,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: Requests for versions took a node past its memory limit](bug-e-versions-fill-memory.md)
 - [F: One dead node stops a cluster whose voters have restarted together](bug-f-dead-node-stops-a-restart.md)
 - [F: A search with a short deadline didn't say that its node had no quorum](bug-f-deadline-hides-no-quorum.md)
+- [F: A drain outlasts the healing in one simulated run](bug-f-drain-outlasts-the-healing.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)

@@ -116,3 +116,17 @@ fn a_founder_whose_disk_fails_is_not_left_empty() {
 fn a_file_that_a_crash_left_does_not_keep_what_was_purged() {
     pass(&[295_992]);
 }
+
+/// A known issue: see the README.
+#[test]
+#[should_panic(expected = "node 1 is not ready")]
+fn a_replica_that_is_ahead_of_its_own_log_serves_again_after_a_force() {
+    run(8_080_621, Scenario::FoundDisks).unwrap();
+}
+
+/// The scenario's own fault, it seems: see `journal/bug-f-drain-outlasts-the-healing.md`.
+#[test]
+#[should_panic(expected = "1 of 3 are draining")]
+fn a_dropped_collection_is_made_again_after_a_drain() {
+    run(8_030_922, Scenario::RefusedDrops).unwrap();
+}
