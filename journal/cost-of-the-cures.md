@@ -1,7 +1,11 @@
-# What the cures of version 0.3 cost
+# What the cures cost
 
-We keep every cure, whatever it costs in speed. A search takes about 3% more CPU. A write of one document takes 14 to 23% more, and
-1 to 2 ms longer. The default benchmark, which finds the highest rate, has yet to be timed again.
+We keep every cure, whatever it costs in speed. What one costs in availability, disk or formats is in its own entry.
+
+## Version 0.3
+
+A search takes about 3% more CPU. A write of one document takes 14 to 23% more, and
+1 to 2 ms longer.
 
 The two commits ran in turn on 32 cores, with `tideline-lab bench --clients 128 --seconds 15 --checks 4 --class-ms 0` and
 `benchmarks/small_writes.py PROGRAM --rate 1000 --seconds 10 --settle 5`. The machine's host was busy during the first two pairs of
@@ -18,4 +22,20 @@ searches, so only the third pair's rates mean much.
 An earlier comparison on a quiet host, with `b9602a8`, gave 6,451, 6,519 and 6,437 searches a second against 6,267, 6,296 and 6,013.
 That commit has the first cure of every listed bug.
 
-What a cure costs in availability, disk or formats is in its own entry.
+## Version 0.4
+
+A write of one document takes 13% more CPU than at `bcd56c1`. The highest rate of searches varied more from run to run than between the commits, so we see neither a loss nor a gain.
+
+The two commits ran in turn on 32 cores. Each run was `tideline-lab bench --class-ms 0`, then the same on a new cluster with `--rate` at 1.25 times the rate that it had found,
+and then the small writes as above. All 64 answers that each run checked were right.
+
+| | `bcd56c1` | `280170e` |
+|---|---|---|
+| searches a second per core | 306; 308; 377 | 356; 323; 376 |
+| ms of CPU for each | 2.60; 2.65; 2.22 | 2.34; 2.55; 2.22 |
+| offered in the overload | 12,232; 12,307; 15,062 | 14,227; 12,923; 15,022 |
+| served in time then, as a share of the highest rate | 86%; 90%; 45% | 78%; 56%; 48% |
+| ms of CPU for a small write | 1.65; 1.64; 1.68 | 1.86; 1.77; 1.87 |
+| its median, in ms | 16.0; 15.5; 15.9 | 16.4; 15.9; 16.8 |
+
+**A sudden overload of ten seconds is served no better than before,** although [admission now sees its queue](bug-e23-overload-in-one-connection.md).
