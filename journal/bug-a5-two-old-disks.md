@@ -17,9 +17,7 @@ remains](../docs/explanation/safety/voters.md#what-is-not-promised) needs the ma
 two `a_follower_that_…` in `rollbacks.rs`, four scopes of the model, and the scenario `lost-disks`. The model now needs a
 learner to show why an era is reserved, since a second recovery beside a doubtful voter hears from everyone.
 
-One of 1,400 new seeds of `lost-disks` then showed that the evidence was compared with the best log of any node. A learner that had
-everything thus hid two old disks, and the next leader overwrote committed entries. Now only the voters' logs count
-(`a_learner_that_has_the_last_entries_does_not_hide_that_the_voters_have_lost_them`).
+A learner that had everything [could still hide two old disks](bug-a-learner-hides-old-disks.md), which was cured too.
 
 Voters that went back whole still served while the only witness was away. [That was cured later](bug-a-absent-witness.md).
 

@@ -10,8 +10,7 @@ cluster. It is a file of its own because the earlier program refuses unknown key
 cluster of that program, the seed listens for two seconds, and waits if a node takes it for a voter. That also saves a seed that goes back
 whole to before the cluster grew, which used to serve its old state and then abort. If no node calls, the seed does
 found, but the others ignore the new cluster and stop it within seconds of reaching it, even after it has restarted.
-A seed that went on alone refuses as soon as another voter calls, where Raft used to mix the two logs and abort
-(`a_seed_that_went_on_alone_refuses_once_the_other_voters_reach_it`). An old disk is noticed by
+A seed that went on alone [refuses as soon as another voter calls](bug-a-seed-that-went-on-alone.md). An old disk is noticed by
 `marks/held`. When no log is left, [`salvage`](bug-a-documents-only-in-replicas.md) gets the documents out of the replicas.
 
 **Tests.** `a_replaced_lone_seed_founds_no_second_cluster`, `a_lone_seed_waits_for_its_peers_before_it_founds`,

@@ -16,6 +16,4 @@ itself before it sends anything, so clients still get their 409.
 
 **Cost.** About 80 bytes in each entry of the log. Voters keep the last outcomes of 16 starts of each node.
 
-**A neighbour.** A leader that lacks disk or memory, or whose voters lag, refuses before the log, so no ticket was recorded, and a
-repeated call could take effect. The leader now remembers which tickets it let in and which it turned away
-(`a_refusal_before_the_log_is_final`). That memory ends with the leader's process, which left [a gap](bug-a8-refusal-outlasts-a-restart.md) in release 0.3.
+A refusal [that is given before the log](bug-a8-refusal-before-the-log.md) needed a cure of its own.

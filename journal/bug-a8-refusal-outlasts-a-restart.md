@@ -3,7 +3,7 @@
 **How it showed.** A leader with a full disk refused a command as `disk_full`. It restarted and led again, and a copy of the call that the network had
 made then went into the log.
 
-**Cause.** The leader [remembered the refusal](bug-a8-refusal-is-final.md) only in memory, and a full disk can't store it.
+**Cause.** The leader [remembered the refusal](bug-a8-refusal-before-the-log.md) only in memory, and a full disk can't store it.
 
 **Fix.** Each process draws a number, which the leader's announcements carry. A commit that goes straight to the leader names that number and its ticket, in
 the call `LeadOnce`, and any other process answers that it doesn't lead. So whoever could take a copy also remembers the refusal. The sender reports a

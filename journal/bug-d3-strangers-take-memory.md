@@ -13,11 +13,8 @@ HTTP/2 request (`server/src/listener/stranger.rs`). The description is encoded o
 
 **The test.** `test_strangers_keep_a_node_within_its_memory_limit` in `tests/test_strangers_and_audit.py`, and `unfinished_handshakes_are_few_and_keep_no_peer_out`.
 
-**What the first fix broke.** A burst of honest clients filled the lobby to the brim, so the first bytes of one evicted another: up to 14 of 3,000
-were cut off. Newcomers now fill only half with their seats, and only what they have sent counts against them. An HTTP/2 connection's charge never fell, so
-health checks were cut off after 4,000 requests, and a large upload with a wrong key was reset. Answered requests and discarded bodies are now refunded.
-The tests are `test_a_burst_of_clients_that_is_larger_than_the_lobby_is_served`, `test_health_checks_can_keep_their_http2_connection` and
-`test_a_large_http2_upload_with_a_wrong_key_is_told_so`.
+**What the first fix broke.** It cut off [some clients of a burst](bug-d-burst-cut-off-in-the-lobby.md), [health checks](bug-d-health-checks-cut-off.md) and
+[large uploads with a wrong key](bug-d-upload-with-a-wrong-key-reset.md).
 
 **The cost.** On a node of 1 GiB, about 340 TLS connections can be without a key at once, and 170 of them in their first second. More wait. If they
 stay idle for a second meanwhile, they are closed. A flood from a peer's own address, or from hundreds of addresses, can make that peer repeat a handshake.

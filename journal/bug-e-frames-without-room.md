@@ -4,6 +4,9 @@
 
 **The cause.** A frame was reserved only once it had arrived, been joined from its pieces and been decoded. That was the rest of [E8](bug-e8-search-memory.md).
 
+**A first try.** With a crowd of such searches at 85% of the limit, nodes had reached 596 MiB. So if more than two searches each hold a 32nd of the limit, they stop at 60%.
+A link also kept buffers as large as its largest frame, until frames were sent in pieces. That was not enough.
+
 **The fix.** The first piece says how long its frame is. The transport asks `Handler::room_for_frame` for twice that, and gathers the pieces in one
 buffer, or throws them away. The start of a refused frame names its round (`search/src/large_frames.rs`). A request is then refused for all
 its shards, so other replicas are asked. A reply, or a frame that a relay has no room for, ends its search as `overloaded`. A frame whose

@@ -14,18 +14,10 @@ process, and has free pages returned before it refuses. Small nodes ask for smal
 longer copied as its buffer grows.
 
 **The test.** `a_search_that_finds_no_memory_on_any_of_its_nodes_is_overloaded`,
-`the_hits_that_a_coordinator_receives_are_reserved`, `a_page_of_values_is_reserved` and
+`the_hits_that_a_coordinator_receives_are_reserved`, `a_page_of_values_is_reserved`, `the_window_of_a_fusion_is_reserved` and
 `searches_take_what_is_free_and_a_twentieth_of_a_full_node`.
 
 **The cost.** A large search can now be `overloaded` on a nearly full node. Many at once can all be refused, since each
 gives up when it finds no room. Below a limit of 16 GiB, `related` and facets of very many values take more rounds.
 
-**Large frames.** The values of a `related` travel in one frame, which nothing could refuse before it had arrived. With
-a crowd of such searches at 85%, nodes of 512 MiB still reached 596. So if more than two searches each hold a 32nd of
-the limit, they stop at 60%. A link also kept buffers as large as its largest frame, until frames were sent in pieces.
-
-That was not enough, so such a frame is now [reserved at its first piece](bug-e-frames-without-room.md).
-
-**A long `after`.** A sort value of 47 MB in `after` took a node of 512 MiB to 677, since it is spelled in hex and copied
-for each round. Those copies are now reserved (`the_copies_of_a_long_sort_value_in_after_are_reserved`).
-`the_window_of_a_fusion_is_reserved` covers fusion.
+**What followed.** [Large frames](bug-e-frames-without-room.md) and [a long `after`](bug-e-long-after.md) still took memory that was not reserved.
