@@ -89,9 +89,8 @@ def test_many_questions_about_deletions_keep_a_node_within_its_memory_limit(tmp_
         assert node.peak_mib() < 256 and statuses - {429} == {200}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
 @pytest.mark.parametrize("end", [b">", b"  ", b"X-Note: "])
 def test_a_mailbox_that_ends_in_a_quoting_mark_takes_in_no_other_message(cluster, cases, end):
     Path("box/in.mbox").write_bytes(ENVELOPE + HEADERS + b"\nIt ends here.\n" + end + ENVELOPE + SECOND)
     cluster.run("import", cases.name, "box", "--create", "--rejects=rejects.jsonl")
-    assert len(texts(cases)) != 1, "one document has both messages"
+    assert not texts(cases) and "may begin another message" in rejects()[0]["reason"]

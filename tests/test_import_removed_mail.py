@@ -158,6 +158,31 @@ def test_a_mailbox_that_was_deleted_as_one_document_stays_out_however_it_has_cha
     assert len(texts(cases)) == 3
 
 
+@pytest.mark.parametrize("removal", ["deleted", "purged"])
+def test_a_removed_mailbox_stays_out_although_an_earlier_copy_of_it_is_left(cluster, cases, removal):
+    earlier = import_as_one_document(cluster, cases, messages(range(2)))
+    Path("box/tmp").mkdir()
+    Path("box/new/U.S. v. Lay").write_bytes(messages(range(3)))
+    cluster.run("import", cases.name, "box", LAY)
+    Path("box/tmp").rmdir()
+    [later] = texts(cases).keys() - {earlier}
+    cases.write(delete=[later]) if removal == "deleted" else cluster.run("purge", cases.name, later, "--yes")
+    Path("box/new/U.S. v. Lay").write_bytes(messages(range(4)))
+    command = ["import", cases.name, "box", LAY, "--rejects=rejects.jsonl"]
+    cluster.run(*command)
+    assert texts(cases).keys() == {earlier} and f"--bring-back {removal}" in rejects()[-1]["reason"]
+    cluster.run(*command, "--bring-back", removal)
+    assert len(texts(cases)) == 4
+
+
+def test_a_deleted_mailbox_stays_out_although_its_custodian_was_corrected(cluster, cases):
+    whole = import_as_one_document(cluster, cases, messages(range(3)))
+    cases.write(patch=[{"id": whole, "set": {"custodian": "Lay, Kenneth"}}])
+    cases.write(delete=[whole])
+    Path("box/new/U.S. v. Lay").write_bytes(messages(range(4)))
+    assert "--bring-back deleted" in cluster.refuse("import", cases.name, "box", LAY) and not texts(cases)
+
+
 def test_a_deleted_mailbox_keeps_out_none_of_another_name_or_custodian(cluster, cases):
     cases.write(delete=[import_as_one_document(cluster, cases, messages(range(3)))])
     cluster.run("import", cases.name, "box", "--set=custodian=skilling", new_key(cluster, filter=UNMARKED))
@@ -177,6 +202,18 @@ def test_an_envelope_pasted_into_a_plain_message_loses_no_words(cluster, cases, 
     cluster.run("import", cases.name, file, "--create")
     assert all(texts(cases, text=word) for word in ["look", "raptor", "chewco", "who"])
     assert len(texts(cases)) == count
+
+
+@pytest.mark.parametrize("file", ["in.mbox", "in.eml"])
+def test_mail_pasted_into_a_plain_message_after_a_colon_is_set_aside_by_name(cluster, cases, file):
+    pasted = b"From raptor@enron.com Fri Dec  7 13:14:00 2001\nReceived: by chewco\nFrom: ken@enron.com\n"
+    Path(file).write_bytes(ENVELOPE + HEADERS + b"\nLook. It is: " + pasted + b"\nWho sent it?\n")
+    said = cluster.refuse("import", cases.name, file, "--create")
+    assert f"{file}#1" in said and "may begin another message" in said and not texts(cases)
+    cluster.run("import", cases.name, file, "--create", "--rejects=rejects.jsonl")
+    [reject] = rejects()
+    assert reject["place"] == f"message {file}#1" and "From raptor@enron.com" in reject["reason"]
+    assert not texts(cases)
 
 
 @pytest.mark.parametrize("file", ["in.mbox", "in.eml"])
@@ -219,8 +256,8 @@ def test_a_line_that_may_end_in_an_envelope_is_named(cluster, cases):
 @pytest.mark.parametrize(
     "rest",
     [
-        b"\n>" + ENVELOPE + b"Message-ID: <2@x>\n" + SECOND,
-        b"\n> " + ENVELOPE + SECOND,
+        b"\n>" + ENVELOPE + b"Received: by x\n\nHello\n",
+        b"\n> " + ENVELOPE + b"> From: counsel@firm.com\n> Subject: Advice\n",
         b"X-Mailbox-Line: " + ENVELOPE + b"Message-ID: <2@x>\n\nHello\n",
         b"X-Note: (From ken@enron.com)\nMessage-ID: <2@x>\n\nHello\n",
         b"\n--- Forwarded From Ken Lay on 7 Dec 2001 13:14 ---\n" + SECOND,

@@ -19,9 +19,10 @@ impl View {
         rows.map(|rows| (rows.patch_ordinals().start - rows.documents()) as usize * DELETION_BYTES).sum()
     }
 
-    /// Whether a version that passed `sought` and `access` in the end has been deleted. It is also true, whatever
-    /// is sought, if a document that `access` showed has since been both hidden and deleted. So the answer says
-    /// nothing of what a hidden document holds. Both filters test only attributes, and purged versions don't count.
+    /// Whether a version has been deleted that passed `access` in the end, and both filters then or as it was
+    /// written. It is also true, whatever is sought, if a document that `access` showed has since been both hidden
+    /// and deleted. So the answer says nothing of what a hidden document holds. Both filters test only attributes,
+    /// and purged versions don't count.
     pub async fn may_have_deleted(&self, sought: &Filter, access: &Filter, pace: &mut Pacer) -> Result<bool> {
         let segments = self.all_segments();
         let ids = self.deleted_ids(pace).await;
@@ -40,7 +41,10 @@ impl View {
             let at_first = self.passing_at(place, versions.clone(), Snapshot(0), access, pace).await?;
             let at_last = self.passing_at(place, versions.clone(), self.snapshot(), access, pace).await?;
             let (shown, hidden) = (at_first.or(&at_last), versions.and_not(&at_last));
-            let found = self.passing_at(place, at_last, self.snapshot(), sought, pace).await?;
+            // A patch may since have corrected the very attribute by which it is sought.
+            let as_written =
+                self.passing_at(place, at_first.and(&at_last), Snapshot(0), sought, pace).await?;
+            let found = self.passing_at(place, at_last, self.snapshot(), sought, pace).await?.or(&as_written);
             verdicts.push((shown, hidden, found));
         }
         for id in &ids {

@@ -108,7 +108,8 @@ impl Messages {
         if let Some(line) = message.doubtful_line {
             bail!(
                 "its line {line:?} may begin another message. If it does, end it with a date such as \
-                 \"Fri Dec  7 13:14:00 2001\" and leave no space before it. If not, begin a line with \">\" and it"
+                 \"Fri Dec  7 13:14:00 2001\" and, if it follows anything in its line, put a full stop right \
+                 before it. If not, put an empty line after it"
             );
         }
         let id = self.id_of(&message.bytes[..message.id_length]);

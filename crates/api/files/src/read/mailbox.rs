@@ -6,8 +6,9 @@
 //! either, the message is not read, since one document must never get the text of another.
 //!
 //! If mailboxes are put together and one lacks its last line feed, an envelope lies at the end of another line.
+//! That line may be a mere `>`, so even an escaped envelope is in doubt, unless the message plainly goes on after it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{BufRead, Result};
 use std::ops::Range;
 
@@ -20,12 +21,16 @@ const MAX_HEADER_LINES: usize = 200;
 /// Mail that somebody has pasted into a body hardly ever has these.
 const DELIVERY_HEADERS: [&str; 5] = ["message-id", "received", "return-path", "delivered-to", "mime-version"];
 const VISIBLE_HEADERS: [&str; 5] = ["from", "to", "cc", "date", "subject"];
+/// A message has each of these only once.
+const SINGLE_HEADERS: [&str; 5] = ["from", "to", "date", "subject", "message-id"];
 
 /// What a line that begins with "From " is.
 enum FromLine {
     Envelope,
     Text,
     Doubtful,
+    /// It is text if something shows that the message goes on after it, and otherwise doubtful.
+    Quoted,
 }
 
 pub struct Mailbox {
@@ -95,9 +100,15 @@ impl Mailbox {
         let mut bytes = Vec::new();
         let (mut id_length, mut doubtful_line) = (None, None);
         let (mut joints, mut is_in_body) = (Vec::new(), false);
+        let (mut quoted, mut own_headers, mut body_length) = (Vec::new(), BTreeSet::new(), 0);
         while !self.next_line.is_empty() {
             let line = self.read_line()?;
+            let length_in_body = if is_in_body { line.len() } else { 0 };
             is_in_body |= line.trim_ascii().is_empty();
+            if !is_in_body {
+                own_headers
+                    .extend(mime::header_name(&line).filter(|it| SINGLE_HEADERS.contains(&it.as_str())));
+            }
             let mut verdict = FromLine::Text;
             if line.starts_with(ENVELOPE_START) {
                 self.from_lines += 1;
@@ -107,22 +118,35 @@ impl Mailbox {
             let quotes = line.iter().take_while(|&&byte| byte == b'>').count();
             let is_escaped = quotes > 0 && line[quotes..].starts_with(ENVELOPE_START);
             let text = &line[usize::from(is_escaped)..];
-            match (verdict, self.judge_end(text, is_in_body)?) {
+            match (verdict, self.judge_end(text, is_in_body, &own_headers)?) {
+                // The last line of a mailbox may itself begin with "From ", and its words must not be lost.
+                (FromLine::Envelope, (_, start)) if start > ENVELOPE_START.len() => {
+                    bytes.extend(&text[..start]);
+                    break;
+                }
                 (FromLine::Envelope, _) => break,
                 (_, (FromLine::Envelope, start)) => {
                     joints.push(bytes.len() + start..bytes.len() + text.len());
                     is_in_body = false;
+                    own_headers.clear();
+                }
+                (FromLine::Text, (FromLine::Quoted, start)) => {
+                    quoted.push(bytes.len() + start..bytes.len() + text.len());
                 }
                 (FromLine::Text, (FromLine::Text, _)) => {}
                 _ if doubtful_line.is_some() => {}
                 (_, (_, start)) => doubtful_line = Some(excerpt(&text[start..])),
             }
             bytes.extend(text);
+            body_length += length_in_body;
         }
         drop_joints_within_parts(&bytes, &mut joints);
+        drop_joints_within_parts(&bytes, &mut quoted);
+        let unexplained = quoted.first().filter(|it| !ends_as_announced(&bytes, it.start, body_length));
         // A colon may announce mail that is pasted after it, but a mailbox can end in one too.
         let announced = joints.iter().find(|joint| bytes[..joint.start].ends_with(COLON));
-        let doubtful_line = doubtful_line.or_else(|| announced.map(|joint| excerpt(&bytes[joint.clone()])));
+        let doubtful_line =
+            doubtful_line.or_else(|| announced.or(unexplained).map(|it| excerpt(&bytes[it.clone()])));
         Ok(Some(Message {
             number,
             id_length: id_length.unwrap_or(bytes.len()),
@@ -157,18 +181,22 @@ impl Mailbox {
         }
         let names = self.next_headers()?;
         let count = |wanted: &[&str]| wanted.iter().filter(|name| names.iter().any(|it| it == *name)).count();
-        let is_one_word = !line[ENVELOPE_START.len()..].trim_ascii().contains(&b' ');
         let may_be_mail = count(&["from"]) > 0 || count(&VISIBLE_HEADERS) > 1;
         Ok(match may_be_mail {
             _ if count(&DELIVERY_HEADERS) > 0 => FromLine::Envelope,
-            true if is_one_word && !line.contains(&b':') => FromLine::Envelope,
+            true if is_one_word(line) => FromLine::Envelope,
             true => FromLine::Doubtful,
             false => FromLine::Text,
         })
     }
 
     /// Judges the last "From " within a line, and says where that is.
-    fn judge_end(&mut self, line: &[u8], is_in_body: bool) -> Result<(FromLine, usize)> {
+    fn judge_end(
+        &mut self,
+        line: &[u8],
+        is_in_body: bool,
+        own_headers: &BTreeSet<String>,
+    ) -> Result<(FromLine, usize)> {
         const TEXT: (FromLine, usize) = (FromLine::Text, 0);
         let may_be_followed = mime::header_name(&self.next_line).is_some();
         let mut windows = line.windows(ENVELOPE_START.len());
@@ -180,11 +208,16 @@ impl Mailbox {
         let is_header = |name: String| !is_in_body || name.contains('-') || !has_usual_form(end);
         let is_value =
             before.trim_ascii_end().ends_with(b":") && mime::header_name(before).is_some_and(is_header);
-        let is_like_envelope = has_usual_form(end) || (is_in_body && (is_dated(end) || is_sender_alone(end)));
-        if is_quoted || is_value || !is_like_envelope {
+        let is_like_envelope = has_usual_form(end) || is_dated(end) || is_sender_alone(end);
+        if !is_like_envelope && !is_one_word(end) {
             return Ok(TEXT);
         }
         let names = self.next_headers()?;
+        // Among the headers, only one that comes twice gives another message away.
+        let is_past_headers = is_in_body || names.iter().any(|name| own_headers.contains(name));
+        if !is_past_headers && (is_quoted || is_value || !has_usual_form(end)) {
+            return Ok(TEXT);
+        }
         let count = |wanted: &[&str]| wanted.iter().filter(|name| names.iter().any(|it| it == *name)).count();
         let is_delivered = count(&DELIVERY_HEADERS) > 0;
         let is_glued = !before.ends_with(b" ");
@@ -192,13 +225,19 @@ impl Mailbox {
         let may_be_mail = has_author || (is_delivered && is_glued);
         // Whether it lies within a part, and so is text, shows only at the end of the message.
         let is_announced = is_in_body && before.ends_with(COLON);
+        let quote = if is_in_body { FromLine::Quoted } else { FromLine::Doubtful };
         Ok(match has_usual_form(end) {
-            _ if !may_be_mail => TEXT,
+            _ if has_author && (is_quoted || is_value) => (quote, start),
+            _ if has_author && !is_like_envelope && (is_glued || is_delivered || is_announced) => {
+                (quote, start)
+            }
+            _ if is_quoted || is_value || !is_like_envelope || !may_be_mail => TEXT,
             is_usual if is_announced && (is_usual || is_delivered) => (FromLine::Envelope, start),
             true if is_glued || is_delivered => (FromLine::Envelope, start),
             false if is_glued && is_delivered => (FromLine::Envelope, start),
             true => (FromLine::Doubtful, start),
             false if is_glued || is_delivered => (FromLine::Doubtful, start),
+            false if is_announced || has_address(end) => (quote, start),
             _ => TEXT,
         })
     }
@@ -236,7 +275,11 @@ pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
     }
     let Some(end) = mime::Part::parse(&first.bytes).missing_end() else { return Ok(true) };
     while !mailbox.next_line.is_empty() {
-        if mailbox.read_line()?.trim_ascii() == end.as_bytes() {
+        let line = mailbox.read_line()?;
+        if opens_parts(&line, &end) {
+            break;
+        }
+        if line.trim_ascii() == end.as_bytes() {
             return Ok(false);
         }
     }
@@ -248,9 +291,43 @@ pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
 fn drop_joints_within_parts(bytes: &[u8], joints: &mut Vec<Range<usize>>) {
     let Some(first) = joints.first() else { return };
     let Some(end) = mime::Part::parse(&bytes[..first.start]).missing_end() else { return };
-    let end = format!("\n{end}");
-    let place = bytes.windows(end.len()).position(|it| it == end.as_bytes());
+    let line = format!("\n{end}");
+    let place = bytes.windows(line.len()).position(|it| it == line.as_bytes());
+    // Some programs give every message the same boundary, so the line may close the parts of a later one.
+    let place = place.filter(|&place| !bytes.get(first.end..place).is_some_and(|it| opens_parts(it, &end)));
     joints.retain(|joint| place.is_none_or(|place| joint.start > place));
+}
+
+/// Whether the bytes name the boundary of which `end` is the closing line.
+fn opens_parts(bytes: &[u8], end: &str) -> bool {
+    let (text, end) = (String::from_utf8_lossy(bytes).to_ascii_lowercase(), end.to_ascii_lowercase());
+    let values = text.split("boundary=").skip(1);
+    let mut boundaries = values.filter_map(|it| it.trim_start_matches('"').split(['"', ';', '\n']).next());
+    boundaries.any(|boundary| format!("--{}--", boundary.trim()) == end)
+}
+
+/// Whether the bytes end where the headers at their start say, which shows that the envelope at `place` is text.
+/// Those may give the length of the body, or name a mailing list whose footer is the last line.
+fn ends_as_announced(bytes: &[u8], place: usize, body_length: usize) -> bool {
+    let part = mime::Part::parse(&bytes[..place]);
+    let headers = part.headers();
+    let length = headers.header_raw("Content-Length").and_then(|it| it.trim().parse::<usize>().ok());
+    // The blank line before the next envelope isn't counted.
+    let has_length = length.is_some_and(|length| matches!(body_length.checked_sub(length), Some(0 | 1)));
+    let rest = String::from_utf8_lossy(&bytes[place..]);
+    let footer = rest.trim_end().lines().next_back().filter(|line| line.starts_with("http"));
+    let list = footer.and_then(|line| line.rfind("/listinfo/").map(|start| format!("{}>", &line[start..])));
+    let own_list = headers.header_raw("List-Subscribe").unwrap_or_default();
+    // A later message from the same list would name it too.
+    has_length || list.is_some_and(|list| own_list.contains(&list) && !rest.contains(&list))
+}
+
+fn is_one_word(line: &[u8]) -> bool {
+    !line[ENVELOPE_START.len()..].trim_ascii().contains(&b' ') && !line.contains(&b':')
+}
+
+fn has_address(line: &[u8]) -> bool {
+    line.split(|&byte| byte == b' ').nth(1).is_some_and(|it| it.contains(&b'@'))
 }
 
 fn excerpt(line: &[u8]) -> String {

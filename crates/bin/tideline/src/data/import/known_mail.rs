@@ -178,9 +178,10 @@ impl KnownMail {
                 continue;
             };
             let is_removed = ids_with_family(&origin).any(|id| removed.contains(&id));
-            let doubt = self
-                .doubt_about_mailbox(remote, &origin, &record.document, held.is_some(), is_removed)
-                .await?;
+            // The mailbox may have been one document at several times, and only one of those may be left.
+            let is_held = held.as_ref().is_some_and(|held| !is_from_other_bytes(held, &origin));
+            let doubt =
+                self.doubt_about_mailbox(remote, &origin, &record.document, is_held, is_removed).await?;
             origin.record.reason = match held {
                 Some(held) if origin.former_hosts.contains(id) && !covers(&record.document, &held) => {
                     format!("{id} is in the collection with the text of the next message, {LEFT_ALONE}")
@@ -305,6 +306,12 @@ impl KnownMail {
 /// Whether it is of the first message of a mailbox that older versions took for one.
 fn begins_former_document(origin: &MailOrigin) -> bool {
     origin.ids.len() > 1
+}
+
+/// Whether it is the one document that the mailbox was before its file changed.
+fn is_from_other_bytes(held: &Document, origin: &MailOrigin) -> bool {
+    let mut current = origin.ids.first().into_iter().chain(&origin.former_hosts);
+    !current.any(|id| family_of(id) == family_of(&held.id))
 }
 
 /// Every id that a document or its message may have had, or have been a part of.

@@ -1,0 +1,112 @@
+"""However the first of two mailboxes ends, its last message never gets the text of the next."""
+
+from pathlib import Path
+
+import pytest
+
+from test_import_again import SECOND, messages
+from test_import_keeps_tags import mail, texts  # noqa: F401
+from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
+from test_load_files import rejects
+
+DELIVERED = b"Message-ID: <2@x>\n"
+LIST = b"List-Subscribe: <https://x.org/listinfo/gas>\n"
+FOOTER = b"____\nGas mailing list\nhttps://x.org/listinfo/gas\n\n"
+#: Each is what follows the headers of a first message.
+JOINED = {
+    "escape": b"\n>" + ENVELOPE + DELIVERED + SECOND,
+    "quote": b"\n> " + ENVELOPE + SECOND,
+    "two marks": b"\nLunch?\n\n>>" + ENVELOPE + SECOND,
+    "bar": b"\nLunch?\n|\t" + ENVELOPE + SECOND,
+    "name in the body": b"\nLunch?\nX-Note: " + ENVELOPE + SECOND,
+    "name in the headers": b"X-Note: " + ENVELOPE + SECOND,
+    "blank in the headers": b" " + ENVELOPE + SECOND,
+    "other date": b"\nSignature: From counsel@firm.com 2001-12-07 13:14:00\n" + DELIVERED + SECOND,
+    "no date": b"\nPlease sign here: From counsel@firm.com\n" + SECOND,
+    "no date in the headers": b"Subject: Lunch?From counsel@firm.com\n" + SECOND,
+    "name alone": b"\nLunch?From root\n" + SECOND,
+    "other length": b"Content-Length: 20\n\n>" + ENVELOPE + SECOND,
+    "same list": LIST + b"\n>" + ENVELOPE + LIST + SECOND + FOOTER,
+    "unclosed parts": multipart(b"mixed", b"\nLunch?", is_closed=False) + b">" + ENVELOPE + SECOND,
+}
+
+
+@pytest.fixture
+def cases(mail):  # noqa: F811
+    Path("box").mkdir()
+    return mail
+
+
+@pytest.mark.parametrize("file", ["in.mbox", "U.S. v. Lay"])
+@pytest.mark.parametrize("rest", JOINED)
+def test_a_message_that_may_hold_another_is_set_aside(cluster, cases, file, rest):
+    Path("box", file).write_bytes(ENVELOPE + HEADERS + JOINED[rest])
+    cluster.run("import", cases.name, "box", "--create", "--rejects=rejects.jsonl")
+    [reject] = rejects()
+    assert reject["place"] == f"message box/{file}#1" and "may begin another message" in reject["reason"]
+    assert not texts(cases)
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        multipart(b"mixed", b"\nLook:\n>" + ENVELOPE + SECOND),
+        b"Content-Length: %d\n\n>" % len(b">" + ENVELOPE + SECOND) + ENVELOPE + SECOND + b"\n",
+        LIST + b"\n>" + ENVELOPE + SECOND + FOOTER,
+    ],
+    ids=["parts", "length", "footer"],
+)
+def test_an_escaped_envelope_is_text_if_its_message_plainly_goes_on(cluster, cases, rest):
+    Path("in.mbox").write_bytes(ENVELOPE + HEADERS + rest + messages([1]))
+    cluster.run("import", cases.name, "in.mbox", "--create")
+    [text] = texts(cases, filter={"eq": {"source": "in.mbox#1"}}).values()
+    assert (ENVELOPE + SECOND).decode().strip() in text and len(texts(cases)) == 2
+
+
+@pytest.mark.parametrize("end", [b">", b"  ", b"X-Note: "])
+@pytest.mark.parametrize("line, count", [(b"." + ENVELOPE, 2), (ENVELOPE + b"\n", 1)], ids=["two", "one"])
+def test_a_message_in_doubt_can_be_settled_and_the_others_keep_their_ids(cluster, cases, end, line, count):
+    command = ["import", cases.name, "in.mbox", "--create"]
+    start = ENVELOPE + HEADERS + b"\nLunch?\n" + end
+    Path("in.mbox").write_bytes(start + ENVELOPE + SECOND + messages([1]))
+    cluster.run(*command, "--rejects=rejects.jsonl")
+    assert len(texts(cases)) == 1
+    Path("in.mbox").write_bytes(start + line + SECOND + messages([1]))
+    cluster.run(*command, "--repeat")
+    assert len(texts(cases)) == 1 + count and texts(cases, text="lunch") and texts(cases, text="privileged")
+
+
+@pytest.mark.parametrize("subject", [b"A Note From Ken", b"News From Wal-Mart"])
+def test_the_headers_of_a_forwarded_message_are_text(cluster, cases, subject):
+    Path("in.mbox").write_bytes(
+        ENVELOPE + HEADERS + b"\nSubject: " + subject + b"\n" + HEADERS + b"\nHello\n"
+    )
+    cluster.run("import", cases.name, "in.mbox", "--create")
+    assert len(texts(cases)) == 1
+
+
+def test_a_file_that_begins_with_its_headers_is_one_message(cluster, cases):
+    Path("in.eml").write_bytes(HEADERS + JOINED["escape"])
+    cluster.run("import", cases.name, "in.eml", "--create")
+    assert len(texts(cases)) == 1
+
+
+@pytest.mark.parametrize("file", ["in.mbox", "U.S. v. Lay"])
+@pytest.mark.parametrize("end, count", [(b"\n", 2), (b"Lunch?", 2), (b"Sign here: ", 0), (b">", 0)])
+def test_a_later_message_with_the_same_boundary_closes_no_parts_of_the_first(
+    cluster, cases, file, end, count
+):
+    first = ENVELOPE + HEADERS + multipart(b"mixed", b"\nIt was cut.", is_closed=False) + end
+    second = b"From: counsel@firm.com\n" + multipart(b"mixed", attached(b"text/plain", b"Privileged"))
+    Path("box", file).write_bytes(first + ENVELOPE + second)
+    cluster.run("import", cases.name, "box", "--create", "--rejects=rejects.jsonl")
+    assert len(texts(cases, filter={"eq": {"is_attachment": False}})) == count and bool(rejects()) != bool(
+        count
+    )
+
+
+def test_a_last_line_that_begins_with_from_keeps_its_words(cluster, cases):
+    Path("in.mbox").write_bytes(ENVELOPE + HEADERS + b"\nFrom now on, shred it." + ENVELOPE + SECOND)
+    cluster.run("import", cases.name, "in.mbox", "--create")
+    [first] = texts(cases, text="shred").values()
+    assert "Privileged" not in first and len(texts(cases)) == 2
