@@ -13,3 +13,5 @@ archive's end and the last rotation.
 
 **Cost.** Such a key can put a false name and time on true answers up to that end. If the collection is dropped, or restored again from a newer backup, the list forgets the lost log,
 and its receipts need a list from before.
+
+That end was too wide, [for other collections](bug-c-archive-revives-a-key.md) and [after a second rotation](bug-c-kept-key-and-a-second-rotation.md), and has been replaced.

@@ -14,6 +14,6 @@ A key keeps the old bound if it also came with an archive whose numbers were ahe
 
 **Cost.** A number for each rotation in the state, and one for each key in the list. Nodes may differ in the former.
 
-**What it doesn't reach.** Rotations that an older program has forgotten. And a seal names its cluster's keys without their rotations, so another cluster that restores
-the archive trusts each of them up to the archive's end, as the guide says. The list of the cluster that retired the key refuses such a receipt.
-That is [still open](bug-c-rotations-that-a-list-lacks.md).
+**What it didn't reach.** Rotations that an older program has forgotten. And a seal names its cluster's keys without their rotations, so another cluster that restores
+the archive trusted each of them up to the archive's end. The list of the cluster that retired the key refuses such a receipt.
+Both have since been dealt with: see [forgotten rotations](bug-c-forgotten-rotation.md) and [the ends in an archive](bug-c-rotations-that-a-list-lacks.md).

@@ -12,7 +12,9 @@ use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
 use crate::json::object;
-use crate::{ArchivedPatches, Attribute, CollectionSettings, DocumentBody, FilterBody, Vector};
+use crate::{
+    ArchivedPatches, Attribute, CollectionSettings, DocumentBody, FilterBody, SealedKeyEnds, Vector,
+};
 
 /// The documents to erase from every snapshot, past ones included.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -123,6 +125,9 @@ pub struct Seal {
     pub sealed_at: String,
     pub signer: String,
     pub signature: String,
+    /// Present only if the header `Tideline-Key-Ends` asked for it. `signature` doesn't cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_ends: Option<SealedKeyEnds>,
 }
 object!(Seal);
 

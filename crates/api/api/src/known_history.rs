@@ -102,7 +102,8 @@ pub(crate) fn is_among(at: Snapshot, ranges: &[(Snapshot, Snapshot)]) -> bool {
     ranges.iter().any(|&(first, last)| (first..=last).contains(&at))
 }
 
-pub(crate) fn name_digest(collection: &str) -> String {
+/// What stands for a collection's name in the list of signers.
+pub fn name_digest(collection: &str) -> String {
     Digest::of_fields(["tideline collection", collection].map(str::as_bytes)).to_string()
 }
 

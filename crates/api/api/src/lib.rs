@@ -18,6 +18,7 @@ mod findings;
 mod history;
 mod json;
 mod key;
+mod key_ends;
 mod known_history;
 mod patch;
 mod receipt;
@@ -52,7 +53,8 @@ pub use history::{
 };
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
-pub use known_history::KnownHistory;
+pub use key_ends::{KEY_ENDS_HEADER, KeyEndBody, SealedKeyEnds};
+pub use known_history::{KnownHistory, name_digest};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use receipt::{Receipt, RerunRequest, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
@@ -60,7 +62,7 @@ pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use score_bits::ScoreBits;
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;
-pub use signers::{Confirmation, HistoryEnd, SignerBody, SignerList};
+pub use signers::{Confirmation, HistoryEnd, KeyUse, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;
 

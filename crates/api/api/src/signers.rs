@@ -1,5 +1,7 @@
 //! The list of a cluster's signing keys, and what a verifier may trust each of them for.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Result, Snapshot};
 use utoipa::ToSchema;
@@ -38,6 +40,17 @@ pub struct SignerBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub retired_at: Option<Snapshot>,
+    /// The retired key is known not to have been retired before this snapshot. That is `retired_at`, unless
+    /// an earlier rotation may have been forgotten. Lists up to 0.4.0 lack this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub in_use_through: Option<Snapshot>,
+    /// The collections, each as a digest of its name, that came from elsewhere after the key was retired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_before: Vec<String>,
+    /// For a key with a node, the archives from a lost log, in which it may have signed beyond `retired_at`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub in_lost_logs: Vec<HistoryEnd>,
     /// For a key without a node, the archives that it came with. It is valid for no other collection.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub came_with: Vec<HistoryEnd>,
@@ -52,11 +65,42 @@ pub struct HistoryEnd {
     #[schema(value_type = u64)]
     pub since: Snapshot,
     pub chain: String,
+    /// For a key's archive: the key is known not to have been retired before this snapshot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub in_use_through: Option<Snapshot>,
+    /// For a key's archive: the key is known to have been retired by this snapshot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub retired_at: Option<Snapshot>,
+}
+
+/// What a list shows of a key at some snapshot, from the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeyUse {
+    RetiredBy(Snapshot),
+    Unknown,
+    InUse,
+}
+
+impl KeyUse {
+    fn at(at: Snapshot, in_use_through: Option<Snapshot>, retired_at: Option<Snapshot>) -> Self {
+        match retired_at {
+            Some(retired_at) if at > retired_at => Self::RetiredBy(retired_at),
+            _ if Some(at) <= in_use_through => Self::InUse,
+            _ => Self::Unknown,
+        }
+    }
 }
 
 impl HistoryEnd {
     pub fn new(collection: &str, since: Snapshot, chain: Digest) -> Self {
-        Self { collection: name_digest(collection), since, chain: chain.to_string() }
+        let (collection, chain) = (name_digest(collection), chain.to_string());
+        Self { collection, since, chain, in_use_through: None, retired_at: None }
+    }
+
+    fn key_use(&self, at: Snapshot) -> KeyUse {
+        KeyUse::at(at, self.in_use_through, self.retired_at)
     }
 
     fn is_of(&self, collection: &str) -> bool {
@@ -80,14 +124,17 @@ pub enum Confirmation {
 }
 
 impl SignerList {
-    /// Fails unless the receipt's key could sign for its collection and snapshot.
-    pub fn check_receipt(&self, receipt: &Receipt) -> Result<()> {
-        self.signer("receipt", &receipt.signer, &receipt.collection, receipt.snapshot).map(drop)
+    /// Fails unless the receipt's key could sign for its collection and snapshot, and says whether the key
+    /// is known to have been in use then.
+    pub fn check_receipt(&self, receipt: &Receipt) -> Result<KeyUse> {
+        let Receipt { signer, collection, snapshot, chain, .. } = receipt;
+        Ok(self.signer("receipt", signer, collection, *snapshot, chain)?.1)
     }
 
     /// Fails unless the seal's key could have made it, and returns that key's entry.
     pub fn check_seal(&self, seal: &Seal) -> Result<&SignerBody> {
-        let signer = self.signer("archive", &seal.signer, &seal.collection, seal.through)?;
+        let (signer, _) =
+            self.signer("archive", &seal.signer, &seal.collection, seal.through, &seal.chain)?;
         let ends = match signer {
             SignerBody { node: None, came_with, .. } => &came_with[..],
             SignerBody { retired: true, .. } => &self.unchanged,
@@ -146,23 +193,60 @@ impl SignerList {
         Err(untrusted("receipt", key, "it came with an archive, and signed for writes after that archive"))
     }
 
-    fn signer(&self, what: &str, key: &str, collection: &str, at: Snapshot) -> Result<&SignerBody> {
+    fn signer(
+        &self,
+        what: &str,
+        key: &str,
+        collection: &str,
+        at: Snapshot,
+        chain: &str,
+    ) -> Result<(&SignerBody, KeyUse)> {
         let refuse = |reason: &str| Err(untrusted(what, key, reason));
         let Some(signer) = self.signers.iter().find(|signer| signer.key == key) else {
             return refuse("it is not in the list");
         };
-        match (&signer.node, signer.retired_at.or(self.rotated_at)) {
-            (None, _) if signer.came_with.is_empty() => {
-                refuse("it came with an archive, and the list doesn't say which. Ask for a newer list")
+        let key_use = match signer.node {
+            Some(_) => self.use_of_own(signer, collection, at, chain),
+            None if signer.came_with.is_empty() => {
+                return refuse(
+                    "it came with an archive, and the list doesn't say which. Ask for a newer list",
+                );
             }
-            (None, _) if !signer.came_with.iter().any(|end| end.is_of(collection)) => {
-                refuse("it came with the archive of another collection")
+            None => match signer.came_with.iter().find(|end| end.is_of(collection)) {
+                Some(end) => end.key_use(at),
+                None => return refuse("it came with the archive of another collection"),
+            },
+        };
+        match key_use {
+            KeyUse::RetiredBy(end) => {
+                refuse(&format!("it signed for snapshot {at}, but was retired by {end}"))
             }
-            (Some(_), Some(rotated_at)) if signer.retired && at > rotated_at => {
-                refuse(&format!("it signed for snapshot {at}, but was retired by {rotated_at}"))
-            }
-            _ => Ok(signer),
+            _ => Ok((signer, key_use)),
         }
+    }
+
+    fn use_of_own(&self, signer: &SignerBody, collection: &str, at: Snapshot, chain: &str) -> KeyUse {
+        let Some(retired_at) = signer.retired_at.or(self.rotated_at).filter(|_| signer.retired) else {
+            return if signer.retired { KeyUse::Unknown } else { KeyUse::InUse };
+        };
+        let came_later = signer.retired_before.contains(&name_digest(collection));
+        let unstated = || (!self.may_lack_rotation_before(retired_at)).then_some(retired_at);
+        let in_use_through = signer.in_use_through.or_else(unstated).filter(|_| !came_later);
+        let in_this_log = KeyUse::at(at, in_use_through, Some(retired_at));
+        let covers = |end: &&HistoryEnd| end.is_of(collection) && !end.contradicts(collection, at, chain);
+        signer.in_lost_logs.iter().filter(covers).map(|end| end.key_use(at)).fold(in_this_log, KeyUse::max)
+    }
+
+    /// Whether one node has two keys that end at this rotation, so that another may have come between them.
+    fn may_lack_rotation_before(&self, rotation: Snapshot) -> bool {
+        let ends_there = |it: &&SignerBody| it.retired && it.retired_at.or(self.rotated_at) == Some(rotation);
+        let mut nodes = BTreeSet::new();
+        !self
+            .signers
+            .iter()
+            .filter(ends_there)
+            .filter_map(|it| it.node.as_ref())
+            .all(|node| nodes.insert(node))
     }
 }
 

@@ -14,7 +14,7 @@ use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tideline_api::{ArchivedWrite, MAX_RESTORE_BYTES, Seal};
+use tideline_api::{ArchivedWrite, MAX_RESTORE_BYTES, Seal, SealedKeyEnds};
 use tideline_model::{Digest, Schema, Snapshot, Write};
 
 pub const VERSION: u32 = 1;
@@ -34,6 +34,9 @@ const MAX_RUN_BYTES: usize = MAX_RESTORE_BYTES - 1024;
 pub struct ArchiveManifest {
     pub version: u32,
     pub seal: Seal,
+    /// The seal's `key_ends`. They lie beside it, because programs up to 0.4.0 skip them only here.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_ends: Option<SealedKeyEnds>,
     /// The files of writes, oldest first.
     pub runs: Vec<Run>,
 }
@@ -74,6 +77,7 @@ impl ArchiveManifest {
             manifest.version
         );
         manifest.seal.check()?;
+        manifest.key_ends.iter().try_for_each(SealedKeyEnds::check)?;
         let chain = head_of(&manifest.runs)?.chain.to_string();
         ensure!(chain == manifest.seal.chain, "its runs do not end with the hash chain in its seal");
         Ok(manifest)

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
-use tideline_api::{ArchivedWrite, BeginRestore, RestoreRequest};
+use tideline_api::{ArchivedWrite, BeginRestore, RestoreRequest, Seal};
 use tideline_client::{Client, CollectionBody, Failure};
 use tideline_model::{Change, DocId, ErrorCode, Write};
 
@@ -22,8 +22,8 @@ pub async fn restore(
     replicas: Option<u32>,
 ) -> Result<CollectionBody> {
     let manifest = archive.require_manifest(collection).await?;
-    let begin = BeginRestore { seal: manifest.seal.clone(), shards, replicas };
-    let begun = with_retries(|| client.begin_restore(&begin)).await?;
+    let seal = Seal { key_ends: manifest.key_ends.clone(), ..manifest.seal.clone() };
+    let begun = begin(client, BeginRestore { seal, shards, replicas }).await?;
     if begun.restoring {
         keys::send(client, collection, archive).await?;
     }
@@ -45,6 +45,19 @@ pub async fn restore(
     let restored = with_retries(|| client.collection(collection)).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
     Ok(restored)
+}
+
+/// A node of 0.4.0 or earlier refuses `key_ends` as an unknown field, and then gets the seal without them.
+async fn begin(client: &Client, mut begin: BeginRestore) -> Result<CollectionBody, Failure> {
+    match with_retries(|| client.begin_restore(&begin)).await {
+        Err(failure)
+            if failure.code() == Some(ErrorCode::InvalidRequest) && begin.seal.key_ends.is_some() =>
+        {
+            begin.seal.key_ends = None;
+            with_retries(|| client.begin_restore(&begin)).await
+        }
+        outcome => outcome,
+    }
 }
 
 /// Sends a run's writes. If the node lacks the memory for so many at once, it sends them in halves.

@@ -26,6 +26,8 @@ pub(crate) enum KeyTrust {
     RetiredSeal,
     /// Something rests on a retired key, and the list is from a version that could not confirm it.
     Unconfirmed,
+    /// The list doesn't show whether the receipt's key had been retired by the receipt's snapshot.
+    PerhapsRetired,
 }
 
 /// The answer that the receipt was issued for, as recomputed from the archive.
@@ -49,6 +51,11 @@ impl KeyTrust {
                 "Both keys are in the list of the cluster's keys that was supplied for this check, but one is no
   longer in use. Whoever has it could have made up an old archive. A new list or backup rules that out."
             }
+            Self::PerhapsRetired => {
+                "Both keys are in the list of the cluster's keys that was supplied for this check, but the receipt's
+  key may have been retired before this snapshot. The result is right, but a thief of that key could have
+  made up who asked and when. A list that the key's own cluster gave out at the time can rule that out."
+            }
         }
     }
 }
@@ -59,6 +66,10 @@ impl Display for Verdict {
             _ if matches!(self.keys, KeyTrust::Unconfirmed) => writeln!(
                 f,
                 "VERIFIED ONLY IF a retired key was not stolen. The list of keys is too old to tell: ask for a new one."
+            )?,
+            _ if matches!(self.keys, KeyTrust::PerhapsRetired) => writeln!(
+                f,
+                "VERIFIED ONLY IF the receipt's key was still in use at its snapshot. This list of keys can't tell."
             )?,
             0 => writeln!(f, "VERIFIED: this search, of these documents, has exactly the result below.")?,
             _ => writeln!(f, "VERIFIED, apart from documents that have since been purged (see 4).")?,

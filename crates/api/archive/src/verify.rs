@@ -10,7 +10,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use tideline_api::{Confirmation, HitBody, Receipt, Seal, SignerList};
+use tideline_api::{Confirmation, HitBody, KeyUse, Receipt, Seal, SignerList};
 use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
 use tideline_reference::{
     Analyzed, HitCollector, HitFamilies, RelatedCollector, ReportCounter, StatisticsCollector,
@@ -68,11 +68,12 @@ pub async fn verify(
 /// Fails if the list refutes a signature. The inner error says why the list can't decide, which counts only
 /// once all other checks have passed.
 fn trust_in(list: &SignerList, receipt: &Receipt, seal: &Seal) -> Result<Result<KeyTrust, &'static str>> {
-    list.check_receipt(receipt)?;
+    let key_use = list.check_receipt(receipt)?;
     let is_retired = list.check_seal(seal)?.retired;
     Ok(match list.check_history(receipt, seal)? {
         Confirmation::Undecided(reason) => Err(reason),
         Confirmation::ListTooOld => Ok(KeyTrust::Unconfirmed),
+        Confirmation::Confirmed if key_use != KeyUse::InUse => Ok(KeyTrust::PerhapsRetired),
         Confirmation::Confirmed if is_retired => Ok(KeyTrust::RetiredSeal),
         Confirmation::Confirmed => Ok(KeyTrust::Listed),
     })

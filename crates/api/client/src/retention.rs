@@ -4,8 +4,8 @@
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, PurgePreview, PurgeRequest, Receipt,
-    RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, VersionsRequest,
+    BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, KEY_ENDS_HEADER, PurgePreview, PurgeRequest,
+    Receipt, RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, VersionsRequest,
     VersionsResponse, WriteResponse,
 };
 use tideline_model::{DocId, Snapshot};
@@ -60,6 +60,12 @@ impl Client {
 
     pub async fn seal(&self, collection: &str) -> Result<Seal> {
         read(self.request(Method::GET, &["v1", "collections", collection, "seal"])).await
+    }
+
+    /// Like [`Self::seal`], with `key_ends` unless the node is of 0.4.0 or earlier.
+    pub async fn seal_with_key_ends(&self, collection: &str) -> Result<Seal> {
+        let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
+        read(request.header(KEY_ENDS_HEADER, "true")).await
     }
 
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {

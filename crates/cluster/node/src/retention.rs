@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tideline_model::{Change, CollectionId, DocId, Error, Result, Snapshot, Version, Write};
 use tideline_signature::PublicKey;
-use tideline_state::{ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, Origin};
+use tideline_state::{
+    ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
+};
 use tokio::time::timeout;
 
 use crate::Node;
@@ -93,6 +95,7 @@ impl Node {
         spec: CollectionSpec,
         origin: Origin,
         sealed_by: Option<PublicKey>,
+        key_ends: Arc<KeyEnds>,
     ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;
@@ -102,6 +105,7 @@ impl Node {
             seen,
             origin: origin.clone(),
             sealed_by,
+            key_ends: key_ends.clone(),
         })
         .await
     }

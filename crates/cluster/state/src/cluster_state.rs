@@ -39,7 +39,7 @@ pub struct ClusterState {
     /// Signing keys that were registered before this position are retired.
     pub(crate) rotated_at: Snapshot,
     /// The rotations before that one, in order. Older programs drop this, so nodes may differ in it, and no
-    /// rule may read it.
+    /// rule may read it. It begins with 0 if it is known to lack none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) earlier_rotations: Arc<Vec<Snapshot>>,
     pub(crate) api_keys: Arc<ApiKeys>,

@@ -57,6 +57,10 @@ pub struct Collection {
     /// The ids with which its archive's idempotency keys were hashed, each with the tick at which they end.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restored_salts: Vec<(CollectionId, u64)>,
+    /// What its archive said of its signing keys. Older programs drop this, so nodes may differ in it, and no
+    /// rule may read it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub key_ends: Arc<KeyEnds>,
 }
 
 impl Collection {
@@ -103,6 +107,20 @@ pub struct Origin {
     /// The snapshots up to `through` that the archived collection had lost already.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<SnapshotRange>,
+}
+
+pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;
+
+/// How far a signing key may have signed for a collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyEnd {
+    /// The collection's last write in the key's own cluster, and the hash chain after it.
+    pub last_write: Snapshot,
+    pub chain: Digest,
+    /// The key is known not to have been retired before this snapshot. It is 0 if nothing is known.
+    pub in_use_through: Snapshot,
+    /// The key is known to have been retired by this snapshot.
+    pub retired_at: Option<Snapshot>,
 }
 
 /// The first and the last of some consecutive snapshots.

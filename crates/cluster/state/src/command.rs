@@ -10,7 +10,8 @@ use tideline_model::{
 use tideline_signature::PublicKey;
 
 use crate::{
-    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, Reign, ShardRef,
+    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, KeyEnds, NodeSpec, Origin, Reign,
+    ShardRef,
 };
 
 /// One record of the log.
@@ -167,6 +168,9 @@ pub enum Command {
         /// The key that signed the archive's seal, which tells whether the archive is of this cluster.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         sealed_by: Option<PublicKey>,
+        /// See [`crate::Collection::key_ends`].
+        #[serde(default, skip_serializing_if = "KeyEnds::is_empty")]
+        key_ends: Arc<KeyEnds>,
     },
     /// Commits a write that purges documents. See [`Command::commit`].
     Purge(Commit),
@@ -206,9 +210,8 @@ impl Command {
             Self::TrimPurged(shards) => shards.len() / 3,
             Self::RestoreKeys { keys, .. } => keys.len() / 2,
             Self::AddNodes(nodes) => nodes.len(),
-            Self::CreateCollection { spec, .. } | Self::BeginRestore { spec, .. } => {
-                spec.schema.attributes.len()
-            }
+            Self::CreateCollection { spec, .. } => spec.schema.attributes.len(),
+            Self::BeginRestore { spec, key_ends, .. } => spec.schema.attributes.len() + key_ends.len(),
             _ => 1,
         };
         (1 + items) * BYTES_PER_ITEM

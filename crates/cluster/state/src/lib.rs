@@ -19,6 +19,7 @@ mod command;
 mod commit;
 mod credentials;
 mod idempotency;
+mod key_ends;
 mod lineage;
 mod moment;
 mod node;
@@ -33,7 +34,7 @@ mod tickets;
 mod version;
 
 pub use cluster_state::ClusterState;
-pub use collection::{Ancestor, Collection, CollectionSpec, Origin, SnapshotRange};
+pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin, SnapshotRange};
 pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, Ticket};
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies};
 pub use credentials::{ApiKey, SignerRecord};

@@ -211,8 +211,8 @@ impl ClusterState {
     pub(crate) fn rotate_signers(&mut self, at: Snapshot, seen: Snapshot) -> Snapshot {
         if self.rotated_at <= seen {
             // The logs of earlier versions must replay to the states that they had.
-            if let Some(last) = self.rotated_at().filter(|_| self.version >= Version::V4) {
-                Arc::make_mut(&mut self.earlier_rotations).push(last);
+            if self.version >= Version::V4 {
+                Arc::make_mut(&mut self.earlier_rotations).push(self.rotated_at);
             }
             self.rotated_at = at;
         }

@@ -69,8 +69,14 @@ impl ClusterState {
             }
             Command::BeginReign(reign) => Ok(self.begin_reign(at, *reign)),
             Command::Tick(count) => self.tick(at, *count),
-            Command::BeginRestore { spec, seen, origin, sealed_by } => {
-                self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring)
+            Command::BeginRestore { spec, seen, origin, sealed_by, key_ends } => {
+                let outcome =
+                    self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring);
+                // A command that was refused or repeated has made no collection.
+                if let Some(collection) = self.collections.get_mut(&CollectionId(at.0)) {
+                    Arc::make_mut(collection).key_ends = key_ends.clone();
+                }
+                outcome
             }
             Command::BeginRestoreInGroups { spec, seen, origin } => {
                 self.begin_restore(at, spec, *seen, origin, None, PlacementOrder::Groups)
@@ -225,6 +231,7 @@ impl ClusterState {
             lost: None,
             ancestors: Vec::new(),
             restored_salts: Vec::new(),
+            key_ends: Arc::default(),
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));

@@ -1,19 +1,21 @@
 //! The routes from which backups and restores are made: sealing a collection, reading its history
 //! and writing that history back.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use serde::Deserialize;
 use tideline_api::{
-    ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, MAX_RESTORE_BYTES,
-    RestoreRequest, Seal, parse,
+    ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, KEY_ENDS_HEADER,
+    KeyEndBody, MAX_RESTORE_BYTES, RestoreRequest, Seal, SealedKeyEnds, parse,
 };
 use tideline_model::{Error, HistoryPage, Result, Snapshot};
 use tideline_scheduler::Demand;
-use tideline_state::{CollectionSpec, Origin};
+use tideline_state::{CollectionSpec, KeyEnd, KeyEnds, Origin};
 use utoipa::IntoParams;
 
 use super::Shared;
@@ -26,13 +28,19 @@ use crate::responses::document_bytes;
 /// Seal a collection
 ///
 /// Returns a signed statement of the collection's current settings and hash chain. Every backup
-/// begins with one.
+/// begins with one. With the header `Tideline-Key-Ends`, it also says how long each key was in use.
 #[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
     responses((status = 200, body = Seal)))]
-pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
+pub async fn seal(State(app): Shared, Path(name): Path<String>, headers: HeaderMap) -> HandlerResult {
     app.node.log.read_index().await?;
-    let key = app.node.signer.key().await?;
-    let cluster_state = app.node.log.cluster_state();
+    // A rotation may come while the key is being registered, and a retired key seals nothing.
+    let (key, cluster_state) = loop {
+        let key = app.node.signer.key().await?;
+        let cluster_state = app.node.log.cluster_state();
+        if !cluster_state.signer(&key.public()).is_some_and(|signer| cluster_state.is_retired(signer)) {
+            break (key, cluster_state);
+        }
+    };
     let collection = cluster_state.collection(&name)?;
     collection.require_whole()?;
     let Origin { created, last_write, through, chain, signers, holds, lost } =
@@ -52,7 +60,16 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
         sealed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
         ..Seal::default()
     };
-    Ok(json(&seal.signed(&key)))
+    let seal = seal.signed(&key);
+    let key_ends = headers.contains_key(KEY_ENDS_HEADER).then(|| {
+        let ends = cluster_state.key_ends_for(collection).into_iter();
+        SealedKeyEnds::signed(ends.map(|(key, end)| (key.to_string(), end_body(end))).collect(), &seal, &key)
+    });
+    Ok(json(&Seal { key_ends, ..seal }))
+}
+
+fn end_body(KeyEnd { last_write, chain, in_use_through, retired_at }: KeyEnd) -> KeyEndBody {
+    KeyEndBody { last_write, chain: chain.to_string(), in_use_through, retired_at }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -110,8 +127,9 @@ pub async fn begin_restore(
     }
     let sealed_by = seal.check()?;
     let origin = origin_of(&seal)?;
+    let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, Some(sealed_by)).await?)))
+    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, Some(sealed_by), key_ends).await?)))
 }
 
 /// Restore writes
@@ -158,6 +176,25 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
         holds,
         lost: seal.lost.clone(),
     })
+}
+
+/// The ends of the seal's keys. An older archive shows only that the key which sealed it was in use.
+fn key_ends_of(seal: &Seal, origin: &Origin) -> Result<KeyEnds> {
+    let Some(sealed) = seal.key_ends.as_ref().filter(|sealed| sealed.belong_to(seal)) else {
+        let end = KeyEnd { in_use_through: origin.through, ..origin.unknown_end() };
+        return Ok([(seal.signer.parse()?, end)].into());
+    };
+    sealed.check()?;
+    let mut ends = KeyEnds::new();
+    for key in &origin.signers {
+        let Some(body) = sealed.ends.get(&key.to_string()) else { continue };
+        let &KeyEndBody { last_write, in_use_through, retired_at, .. } = body;
+        if last_write > origin.last_write || in_use_through > origin.through {
+            return Err(Error::invalid("key_ends: a key ends after the archive"));
+        }
+        ends.insert(*key, KeyEnd { last_write, chain: body.chain.parse()?, in_use_through, retired_at });
+    }
+    Ok(ends)
 }
 
 /// The highest snapshot number that an archive may have. A restore raises the whole cluster's

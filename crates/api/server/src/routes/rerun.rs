@@ -8,14 +8,12 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
     Done, Findings, HistoryEnd, MAX_RERUN_BYTES, Receipt, ReportRequest, RerunRequest, RerunResponse,
-    SearchResponse, SignerBody, SignerList, check_timeout, parse,
+    SearchResponse, SignerBody, SignerList, check_timeout, name_digest, parse,
 };
-use tideline_model::{
-    AccessRole, Answer, CollectionId, Digest, Error, ErrorCode, Report, Result, Search, Snapshot,
-};
+use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search, Snapshot};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
-use tideline_state::{ClusterState, Collection, Origin, SignerRecord};
+use tideline_state::{ClusterState, Collection, KeyEnd};
 use tokio::time::Instant;
 
 use super::Shared;
@@ -186,15 +184,21 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
     let cluster_state = app.node.log.read_index().await?;
     let collections = || cluster_state.collections().filter(|it| caller.grant().names(&it.name));
     let mut all = inherited_signers(collections());
-    let restored: Vec<_> = collections().filter_map(|it| Some((it.id, it.origin.as_deref()?))).collect();
+    let restored: Vec<_> = collections().filter(|it| it.origin.is_some()).collect();
+    let mut in_lost_logs = ends_in_lost_logs(&cluster_state, collections());
     for (key, signer) in cluster_state.signers() {
-        let (node, retired) = (Some(signer.node.clone()), cluster_state.is_retired(signer));
-        let archives = restored.iter().copied().filter(|(_, origin)| origin.signers.contains(key));
-        let retired_at = end_of_key(&cluster_state, signer, archives);
-        all.insert(
-            key.to_string(),
-            SignerBody { key: key.to_string(), node, retired, retired_at, came_with: Vec::new() },
-        );
+        let came_later = restored.iter().filter(|it| cluster_state.was_retired_before(it, key));
+        let body = SignerBody {
+            key: key.to_string(),
+            node: Some(signer.node.clone()),
+            retired: cluster_state.is_retired(signer),
+            retired_at: cluster_state.retired_at(signer),
+            in_use_through: cluster_state.doubted_after(signer).or(cluster_state.retired_at(signer)),
+            retired_before: came_later.map(|it| name_digest(&it.name)).collect(),
+            in_lost_logs: in_lost_logs.remove(&key.to_string()).unwrap_or_default(),
+            came_with: Vec::new(),
+        };
+        all.insert(key.to_string(), body);
     }
     let rotated_at = cluster_state.rotated_at();
     let unchanged = collections().filter(|it| !it.is_restoring).filter_map(|collection| {
@@ -217,24 +221,28 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
     Ok(app.responses.send(bytes, body).await?)
 }
 
-/// The last snapshot that a retired key may have signed for. That is its rotation, unless the cluster kept
-/// the key when it lost an earlier log, from which one of the restored `archives` that name the key comes.
-fn end_of_key<'a>(
+/// For each key that the cluster kept when it lost a log, its ends in the collections that were restored from
+/// that log. Any archive can name any key, so none of them counts for another collection.
+fn ends_in_lost_logs<'a>(
     cluster_state: &ClusterState,
-    signer: &SignerRecord,
-    archives: impl Iterator<Item = (CollectionId, &'a Origin)>,
-) -> Option<Snapshot> {
-    let retired_at = cluster_state.retired_at(signer)?;
-    let is_of_lost_log = |(id, origin): &(CollectionId, &Origin)| {
-        // An archive that this log made after the rotation would name the newer key that sealed it.
-        let mut known = origin.signers.iter().filter_map(|key| cluster_state.signer(key));
-        let missed_the_rotation = origin.through > retired_at && !known.any(|it| it.since > retired_at);
-        missed_the_rotation || origin.through > Snapshot(id.0)
-    };
-    match archives.filter(is_of_lost_log).map(|(_, origin)| origin.through).max() {
-        Some(end) => cluster_state.rotated_at().max(Some(end)),
-        None => Some(retired_at),
+    collections: impl Iterator<Item = &'a Arc<Collection>>,
+) -> BTreeMap<String, Vec<HistoryEnd>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for collection in collections {
+        for (key, end) in collection.inherited_ends() {
+            if cluster_state.signer(key).is_some_and(|it| cluster_state.is_of_lost_log(collection, it, &end))
+            {
+                all.entry(key.to_string()).or_default().push(listed_end(collection, end));
+            }
+        }
     }
+    all
+}
+
+fn listed_end(collection: &Collection, end: KeyEnd) -> HistoryEnd {
+    let KeyEnd { last_write, chain, in_use_through, retired_at } = end;
+    let in_use_through = Some(in_use_through);
+    HistoryEnd { in_use_through, retired_at, ..HistoryEnd::new(&collection.name, last_write, chain) }
 }
 
 /// The keys that came with the archives from which these collections were restored.
@@ -243,17 +251,18 @@ fn inherited_signers<'a>(
 ) -> BTreeMap<String, SignerBody> {
     let mut all = BTreeMap::new();
     for collection in collections {
-        let Some(origin) = &collection.origin else { continue };
-        for key in &origin.signers {
+        for (key, end) in collection.inherited_ends() {
             let new = || SignerBody {
                 key: key.to_string(),
                 node: None,
                 retired: true,
                 retired_at: None,
+                in_use_through: None,
+                retired_before: Vec::new(),
+                in_lost_logs: Vec::new(),
                 came_with: Vec::new(),
             };
-            let end = HistoryEnd::new(&collection.name, origin.last_write, origin.chain);
-            all.entry(key.to_string()).or_insert_with(new).came_with.push(end);
+            all.entry(key.to_string()).or_insert_with(new).came_with.push(listed_end(collection, end));
         }
     }
     all

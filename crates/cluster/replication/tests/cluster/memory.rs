@@ -140,7 +140,15 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
     let origin =
         Origin { created: Snapshot(1), last_write: number, through: number, chain, signers, holds, lost };
     let spec = wide_collection();
-    cluster.commit(Command::BeginRestore { spec, seen: Snapshot(0), origin, sealed_by: None }).await;
+    cluster
+        .commit(Command::BeginRestore {
+            spec,
+            seen: Snapshot(0),
+            origin,
+            sealed_by: None,
+            key_ends: Default::default(),
+        })
+        .await;
     let coordinator = cluster.node(SPARE);
     for (limit_bytes, outcome) in
         [(LIMIT_BYTES, Err(ErrorCode::MemoryFull)), (u64::MAX, Ok(())), (LIMIT_BYTES, Ok(()))]

@@ -17,7 +17,13 @@ fn api_key(name: &str, secret: &str) -> Command {
 
 fn beginning(story: &Story, origin: Origin) -> Command {
     let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
-    Command::BeginRestore { spec, seen: story.state.position(), origin, sealed_by: None }
+    Command::BeginRestore {
+        spec,
+        seen: story.state.position(),
+        origin,
+        sealed_by: None,
+        key_ends: Default::default(),
+    }
 }
 
 /// The origin of an archive whose writes are numbered 101 to 103. The digest of each number stands in for the
@@ -104,7 +110,9 @@ fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
     let lost = story.write_on(&[1, 2]).unwrap();
     let seen = story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
     let spec = CollectionSpec { name: "cases".into(), ..CollectionSpec::default() };
-    story.log(&Command::BeginRestore { spec, seen, origin, sealed_by: None }).unwrap();
+    story
+        .log(&Command::BeginRestore { spec, seen, origin, sealed_by: None, key_ends: Default::default() })
+        .unwrap();
     let find = |asked| story.state.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
     assert_eq!([archived, lost].map(find), [Ok(archived), Err(ErrorCode::SnapshotPurged)]);
 }

@@ -3,6 +3,7 @@
 mod attributes;
 mod backups;
 mod fixtures;
+mod key_ends;
 mod lookalikes;
 mod patches;
 mod purges;

@@ -12,24 +12,24 @@ use super::{save, small_cluster, tideline};
 use crate::support::{Record, Serve, eventually, with_retries};
 
 /// Makes the collection, with one document that has this text, and returns the answer to a search for it.
-async fn fill(serve: &Serve, collection: &str, text: &str) -> Value {
+pub(super) async fn fill(serve: &Serve, collection: &str, text: &str) -> Value {
     let path = format!("/v1/collections/{collection}");
     serve.ok(&format!("PUT {path}"), json!({})).await;
     serve.ok(&format!("POST {path}/write"), json!({"upsert": [{"id": "a", "text": text}]})).await;
     serve.ok(&format!("POST {path}/search"), json!({"text": text})).await
 }
 
-async fn back_up(serve: &Serve, archive: &Path) {
+pub(super) async fn back_up(serve: &Serve, archive: &Path) {
     tideline(&format!("backup --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
 }
 
-async fn verify(answer: &Value, archive: &Path, signers: &Value) -> Result<String, String> {
+pub(super) async fn verify(answer: &Value, archive: &Path, signers: &Value) -> Result<String, String> {
     let folder = tempfile::tempdir().unwrap();
     let (answer, signers) = (save(folder.path(), "answer", answer), save(folder.path(), "signers", signers));
     tideline(&format!("verify {answer} --archive {} --signers {signers}", archive.display())).await
 }
 
-async fn signers(serve: &Serve) -> Value {
+pub(super) async fn signers(serve: &Serve) -> Value {
     json!(serve.client.signers().await.unwrap())
 }
 
@@ -116,12 +116,12 @@ async fn a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old() {
     assert!(verdict.is_err(), "an invented backup was verified");
 }
 
-fn signing_key(folder: &Path) -> SecretKey {
+pub(super) fn signing_key(folder: &Path) -> SecretKey {
     SecretKey::from_seed(&std::fs::read(folder.join("signing-key")).unwrap().try_into().unwrap())
 }
 
 /// Changes the seal of an archive of `cases`, and signs it with `key`.
-fn reseal(archive: &Path, key: &SecretKey, change: impl FnOnce(&mut Seal)) {
+pub(super) fn reseal(archive: &Path, key: &SecretKey, change: impl FnOnce(&mut Seal)) {
     let path = archive.join("cases/manifest.json");
     let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     let mut seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
@@ -131,7 +131,7 @@ fn reseal(archive: &Path, key: &SecretKey, change: impl FnOnce(&mut Seal)) {
     std::fs::write(path, manifest.to_string()).unwrap();
 }
 
-fn receipt_of(answer: &Value) -> Receipt {
+pub(super) fn receipt_of(answer: &Value) -> Receipt {
     serde_json::from_value(answer["receipt"].clone()).unwrap()
 }
 
@@ -263,7 +263,6 @@ async fn a_second_rotation_gives_a_retired_key_no_more_snapshots_to_sign_for() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a key signed for a snapshot after its retirement")]
 async fn a_retired_key_gets_no_more_snapshots_to_sign_for_in_a_cluster_that_restores_the_archive() {
     let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
     let archive = folder.path().join("archive");

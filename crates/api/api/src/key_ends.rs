@@ -1,0 +1,64 @@
+//! What an archive says of the time in which each of its keys was in use.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Result, Snapshot};
+use tideline_signature::SecretKey;
+use utoipa::ToSchema;
+
+use crate::Seal;
+
+/// The header that asks for a seal with its `key_ends`. Programs up to 0.4.0 can't read such a seal.
+pub const KEY_ENDS_HEADER: &str = "tideline-key-ends";
+
+/// The ends of a seal's keys. They have a signature of their own, so that the seal stays one that
+/// earlier programs can check.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SealedKeyEnds {
+    pub ends: BTreeMap<String, KeyEndBody>,
+    /// The signature of the seal that they belong to.
+    pub seal: String,
+    pub signer: String,
+    pub signature: String,
+}
+
+/// How far a key may have signed for a collection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KeyEndBody {
+    /// The collection's last write in the key's own cluster.
+    #[schema(value_type = u64)]
+    pub last_write: Snapshot,
+    /// The hash chain after that write.
+    pub chain: String,
+    /// The key is known not to have been retired before this snapshot. It is 0 if nothing is known.
+    #[schema(value_type = u64)]
+    pub in_use_through: Snapshot,
+    /// The key is known to have been retired by this snapshot.
+    #[schema(value_type = Option<u64>)]
+    pub retired_at: Option<Snapshot>,
+}
+
+impl SealedKeyEnds {
+    pub fn signed(ends: BTreeMap<String, KeyEndBody>, seal: &Seal, key: &SecretKey) -> Self {
+        let (seal, signer) = (seal.signature.clone(), key.public().to_string());
+        let unsigned = Self { ends, seal, signer, signature: String::new() };
+        Self { signature: key.sign(unsigned.message()), ..unsigned }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
+        signer.map(drop).map_err(|error| error.within("key_ends"))
+    }
+
+    pub fn belong_to(&self, seal: &Seal) -> bool {
+        self.seal == seal.signature && self.signer == seal.signer
+    }
+
+    fn message(&self) -> Digest {
+        let values = serde_json::to_vec(&(&self.ends, &self.seal, &self.signer)).expect("plain data");
+        Digest::of_fields([&b"tideline key ends"[..], &values])
+    }
+}

@@ -1,0 +1,193 @@
+//! Checks that no restore gives a key more snapshots to sign for, and that honest receipts outlast them all.
+
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tideline_api::Receipt;
+use tideline_signature::SecretKey;
+
+use super::signers::{back_up, fill, receipt_of, reseal, signers, signing_key, verify};
+use super::tideline;
+use crate::support::{Serve, with_retries};
+
+async fn restore(serve: &Serve, archive: &Path) {
+    tideline(&format!("restore cases --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
+}
+
+fn forged(answer: &Value, stolen: &SecretKey) -> Value {
+    json!(Receipt { asked_by: Some("the judge".into()), ..receipt_of(answer) }.signed(stolen))
+}
+
+/// What `verify` prints with the cluster's list, whether it fails or not.
+async fn verdict(answer: &Value, archive: &Path, serve: &Serve) -> String {
+    verify(answer, archive, &signers(serve).await).await.unwrap_or_else(|refusal| refusal)
+}
+
+#[track_caller]
+fn assert_says(verdict: String, words: &str) {
+    assert!(verdict.contains(words), "{verdict}");
+}
+
+fn edit_manifest(archive: &Path, edit: impl FnOnce(&mut Value)) {
+    let path = archive.join("cases/manifest.json");
+    let mut manifest = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    edit(&mut manifest);
+    std::fs::write(path, manifest.to_string()).unwrap();
+}
+
+/// Makes the archive one as 0.4.0 and earlier wrote them.
+fn strip_ends(archive: &Path) {
+    edit_manifest(archive, |manifest| _ = manifest.as_object_mut().unwrap().remove("key_ends"));
+}
+
+/// Returns an answer from before a rotation, the key that signed it, and an answer from after.
+async fn rotate_between_answers(firm: &Serve, folder: &Path) -> (Value, SecretKey, Value) {
+    let (before, stolen) = (fill(firm, "cases", "breakfast").await, signing_key(folder));
+    firm.client.rotate_signers().await.unwrap();
+    (before, stolen, fill(firm, "cases", "lunch").await)
+}
+
+#[tokio::test]
+async fn a_key_keeps_its_end_from_one_restore_to_the_next_and_back_home() {
+    let (folder, firm) = Serve::in_new_folder().await;
+    let ((_second, second), (_third, third)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let mut archive = folder.path().join("archive");
+    let (before, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
+    back_up(&firm, &archive).await;
+    firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    for (place, serve) in [&second, &third, &firm].into_iter().enumerate() {
+        restore(serve, &archive).await;
+        // The next archive is ahead of the log that it goes to.
+        for _ in 0..20 {
+            fill(serve, "cases", "dinner").await;
+        }
+        archive.set_extension(place.to_string());
+        back_up(serve, &archive).await;
+        assert_says(verdict(&before, &archive, serve).await, "VERIFIED: this");
+        assert_says(verdict(&after, &archive, serve).await, "VERIFIED: this");
+        assert_says(verdict(&forged(&after, &stolen), &archive, serve).await, "was retired");
+    }
+}
+
+#[tokio::test]
+async fn a_thief_who_seals_the_archive_again_gains_no_snapshot() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let archive = folder.path().join("archive");
+    let (_, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
+    back_up(&firm, &archive).await;
+    restore(&other, &archive).await;
+    edit_manifest(&archive, |manifest| {
+        manifest["key_ends"]["ends"][stolen.public().to_string()]["retired_at"] = Value::Null
+    });
+    assert_says(verdict(&after, &archive, &other).await, "has been altered");
+    strip_ends(&archive);
+    reseal(&archive, &stolen, |_| ());
+    assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "was retired");
+}
+
+#[tokio::test]
+async fn an_archive_without_ends_shows_only_its_sealer_to_have_been_in_use() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let archive = folder.path().join("archive");
+    let (before, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
+    back_up(&firm, &archive).await;
+    strip_ends(&archive);
+    restore(&other, &archive).await;
+    assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "VERIFIED ONLY IF");
+    assert_says(verdict(&after, &archive, &other).await, "VERIFIED: this");
+    verify(&before, &archive, &signers(&other).await).await.unwrap();
+    assert_says(verdict(&before, &archive, &firm).await, "VERIFIED: this");
+}
+
+#[tokio::test]
+async fn a_second_restore_lets_an_inherited_key_sign_for_no_write_after_the_first() {
+    let ((folder, firm), (keys, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let [handed_over, own] = ["handed-over", "own"].map(|it| folder.path().join(it));
+    let honest = fill(&other, "cases", "breakfast").await;
+    back_up(&other, &handed_over).await;
+    restore(&firm, &handed_over).await;
+    let later = forged(&fill(&firm, "cases", "lunch").await, &signing_key(keys.path()));
+    back_up(&firm, &own).await;
+    firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    restore(&firm, &own).await;
+    assert_says(verdict(&later, &own, &firm).await, "after that archive");
+    assert_says(verdict(&honest, &own, &firm).await, "VERIFIED: this");
+}
+
+#[tokio::test]
+async fn an_archive_that_names_a_retired_key_revives_it_for_no_other_collection() {
+    let ((folder, firm), (keys, thief)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let [handed_over, own] = ["handed-over", "own"].map(|it| folder.path().join(it));
+    let stolen = (fill(&firm, "merger", "breakfast").await, signing_key(folder.path())).1;
+    firm.client.rotate_signers().await.unwrap();
+    let later = forged(&fill(&firm, "merger", "lunch").await, &stolen);
+    back_up(&firm, &own).await;
+    fill(&thief, "cases", "tea").await;
+    back_up(&thief, &handed_over).await;
+    reseal(&handed_over, &signing_key(keys.path()), |seal| {
+        seal.signers.push(stolen.public().to_string());
+        seal.through.0 += 1000;
+    });
+    restore(&firm, &handed_over).await;
+    assert_says(verdict(&later, &own, &firm).await, "was retired");
+}
+
+#[tokio::test]
+async fn a_key_that_outlived_its_log_gains_nothing_from_a_second_rotation() {
+    let (folder, lost) = Serve::in_new_folder().await;
+    let [archive, newer] = ["archive", "newer"].map(|it| folder.path().join(it));
+    for _ in 0..30 {
+        fill(&lost, "cases", "breakfast").await;
+    }
+    let old = fill(&lost, "cases", "tea").await;
+    back_up(&lost, &archive).await;
+    let kept = tempfile::tempdir().unwrap();
+    std::fs::copy(folder.path().join("signing-key"), kept.path().join("signing-key")).unwrap();
+    let firm = Serve::spawn(kept.path(), &[]);
+    with_retries(|| firm.client.ready()).await.unwrap();
+    restore(&firm, &archive).await;
+    let (before, stolen, after) = rotate_between_answers(&firm, kept.path()).await;
+    firm.client.rotate_signers().await.unwrap();
+    back_up(&firm, &newer).await;
+    assert_says(verdict(&forged(&after, &stolen), &newer, &firm).await, "was retired");
+    assert_says(verdict(&old, &newer, &firm).await, "VERIFIED: this");
+    assert_says(verdict(&before, &newer, &firm).await, "VERIFIED: this");
+}
+
+#[tokio::test]
+async fn a_key_is_not_taken_to_be_in_use_for_a_collection_that_came_after_its_retirement() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let [handed_over, own] = ["handed-over", "own"].map(|it| folder.path().join(it));
+    let honest = fill(&other, "cases", "breakfast").await;
+    back_up(&other, &handed_over).await;
+    while receipt_of(&fill(&firm, "merger", "tea").await).snapshot <= receipt_of(&honest).snapshot {}
+    let forged = forged(&honest, &signing_key(folder.path()));
+    firm.client.rotate_signers().await.unwrap();
+    for archive in [&handed_over, &own] {
+        restore(&firm, archive).await;
+        back_up(&firm, &own).await;
+        assert_says(verdict(&forged, &own, &firm).await, "VERIFIED ONLY IF");
+        assert_says(verdict(&honest, &own, &firm).await, "VERIFIED: this");
+        firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    }
+}
+
+#[tokio::test]
+async fn a_key_whose_rotation_may_have_been_forgotten_is_not_taken_to_be_in_use() {
+    let (folder, firm) = Serve::in_new_folder().await;
+    let archive = folder.path().join("archive");
+    let as_of_0_3 = async || {
+        let mut list = signers(&firm).await;
+        for signer in list["signers"].as_array_mut().unwrap() {
+            signer.as_object_mut().unwrap().retain(|field, _| ["key", "node", "retired"].contains(&&**field));
+        }
+        list
+    };
+    let (before, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
+    back_up(&firm, &archive).await;
+    assert_says(verify(&before, &archive, &as_of_0_3().await).await.unwrap(), "VERIFIED: this");
+    firm.client.rotate_signers().await.unwrap();
+    back_up(&firm, &archive).await;
+    let verdict = verify(&forged(&after, &stolen), &archive, &as_of_0_3().await).await;
+    assert_says(verdict.unwrap(), "VERIFIED ONLY IF");
+}
