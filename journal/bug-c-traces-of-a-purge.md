@@ -14,10 +14,4 @@ write that was expired is stored again with a later expiry, which the parts of q
 **Cost.** Beside such parts, a write that takes over five seconds may be stored twice. `erasing` still doesn't wait for
 the few seconds in which a part is overdue.
 
-**A bug of the fix.** On such a shard, a write whose check always took over five seconds was expired by its own parts in
-every round, and ended as `overloaded`. The test of slow writes had used another shard than the purge's. A part that is
-stored again now keeps its grace, unless a purge came after it
-(`a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_parts`). That had
-[a gap of its own](bug-c-part-that-was-expired-twice.md).
-
-Purged vectors also stayed in a shard's basis, which has [an entry of its own](bug-c-basis-after-a-purge.md).
+The fix let [a slow write be expired by its own parts](bug-c-write-expired-by-its-own-parts.md). Purged vectors also stayed in [a shard's basis](bug-c-basis-after-a-purge.md).
