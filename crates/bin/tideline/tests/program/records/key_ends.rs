@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tideline_api::Receipt;
 use tideline_signature::SecretKey;
@@ -190,4 +191,33 @@ async fn a_key_whose_rotation_may_have_been_forgotten_is_not_taken_to_be_in_use(
     back_up(&firm, &archive).await;
     let verdict = verify(&forged(&after, &stolen), &archive, &as_of_0_3().await).await;
     assert_says(verdict.unwrap(), "VERIFIED ONLY IF");
+}
+
+#[tokio::test]
+async fn a_seal_that_races_rotations_is_not_made_by_a_retired_key() {
+    let (_folder, firm) = Serve::in_new_folder().await;
+    fill(&firm, "cases", "breakfast").await;
+    let seals = async {
+        let mut seals = Vec::new();
+        for _ in 0..300 {
+            seals.extend(join_all([(); 4].map(|()| with_retries(|| firm.client.seal("cases")))).await);
+        }
+        seals
+    };
+    let rotate = async || loop {
+        _ = firm.client.rotate_signers().await;
+    };
+    let write = async || loop {
+        firm.ok("POST /v1/collections/cases/write", json!({"delete": ["absent"]})).await;
+    };
+    let seals = tokio::select! {
+        seals = seals => seals,
+        _ = join_all([(); 4].map(|()| rotate())) => unreachable!(),
+        _ = join_all([(); 3].map(|()| write())) => unreachable!(),
+    };
+    let list = firm.client.signers().await.unwrap();
+    for seal in seals.into_iter().map(Result::unwrap) {
+        let retired_at = list.signers.iter().find(|it| it.key == seal.signer).unwrap().retired_at;
+        assert!(retired_at.is_none_or(|at| seal.through <= at), "a retired key made a seal");
+    }
 }
