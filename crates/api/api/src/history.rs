@@ -264,6 +264,11 @@ impl Seal {
         signer.map_err(|error| error.within("seal"))
     }
 
+    /// Its `key_ends`, unless they were made for another seal. Their signature is not checked here.
+    pub fn own_key_ends(&self) -> Option<&SealedKeyEnds> {
+        self.key_ends.as_ref().filter(|ends| ends.seal == self.signature && ends.signer == self.signer)
+    }
+
     /// The digest that is signed. It leaves out the numbers of shards and replicas, which are only
     /// for information.
     fn message(&self) -> Digest {

@@ -7,8 +7,6 @@ use tideline_model::{Digest, Result, Snapshot};
 use tideline_signature::SecretKey;
 use utoipa::ToSchema;
 
-use crate::Seal;
-
 /// The header that asks for a seal with its `key_ends`. Programs up to 0.4.0 can't read such a seal.
 pub const KEY_ENDS_HEADER: &str = "tideline-key-ends";
 
@@ -42,8 +40,8 @@ pub struct KeyEndBody {
 }
 
 impl SealedKeyEnds {
-    pub fn signed(ends: BTreeMap<String, KeyEndBody>, seal: &Seal, key: &SecretKey) -> Self {
-        let (seal, signer) = (seal.signature.clone(), key.public().to_string());
+    pub fn signed(ends: BTreeMap<String, KeyEndBody>, seal_signature: &str, key: &SecretKey) -> Self {
+        let (seal, signer) = (seal_signature.to_owned(), key.public().to_string());
         let unsigned = Self { ends, seal, signer, signature: String::new() };
         Self { signature: key.sign(unsigned.message()), ..unsigned }
     }
@@ -51,10 +49,6 @@ impl SealedKeyEnds {
     pub fn check(&self) -> Result<()> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         signer.map(drop).map_err(|error| error.within("key_ends"))
-    }
-
-    pub fn belong_to(&self, seal: &Seal) -> bool {
-        self.seal == seal.signature && self.signer == seal.signer
     }
 
     fn message(&self) -> Digest {

@@ -63,7 +63,8 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>, headers: HeaderM
     let seal = seal.signed(&key);
     let key_ends = headers.contains_key(KEY_ENDS_HEADER).then(|| {
         let ends = cluster_state.key_ends_for(collection).into_iter();
-        SealedKeyEnds::signed(ends.map(|(key, end)| (key.to_string(), end_body(end))).collect(), &seal, &key)
+        let ends = ends.map(|(key, end)| (key.to_string(), end_body(end))).collect();
+        SealedKeyEnds::signed(ends, &seal.signature, &key)
     });
     Ok(json(&Seal { key_ends, ..seal }))
 }
@@ -180,7 +181,7 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
 
 /// The ends of the seal's keys. An older archive shows only that the key which sealed it was in use.
 fn key_ends_of(seal: &Seal, origin: &Origin) -> Result<KeyEnds> {
-    let Some(sealed) = seal.key_ends.as_ref().filter(|sealed| sealed.belong_to(seal)) else {
+    let Some(sealed) = seal.own_key_ends() else {
         let end = KeyEnd { in_use_through: origin.through, ..origin.unknown_end() };
         return Ok([(seal.signer.parse()?, end)].into());
     };
