@@ -1,6 +1,8 @@
 //! Checks that no restore gives a key more snapshots to sign for, and that honest receipts outlast them all.
 
+use std::cell::RefCell;
 use std::path::Path;
+use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -197,26 +199,26 @@ async fn a_key_whose_rotation_may_have_been_forgotten_is_not_taken_to_be_in_use(
 async fn a_seal_that_races_rotations_is_not_made_by_a_retired_key() {
     let (_folder, firm) = Serve::in_new_folder().await;
     fill(&firm, "cases", "breakfast").await;
-    let seals = async {
-        let mut seals = Vec::new();
-        for _ in 0..300 {
-            seals.extend(join_all([(); 4].map(|()| with_retries(|| firm.client.seal("cases")))).await);
-        }
-        seals
-    };
-    let rotate = async || loop {
-        _ = firm.client.rotate_signers().await;
+    let seals = RefCell::new(Vec::new());
+    let seal = async || loop {
+        let seal = with_retries(|| firm.client.seal("cases")).await.unwrap();
+        seals.borrow_mut().push(seal);
     };
     let write = async || loop {
         firm.ok("POST /v1/collections/cases/write", json!({"delete": ["absent"]})).await;
     };
-    let seals = tokio::select! {
-        seals = seals => seals,
-        _ = join_all([(); 4].map(|()| rotate())) => unreachable!(),
-        _ = join_all([(); 3].map(|()| write())) => unreachable!(),
-    };
+    // These don't wait for the new key, so that the next rotation can come right behind its registration.
+    let rotations = (0..200).map(async |place| {
+        tokio::time::sleep(Duration::from_millis(3 * place)).await;
+        _ = firm.client.rotate_signers().await;
+    });
+    tokio::select! {
+        _ = join_all(rotations) => {}
+        _ = join_all([(); 8].map(|()| seal())) => unreachable!(),
+        _ = join_all([(); 4].map(|()| write())) => unreachable!(),
+    }
     let list = firm.client.signers().await.unwrap();
-    for seal in seals.into_iter().map(Result::unwrap) {
+    for seal in seals.take() {
         let retired_at = list.signers.iter().find(|it| it.key == seal.signer).unwrap().retired_at;
         assert!(retired_at.is_none_or(|at| seal.through <= at), "a retired key made a seal");
     }
