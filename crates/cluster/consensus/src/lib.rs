@@ -118,6 +118,12 @@ impl Log {
         self.context.tail.lineage()
     }
 
+    /// The position of the last entry in this voter's own log. Its cluster state may be further on.
+    pub fn last_entry(&self) -> Option<Snapshot> {
+        let last = self.voter.get()?.last_entry()?;
+        Some(self.cluster_state().position_of(last.index))
+    }
+
     /// Watches [`Self::cluster_state`].
     pub fn changes(&self) -> watch::Receiver<Arc<ClusterState>> {
         self.context.tail.changes()

@@ -142,6 +142,10 @@ impl Voter {
             && (self.store.forgotten().is_some() || !self.store.read(|image| image.whole))
     }
 
+    pub fn last_entry(&self) -> Option<LogId> {
+        self.store.read(|image| image.last())
+    }
+
     /// What keeps this node from voting, if anything does.
     pub fn obstacle(&self) -> Option<String> {
         if let Some(failure) = self.store.failure() {
