@@ -1,21 +1,23 @@
-# A: The parts of the last writes are deleted if the log and the marks lose nothing else
+# A: The parts of the last writes were deleted if the log and the marks lost nothing else
 
-**Open for the last second.**
+**How it showed.** A write was acknowledged, and a moment later all nodes stopped. The log and the marks were put back to just before the write. The nodes
+started on their own data folders, and deleted its parts instead of keeping them. Release 0.3.0 does so for the last ten seconds, and 0.4.0 for the last one.
 
-**How it showed.** A write was acknowledged, and a second later all nodes stopped. The log and the marks were put back to just before the write. The nodes
-started on their own data folders, and deleted its parts instead of keeping them. Release 0.3.0 has this bug.
+**Cause.** The log still reached the position in `data/followed`, so it seemed to explain everything, and the parts passed for those of a write that was never committed.
+Writing that file more often can't close the gap. The client is answered before the node has recorded the commit, and until then its disk is bit for bit that of a node which
+lost power with a write in flight.
 
-**Cause.** `data/followed` was written only every ten seconds. The log still reached the position in it, so it seemed to explain everything, and the parts
-passed for those of a write that was never committed.
+**Fix.** Since the two can't be told apart, both are kept. `followed` now also says up to where in the files every part had been committed or had expired. A start that meets another
+leader holds on to the later parts that the log doesn't name, and lists them in `data/unclaimed`. They stay in the ordinary files, so a salvage reads them, the usual sweep erases them, and an
+earlier program collects them. They raise no alarm, and [give way](../docs/guides/runbook.md#the-last-writes-before-a-stop) to purges, drops, moves, a short disk and age.
+A salvage lists such a part's id as a doubt, but doesn't let it undo a later write that is saved.
 
-**What was fixed.** The file is written each second in which the log has grown. That leaves one second, or longer on a node that lags or can't write the file.
+To answer only once the replicas have recorded the commit would need a new message, and a second round of syncs for every write.
 
-**Why the rest is open.** A node stores a part before its commit, and the client is answered before the node has recorded the commit. Until then its disk is bit for
-bit that of a node which lost power with a write in flight. Two cures were considered, and neither was built:
+**What it doesn't do.** The cluster still serves without those writes, as it must after a power cut. A purge in their shard deletes them whichever documents it names,
+because a replica doesn't remember a purge that found nothing.
 
-- To keep every uncommitted part at a start would leave files after any crash under load. No purge reaches those until an operator deletes them.
-- To answer only once the replicas have recorded the commit needs a new message, and a second round of syncs for every write.
+**Tests.** `a_write_that_the_log_has_lost_is_kept_however_new_it_was` fails without the fix. `replication/tests/cluster/unclaimed.rs` has the salvage, and each reason to let go.
 
-**Tests.** `a_write_that_the_log_has_lost_is_kept_if_it_was_a_second_old`. `a_write_that_the_log_has_lost_is_kept_however_new_it_was` is expected to fail.
-
-**Cost.** While the log grows, each node replaces a small file every second, as it does its marks.
+**Cost.** After a crash under load, up to 1 GiB of disk for 30 days, and usually a second's writes. The first start after an upgrade keeps all parts that the log no longer names, since the
+old `followed` doesn't say which were settled. `ReplicationStatus::part_bytes`, which tests expect to fall to zero, leaves these parts out. The metric includes them.

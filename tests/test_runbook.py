@@ -172,6 +172,32 @@ def test_a_follower_that_runs_through_a_forced_recovery_ends_itself(tmp_path):
             assert client.rerun(kept.receipt).hits == kept.hits
 
 
+def test_the_last_replica_is_rebuilt_if_it_has_saved_writes_that_the_forced_log_lacks(own_cluster):
+    data = Path(own_cluster.nodes[0]["data"])
+    cases, _ = load(own_cluster)
+    own_cluster.run("purge", "cases", "D00007", "--yes")
+    kept = cases.search(text="price", vector=corpus(1)[1][0])
+    eventually("the parts to go", lambda: not list(data.glob("parts/*")))
+    own_cluster.stop(0)
+    shutil.copytree(data / "log", "old-log")
+    own_cluster.start(0)
+    own_cluster.wait_until_ready()
+    cases.write([{"id": f"late{number}"} for number in range(20)])
+    # A purge has every shard saved at once.
+    own_cluster.run("purge", "cases", *(f"absent{number}" for number in range(20)), "--yes")
+    eventually("the parts to go", lambda: not list(data.glob("parts/*")))
+    own_cluster.stop(0)
+    shutil.rmtree(data / "log")
+    shutil.copytree("old-log", data / "log")
+    replace_disks(own_cluster, 1, 2)
+    own_cluster.start(0)
+    force_recovery(own_cluster)
+    assert list(data.glob("shards/*.kept"))
+    for client in map(own_cluster.client, own_cluster.urls):
+        assert client.rerun(kept.receipt).hits == kept.hits
+        assert client.collection("cases").ranking().count == 99
+
+
 def test_a_shard_that_moved_in_the_lost_stretch_comes_back_from_where_it_is_kept(tmp_path):
     def files(index, pattern):
         return list(Path(cluster.nodes[index]["data"]).glob(pattern))

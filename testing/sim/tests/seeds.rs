@@ -117,9 +117,7 @@ fn a_file_that_a_crash_left_does_not_keep_what_was_purged() {
     pass(&[295_992]);
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "node 1 is not ready")]
 fn a_replica_that_is_ahead_of_its_own_log_serves_again_after_a_force() {
     run(8_080_621, Scenario::FoundDisks).unwrap();
 }

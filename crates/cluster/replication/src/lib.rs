@@ -10,12 +10,13 @@
 //!
 //! Concurrent small writes share their calls and syncs (`group`), and replicas index them together
 //! (`replica::apply_batch`). `docs/explanation/safety/writes.md` argues why no acknowledged write is lost.
-//! This crate keeps two folders and two files:
+//! This crate keeps two folders and three files:
 //!
 //! ```text
 //! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
 //! shards/12-3/             the index of shard 3 of collection 12
 //! followed                 which log these come from, so that no other can have them deleted (`unexplained`)
+//! unclaimed                the parts that stay in case the log has lost their writes (`unclaimed`)
 //! memory-limit             the limit under which the node has held them (`lowered_limit`)
 //! ```
 
@@ -36,6 +37,7 @@ mod removals;
 mod replica;
 mod restore;
 mod salvage;
+mod sealed;
 mod serve;
 mod settings;
 mod space;
@@ -43,6 +45,7 @@ mod status;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod unclaimed;
 mod unexplained;
 mod usage;
 mod write;
@@ -269,6 +272,7 @@ impl Replication {
             incarnation,
             replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
             part_bytes: self.parts.get().map_or(0, PartStore::bytes),
+            unclaimed_bytes: self.parts.get().map_or(0, PartStore::unclaimed_bytes),
             merges: self.merges.load(Relaxed),
         }
     }

@@ -14,7 +14,7 @@ use tideline_runtime::Disk;
 use tideline_state::{ClusterId, ShardRef};
 
 use crate::parts::{KEPT, Record, ShardChanges, records_on};
-use crate::{replica, unexplained};
+use crate::{replica, unclaimed, unexplained};
 
 const PAGE_BYTES: usize = 64 << 20;
 
@@ -38,6 +38,8 @@ pub struct Salvage {
     cluster: Option<(ClusterId, String)>,
     /// For each collection that has been begun, whether its number may stand for two.
     is_ambiguous: BTreeMap<CollectionId, bool>,
+    /// The unclaimed parts, each with the position after which all writes are newer than it.
+    unclaimed: BTreeMap<Digest, Snapshot>,
     /// What could not be read or is of another history, and so is missing from the result.
     pub damage: Vec<String>,
 }
@@ -80,6 +82,7 @@ impl Salvage {
         records.into_iter().for_each(|record| found.entry(record.shard()).or_default().1.push(record));
         if !found.is_empty() {
             self.require_same_cluster(name, &*disk)?;
+            self.unclaimed.extend(unclaimed::read(&*disk)?.iter().map(|(&name, part)| (name, part.found_at)));
         }
         for (shard, (replicas, parts)) in found {
             let holding = Holding { name: name.into(), disk: disk.clone(), replicas, parts };
@@ -176,7 +179,14 @@ impl Salvage {
         let mut unsaved = Unsaved::default();
         for (part, (own, is_saved)) in merged(orders).iter().filter_map(|name| parts.remove(name)) {
             let is_saved = is_saved && best.is_some_and(|best| !best.is_repeated_by(&part, own, &in_parts));
+            // An unclaimed part may be weeks old, and must not undo what has been saved since.
+            let found_at = self.unclaimed.get(&part.name).filter(|_| !is_saved);
+            let no_later_than = found_at.map(|&at| part.number().map_or(at, |number| number.min(at)));
             for change in part.changes {
+                if best.zip(no_later_than).is_some_and(|(best, at)| best.ids.get(change.id()) > Some(&at)) {
+                    unsaved.changes.entry(change.id().clone()).or_default();
+                    continue;
+                }
                 let is_purged = best.is_some_and(|best| best.may_have_purged(&change, own));
                 unsaved.add(change, is_saved, is_purged);
             }

@@ -1,7 +1,7 @@
 //! The node-wide background tasks. They register the node, start its replicas, report their checkpoints to
 //! the log, and delete the parts that are no longer needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +49,10 @@ impl Replication {
             sleep(RETRY_AFTER).await;
         };
         tracing::info!(position = %incarnation.0, "registered");
+        while let Err(error) = self.hold_unclaimed().await {
+            tracing::error!(%error, "can't read the data folder");
+            sleep(DISK_RETRY_AFTER).await;
+        }
         // The last node to register thus serves nothing under the older rules.
         self.raise_version_if_supported().await;
         tokio::spawn(self.clone().raise_version_once_supported());
@@ -289,8 +293,12 @@ impl Replication {
 
     async fn keep_collecting_garbage(self: Arc<Self>) {
         let mut changes = self.log.changes();
+        let mut cleared = BTreeSet::new();
         loop {
             let cluster_state = changes.borrow_and_update().clone();
+            if let Err(error) = self.review_unclaimed(&cluster_state, &mut cleared).await {
+                self.env.failures.report("collect_parts", &error);
+            }
             if let Err(error) = self.parts().collect(cluster_state).await {
                 self.env.failures.report("collect_parts", &Error::disk("collecting parts", &error));
             }

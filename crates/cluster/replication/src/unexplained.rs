@@ -9,6 +9,7 @@
 //!
 //! ```text
 //! shards/12-3/unexplained       a mark, which goes once the replica has matched the log's hash chain
+//! shards/12-3/forced            a second mark, if a forced recovery came since: see `replica::rebuild`
 //! shards/12-3.4711.kept/        a marked replica that had to make way for another
 //! parts/0000000000000007.kept   a file of parts, from which only parts that the log names are read
 //! ```
@@ -21,19 +22,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Error, Lineage, NodeId, Result, Snapshot, Version};
+use tideline_model::{Error, Lineage, NodeId, Result, Snapshot, Version};
 use tideline_runtime::Disk;
 use tideline_state::{ClusterState, Command, Incarnation, Reign, ShardRef};
 use tokio::time::sleep;
 
-use crate::parts::KEPT;
-use crate::{Replication, parts, replica};
+use crate::parts::{KEPT, Settled};
+use crate::{Replication, parts, replica, sealed, unclaimed};
 
 const FOLLOWED: &str = "followed";
 const MARK: &str = "unexplained";
+/// Says that an operator has given up the writes which the log lacks. Without it they may have been acknowledged,
+/// and the shard must not serve without them.
+const FORCED: &str = "forced";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A point in the history of a log. It is stored after the hash of its encoding.
+/// A point in the history of a log.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Followed {
     lineage: Lineage,
@@ -46,25 +50,15 @@ struct Followed {
     /// The node's start, and the random number that it registered with, which no other history has.
     incarnation: Incarnation,
     nonce: u64,
+    /// Which parts that history had decided on by `position`.
+    #[serde(default)]
+    settled: Settled,
 }
 
 impl Followed {
     /// Returns `None` if the file is damaged or absent, as it is in the folder of an earlier program.
     fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let file = match disk.read(FOLLOWED) {
-            Err(error) if !tideline_runtime::is_shortage(&error) => None,
-            file => file?,
-        };
-        let decode = |file: &[u8]| {
-            let (_, content) = file.split_first_chunk().filter(|(sum, rest)| Digest::of(rest).0 == **sum)?;
-            tideline_codec::decode(content).ok()
-        };
-        Ok(file.and_then(|file| decode(&file)))
-    }
-
-    fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let content = tideline_codec::encode(self);
-        disk.replace(FOLLOWED, &[&Digest::of(&content).0, &content[..]].concat())
+        sealed::read(disk, FOLLOWED)
     }
 
     fn leads_to(&self, lineage: Lineage, cluster_state: &ClusterState, me: NodeId) -> bool {
@@ -93,7 +87,8 @@ impl Replication {
     ) -> Result<()> {
         let disk = self.env.disk.clone();
         let followed = self.env.blocking(move || Followed::read(&*disk)).await;
-        let is_continued = match followed.map_err(|error| Error::disk(FOLLOWED, &error))? {
+        let followed = followed.map_err(|error| Error::disk(FOLLOWED, &error))?;
+        let is_continued = match followed {
             Some(followed) => followed.leads_to(self.log.lineage(), cluster_state, self.me()),
             None => cluster_state.incarnation(self.me()).is_some(),
         };
@@ -111,16 +106,53 @@ impl Replication {
         for shard in unmarked {
             self.mark_unexplained(shard).await?;
         }
+        if followed.map(|followed| followed.lineage).unwrap_or_default() < self.log.lineage() {
+            let disk = self.env.disk.clone();
+            let mark_all = move || folders(&*disk)?.try_for_each(|it| create_mark(&*disk, &it, FORCED));
+            self.env.blocking(mark_all).await.map_err(|error| Error::disk("marking a replica", &error))?;
+        }
         self.parts().keep_all().await.map_err(|error| Error::disk("setting parts aside", &error))
     }
 
-    pub(crate) async fn mark_unexplained(&self, shard: ShardRef) -> Result<()> {
+    /// Finds the parts whose writes the log may have lost after `followed` was last written. The cluster state
+    /// must include this start's registration, so that it has every commit of them that there will ever be.
+    pub(crate) async fn hold_unclaimed(&self) -> io::Result<()> {
         let disk = self.env.disk.clone();
-        let mark =
-            move || disk.create(&mark_of(shard)).and_then(|_| disk.sync_folder(&replica::folder(shard)));
-        self.env.blocking(mark).await.map_err(|error| Error::disk("marking a replica", &error))?;
+        let read = move || io::Result::Ok((Followed::read(&*disk)?, unclaimed::read(&*disk)?));
+        let (followed, earlier) = self.env.blocking(read).await?;
+        let cluster_state = self.log.cluster_state();
+        // A leader loses none of its own commits.
+        let reign = followed.and_then(|followed| followed.reign);
+        let may_have_gone_back = reign.is_none() || reign != cluster_state.moment().reign;
+        let settled = followed.map(|followed| followed.settled).unwrap_or_default();
+        self.parts().hold_unclaimed(earlier, settled, may_have_gone_back, cluster_state).await;
+        Ok(())
+    }
+
+    pub(crate) async fn mark_unexplained(&self, shard: ShardRef) -> Result<()> {
+        self.mark(shard, MARK).await?;
         self.unexplained.send_modify(|marked| _ = marked.insert(shard));
         Ok(())
+    }
+
+    /// See [`forced_folders`].
+    pub(crate) async fn forced_folders(&self, shard: ShardRef) -> Result<Vec<String>> {
+        let disk = self.env.disk.clone();
+        let folders = self.env.blocking(move || forced_folders(&*disk, shard)).await;
+        folders.map_err(|error| Error::disk("listing unexplained data", &error))
+    }
+
+    /// Moves the folder of a closed replica out of the way of a rebuild, and keeps it.
+    pub(crate) async fn give_up(&self, shard: ShardRef) -> Result<()> {
+        self.mark(shard, FORCED).await?;
+        self.mark_unexplained(shard).await?;
+        self.set_aside(shard).await
+    }
+
+    async fn mark(&self, shard: ShardRef, name: &'static str) -> Result<()> {
+        let disk = self.env.disk.clone();
+        let mark = move || create_mark(&*disk, &replica::folder(shard), name);
+        self.env.blocking(mark).await.map_err(|error| Error::disk("marking a replica", &error))
     }
 
     pub(crate) fn is_unexplained(&self, shard: ShardRef) -> bool {
@@ -129,7 +161,9 @@ impl Replication {
 
     /// Takes the mark off a replica whose content has turned out to be what the log says.
     pub(crate) async fn mark_explained(&self, shard: ShardRef) -> Result<()> {
-        self.unmark_by(shard, move |disk| disk.remove(&mark_of(shard))).await
+        let forced = format!("{}/{FORCED}", replica::folder(shard));
+        self.unmark_by(shard, move |disk| disk.remove(&forced).and_then(|()| disk.remove(&mark_of(shard))))
+            .await
     }
 
     /// Moves the folder of a closed replica out of the way, if it is unexplained.
@@ -164,8 +198,10 @@ impl Replication {
     /// is out of date after a forced recovery only makes the next start keep more. But a log that goes back no
     /// further than the file goes unnoticed, so every change is recorded at the next check.
     pub(crate) async fn keep_recording_history(self: Arc<Self>, incarnation: Incarnation, nonce: u64) {
-        let mut recorded = None;
+        let (mut recorded, mut listed) = (None, None);
         loop {
+            // This comes first, so that the cluster state is no older than what it rests on.
+            let settled = self.parts().settled();
             let cluster_state = self.log.cluster_state();
             let followed = Followed {
                 lineage: self.log.lineage(),
@@ -175,10 +211,12 @@ impl Replication {
                 version: cluster_state.version(),
                 incarnation,
                 nonce,
+                settled,
             };
-            if recorded != Some(followed) {
+            // The unclaimed parts count as settled, so their list must be on the disk first.
+            if self.list_unclaimed(&mut listed).await && recorded != Some(followed) {
                 let disk = self.env.disk.clone();
-                match self.env.blocking(move || followed.write(&*disk)).await {
+                match self.env.blocking(move || sealed::write(&*disk, FOLLOWED, &followed)).await {
                     Ok(()) => recorded = Some(followed),
                     Err(error) => tracing::debug!(%error, "can't record how far the log was followed"),
                 }
@@ -221,6 +259,17 @@ impl Replication {
     }
 }
 
+/// The folders of all replicas, also of those that have been set aside.
+fn folders(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>> {
+    let is_replica = |name: &String| name.split('.').next().and_then(replica::shard_of).is_some();
+    let names = disk.list(replica::FOLDER)?.into_iter().filter(is_replica);
+    Ok(names.map(|name| format!("{}/{name}", replica::FOLDER)))
+}
+
+fn create_mark(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {
+    disk.create(&format!("{folder}/{name}")).and_then(|_| disk.sync_folder(folder))
+}
+
 fn mark_of(shard: ShardRef) -> String {
     format!("{}/{MARK}", replica::folder(shard))
 }
@@ -235,6 +284,24 @@ pub(crate) fn marked(
         length => Some(length.map(|_| shard)),
     };
     replicas.into_iter().filter_map(with_mark).collect()
+}
+
+/// The shard's folders, in place or set aside, whose later writes an operator has given up.
+///
+/// There are none if any of its folders has met a log that went back since the last force.
+fn forced_folders(disk: &dyn Disk, shard: ShardRef) -> io::Result<Vec<String>> {
+    let own = replica::folder(shard);
+    let mut forced = Vec::new();
+    for folder in folders(disk)?.filter(|folder| folder.split('.').next() == Some(&own)) {
+        let names = disk.list(&folder)?;
+        let has = |mark| names.iter().any(|name| name == mark);
+        match (has(MARK), has(FORCED)) {
+            (true, true) => forced.push(folder),
+            (true, false) => return Ok(Vec::new()),
+            _ => {}
+        }
+    }
+    Ok(forced)
 }
 
 fn kept_paths(disk: &dyn Disk, replicas: BTreeSet<ShardRef>) -> io::Result<Vec<String>> {

@@ -434,6 +434,11 @@ impl View {
         purge::purges_after(&self.0.segments, after).map(|(id, _)| id.into())
     }
 
+    /// Whether [`Self::purged_after`] would name this id for any write.
+    pub fn was_purged(&self, id: &DocId) -> bool {
+        purge::is_purged_after(&self.0.segments, id.as_str(), Snapshot(0))
+    }
+
     /// The ids whose content is erased in some write, although no later write purges them.
     pub fn unexplained_erasures(&self) -> impl Iterator<Item = DocId> {
         let segments = &*self.0.segments;

@@ -13,7 +13,7 @@
 //! torn. They may have their headers and their full length all the same.
 //!
 //! Leases are not stored. Once this start of the node has registered, no commit can count on what an earlier
-//! start confirmed, so every part that was found on disk is either committed or free to go.
+//! start confirmed. So a part that was found on disk is either committed, or free to go, or [`Unclaimed`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -27,7 +27,7 @@ use tideline_state::{ClusterState, ShardRef};
 use tokio::time::Instant;
 
 use super::reader::FileReader;
-use super::{Lease, Part, Uncommitted};
+use super::{Lease, Part, Settled, Unclaimed, Uncommitted};
 
 pub(crate) const FOLDER: &str = "parts";
 /// Ends the name of whatever has been set aside because the log doesn't explain it.
@@ -70,6 +70,10 @@ struct Catalog {
     swept_at: Snapshot,
     /// The position of the cluster state at the last garbage collection.
     reviewed_at: Snapshot,
+    /// The file and the offset before which all parts so far are.
+    end: (u64, u64),
+    /// These entries stay although their leases are over.
+    unclaimed: BTreeMap<Digest, Unclaimed>,
 }
 
 /// Where one part is stored, and for how long.
@@ -113,7 +117,59 @@ impl PartFiles {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.catalog.lock().file_lengths.values().sum()
+        let catalog = self.catalog.lock();
+        catalog.file_lengths.values().sum::<u64>().saturating_sub(catalog.unclaimed_bytes().values().sum())
+    }
+
+    /// What the unclaimed parts take, which [`Self::bytes`] leaves out.
+    pub fn unclaimed_bytes(&self) -> u64 {
+        self.catalog.lock().unclaimed_bytes().values().sum()
+    }
+
+    /// How far the cluster state of the last garbage collection has decided what becomes of the parts.
+    pub fn settled(&self) -> Settled {
+        let catalog = self.catalog.lock();
+        let mut settled = Settled { place: catalog.end, position: catalog.reviewed_at };
+        for (name, entry) in &catalog.entries {
+            if matches!(entry.lease, Lease::Until(_)) && !catalog.unclaimed.contains_key(name) {
+                settled.place = settled.place.min((entry.file, entry.offset));
+                settled.position = settled.position.min(entry.stored_after);
+            }
+        }
+        settled
+    }
+
+    /// Holds on to the `earlier` unclaimed parts, and if the log `may_have_gone_back`, to all that come after
+    /// `settled` and that it doesn't name. This must come before the first append and garbage collection.
+    pub fn hold_unclaimed(
+        &self,
+        earlier: BTreeMap<Digest, Unclaimed>,
+        settled: Settled,
+        may_have_gone_back: bool,
+        cluster_state: &ClusterState,
+    ) {
+        let tail = &mut *self.tail.lock();
+        // If all files have been deleted, new ones must not pass for settled.
+        tail.number = tail.number.max(settled.place.0);
+        let catalog = &mut *self.catalog.lock();
+        catalog.end = (tail.number, u64::MAX);
+        catalog.unclaimed = earlier;
+        for (&name, entry) in &catalog.entries {
+            if may_have_gone_back && (entry.file, entry.offset) >= settled.place {
+                let part = Unclaimed::new(entry.shard, entry.length as u64, settled, cluster_state);
+                catalog.unclaimed.entry(name).or_insert(part);
+            }
+        }
+        catalog.review(cluster_state);
+    }
+
+    pub fn unclaimed(&self) -> BTreeMap<Digest, Unclaimed> {
+        self.catalog.lock().unclaimed.clone()
+    }
+
+    /// Leaves an unclaimed part to the next garbage collection.
+    pub fn let_go(&self, name: Digest) {
+        self.catalog.lock().unclaimed.remove(&name);
     }
 
     /// Stores the parts with one sync. After a failure none of them counts as stored.
@@ -129,7 +185,9 @@ impl PartFiles {
             }
             Lease::Committed(_) => None,
         };
-        self.catalog.lock().entries.values().filter_map(describe).collect()
+        let catalog = self.catalog.lock();
+        let waiting = catalog.entries.iter().filter(|(name, _)| !catalog.unclaimed.contains_key(name));
+        waiting.filter_map(|(_, entry)| describe(entry)).collect()
     }
 
     /// The shards that have a part here which may be collected.
@@ -189,12 +247,17 @@ impl PartFiles {
         let needed_bytes = self.catalog.lock().review(cluster_state);
         let files = self.catalog.lock().file_lengths.clone();
         let must_sweep = self.catalog.lock().swept_at < cluster_state.discarded_at();
+        let unclaimed_bytes = self.catalog.lock().unclaimed_bytes();
         let mut sparse = None;
+        let mut outlived = None;
         let mut tainted = Vec::new();
         for (number, length) in files {
             match needed_bytes.get(&number) {
                 None => self.remove(tail, number)?,
                 Some(&needed) if must_sweep && needed < length => tainted.push(number),
+                Some(needed) if unclaimed_bytes.get(&number) == Some(needed) => {
+                    outlived = outlived.or((*needed < length).then_some(number))
+                }
                 Some(needed) if needed * SPARSE < length && length >= self.file_bytes => {
                     sparse = Some(number)
                 }
@@ -206,7 +269,17 @@ impl PartFiles {
             self.catalog.lock().swept_at = cluster_state.discarded_at();
         }
         self.copy_kept(tail, cluster_state)?;
-        sparse.map_or(Ok(()), |number| self.vacate(tail, number))
+        sparse.map_or(Ok(()), |number| self.vacate(tail, number))?;
+        outlived.map_or(Ok(()), |number| self.isolate(tail, number))
+    }
+
+    /// Replaces a file of which only unclaimed parts are needed. Nothing is added to the new one, so they need
+    /// not be moved again.
+    fn isolate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
+        tail.file = None;
+        self.vacate(tail, file)?;
+        tail.file = None;
+        self.remove(tail, file)
     }
 
     /// Copies the kept parts that the log names to the end of the log, once. They may be in no checkpoint yet,
@@ -239,7 +312,13 @@ impl PartFiles {
         tail.file.take_if(|_| files.contains(&tail.number));
         let mut outcome = Ok(());
         for &file in files {
-            outcome = self.vacate(tail, file).and_then(|()| self.remove(tail, file)).and(outcome);
+            let moved = self.vacate(tail, file);
+            // Unclaimed parts must not keep an erasure waiting for room.
+            if moved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+                let Catalog { entries, unclaimed, .. } = &mut *self.catalog.lock();
+                unclaimed.retain(|name, _| entries.get(name).is_some_and(|entry| entry.file != file));
+            }
+            outcome = moved.and_then(|()| self.remove(tail, file)).and(outcome);
         }
         outcome
     }
@@ -308,6 +387,7 @@ impl PartFiles {
         tail.file = Some(file);
         tail.length += records.len() as u64;
         let mut catalog = self.catalog.lock();
+        catalog.end = (tail.number, tail.length);
         for (name, entry) in entries {
             let old = catalog.entries.get(&name).copied().unwrap_or(entry);
             let lease = old.lease.extended(entry.lease);
@@ -371,8 +451,11 @@ impl Catalog {
     fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
         self.reviewed_at = cluster_state.position();
         let mut needed_bytes = BTreeMap::new();
+        self.unclaimed.retain(|_, part| part.may_stay(cluster_state));
         self.entries.retain(|&name, entry| {
-            let Some(lease) = entry.lease.reviewed(entry.shard, name, cluster_state) else {
+            let is_held = matches!(entry.lease, Lease::Until(_)) && self.unclaimed.contains_key(&name);
+            let lease = entry.lease.reviewed(entry.shard, name, cluster_state);
+            let Some(lease) = lease.or(is_held.then_some(entry.lease)) else {
                 // The part may have arrived after the sweep that should have erased it, so another sweep is due.
                 if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
                     self.swept_at = Snapshot(0);
@@ -383,7 +466,21 @@ impl Catalog {
             *needed_bytes.entry(entry.file).or_default() += (HEADER_BYTES + entry.length) as u64;
             true
         });
+        self.unclaimed.retain(|name, _| match self.entries.get(name) {
+            Some(entry) => matches!(entry.lease, Lease::Until(_)),
+            // A salvage must still learn how old such a part is.
+            None => self.kept.contains_key(name),
+        });
         needed_bytes
+    }
+
+    /// How many bytes the unclaimed parts take in each file that has any.
+    fn unclaimed_bytes(&self) -> BTreeMap<u64, u64> {
+        let mut bytes = BTreeMap::new();
+        for entry in self.unclaimed.keys().filter_map(|name| self.entries.get(name)) {
+            *bytes.entry(entry.file).or_default() += (HEADER_BYTES + entry.length) as u64;
+        }
+        bytes
     }
 }
 

@@ -8,6 +8,7 @@ mod files;
 mod lease;
 mod reader;
 mod store;
+mod unclaimed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub(crate) use files::{FOLDER, KEPT, Record, records_on};
 pub use lease::Lease;
 
 pub(crate) use store::PartStore;
+pub(crate) use unclaimed::{Settled, Unclaimed, beyond_budget};
 
 /// One shard's share of a write, as it is sent and stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The async front of the log of parts. It runs the disk IO on blocking threads, and lets concurrent appends
 //! share a sync.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::files::PartFiles;
-use super::{Lease, Part, Uncommitted};
+use super::{Lease, Part, Settled, Unclaimed, Uncommitted};
 use crate::settings::Settings;
 use crate::space::require_free_space;
 
@@ -84,6 +84,36 @@ impl PartStore {
     pub async fn keep_all(&self) -> io::Result<()> {
         let files = self.files.clone();
         self.env.blocking(move || files.keep_all()).await
+    }
+
+    /// See [`PartFiles::hold_unclaimed`].
+    pub async fn hold_unclaimed(
+        &self,
+        earlier: BTreeMap<Digest, Unclaimed>,
+        settled: Settled,
+        may_have_gone_back: bool,
+        cluster_state: Arc<ClusterState>,
+    ) {
+        let files = self.files.clone();
+        self.env
+            .blocking(move || files.hold_unclaimed(earlier, settled, may_have_gone_back, &cluster_state))
+            .await
+    }
+
+    pub fn settled(&self) -> Settled {
+        self.files.settled()
+    }
+
+    pub fn unclaimed(&self) -> BTreeMap<Digest, Unclaimed> {
+        self.files.unclaimed()
+    }
+
+    pub fn unclaimed_bytes(&self) -> u64 {
+        self.files.unclaimed_bytes()
+    }
+
+    pub fn let_go(&self, name: Digest) {
+        self.files.let_go(name);
     }
 
     pub fn shards(&self) -> BTreeSet<ShardRef> {

@@ -29,7 +29,7 @@ const CHUNKS_AHEAD: usize = 3;
 
 impl ReplicaDriver {
     /// Installs a peer's checkpoint that includes the write `through`. It fails with `corrupt_data` only if
-    /// no peer has one.
+    /// no peer has one, and the replica can't be rebuilt from kept files either.
     ///
     /// The old files stay until all the new ones are here and checked, unless [`Self::reserve_space`] finds
     /// no other way to make room.
@@ -49,7 +49,10 @@ impl ReplicaDriver {
                 .reserve(0, Purpose::Maintenance)
                 .map_err(|error| error.within("waiting to copy"))?,
         );
-        let (peer, listing) = self.find_checkpoint(goal, through).await?;
+        let (peer, listing) = match self.find_checkpoint(goal, through).await {
+            Ok(found) => found,
+            Err(error) => return self.rebuild(goal, through, error).await,
+        };
         if node.is_unexplained(self.replica.shard_ref) {
             self.close().await;
             node.set_aside(self.replica.shard_ref).await?;

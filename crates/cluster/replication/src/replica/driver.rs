@@ -47,6 +47,8 @@ pub(super) struct ReplicaDriver {
     pub recheck_at: Option<Instant>,
     /// The memory that the replica was refused when it last tried to open under a lowered limit.
     pub refused_bytes: u64,
+    /// The write that the kept files were last searched for, and whether no peer had it. They never change.
+    pub searched_kept: Option<(Snapshot, bool)>,
 }
 
 /// Whether the files must be checked against their checksums when they are opened.
@@ -70,6 +72,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
         failures: 0,
         recheck_at: None,
         refused_bytes: 0,
+        searched_kept: None,
     };
     let maintenance = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
@@ -246,6 +249,7 @@ impl ReplicaDriver {
                 state.phase = ReplicaPhase::Serving;
                 state.since = Some(goal.since);
                 state.loss = None;
+                state.is_rebuilding = false;
             }
         });
         self.node.progressed.notify_one();

@@ -1,12 +1,13 @@
 //! One replica of one shard, and the state that its tasks share with searches and with peers.
 //!
 //! `driver` runs the replica's main task, which uses `replay` to apply writes and `copy` to fetch a peer's
-//! files. `maintenance` writes checkpoints, merges segments and scrubs files.
+//! files, or else `rebuild` to read its own kept ones. `maintenance` writes checkpoints, merges segments and scrubs files.
 
 mod apply_batch;
 mod copy;
 mod driver;
 mod maintenance;
+mod rebuild;
 mod replay;
 
 use std::collections::BTreeSet;
@@ -73,13 +74,15 @@ struct State {
     shortage: Option<Error>,
     /// A read has failed a checksum since the index was opened, so the files must be checked again.
     is_suspect: bool,
+    /// Kept files are being read, which may hold the writes that the index lacks.
+    is_rebuilding: bool,
     /// The `since` of the last goal that the replica reached.
     since: Option<Snapshot>,
     /// Why the last checkpoint failed, if it did.
     disk_error: Option<Error>,
     /// The writes whose parts the replica has asked its peers for, and has not received yet.
     sought: BTreeSet<Snapshot>,
-    /// The last write that the replica took while it rejoined, without having its part on the disk.
+    /// The last write that the replica took without having its part on the disk, and that may count on this node.
     unstored: Snapshot,
 }
 
@@ -104,6 +107,7 @@ impl Replica {
             loss: None,
             shortage: None,
             is_suspect: false,
+            is_rebuilding: false,
             since: None,
             disk_error: None,
             sought: BTreeSet::new(),
@@ -183,6 +187,7 @@ impl Replica {
         let state = self.state.borrow();
         match &state.index {
             Some(index) if index.applied() >= write => Supply::Here(index.clone()),
+            _ if state.is_rebuilding => Supply::Unknown,
             Some(_) => Supply::Absent,
             None if state.is_damaged => Supply::Absent,
             None => Supply::Unknown,
@@ -232,6 +237,11 @@ impl Replica {
     /// What to report to the log about this replica's checkpoint. Only a serving replica reports, since only
     /// its content has been verified.
     pub fn progress(&self) -> Option<CheckpointProgress> {
+        // A node is ready whatever a replica that moves to it lacks, and this report would end the move.
+        let is_moving_here = |goal: Goal| goal.shard.moving.is_some_and(|moving| moving.to.node == self.me);
+        if self.goal().is_some_and(is_moving_here) && self.owes_a_checkpoint() {
+            return None;
+        }
         let state = self.state.borrow();
         let index = state.index.as_ref().filter(|_| state.phase == ReplicaPhase::Serving)?;
         Some(CheckpointProgress {
@@ -245,15 +255,15 @@ impl Replica {
         self.state.borrow().phase.clone()
     }
 
-    /// Notes that the write's part is not on the disk. That matters only while the replica rejoins, since the
-    /// write's majority may then count on a copy that went with an earlier disk.
-    fn note_unstored(&self, write: Snapshot) {
-        if !self.phase().takes_searches() {
+    /// Notes that the write's part is not on the disk. That matters only if the write's majority may count on a
+    /// copy here: one that `is_damaged`, or while the replica rejoins, one that went with an earlier disk.
+    fn note_unstored(&self, write: Snapshot, is_damaged: bool) {
+        if is_damaged || !self.phase().takes_searches() {
             self.state.send_modify(|state| state.unstored = write.max(state.unstored));
         }
     }
 
-    /// Whether a write that the replica took while it rejoined is only in memory.
+    /// Whether a write that may count on this replica's disk is only in memory.
     pub fn owes_a_checkpoint(&self) -> bool {
         let unstored = self.state.borrow().unstored;
         unstored > Snapshot(0) && self.index().is_none_or(|index| index.durable() < unstored)

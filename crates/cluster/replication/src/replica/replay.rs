@@ -132,7 +132,7 @@ impl ReplicaDriver {
     async fn find(&self, goal: &Goal, write: PendingWrite) -> Result<Supply<(Option<NodeId>, ReadyPart)>> {
         if let Some(prepared) = self.node.prepared.take(write.part).await {
             if !self.node.parts().has(write.part) {
-                self.replica.note_unstored(write.link.number);
+                self.replica.note_unstored(write.link.number, false);
             }
             return Ok(Supply::Here((None, prepared)));
         }
@@ -147,11 +147,11 @@ impl ReplicaDriver {
         let source = if from.is_some() { Source::Peer } else { Source::Disk };
         let decoded = self.node.decode_part(goal.schema.clone(), part.clone(), source, write.bytes).await?;
         // Storing the part makes this node one of the write's copies again. If the disk is full, the replica
-        // can still apply the write and serve, but a node that rejoins is not ready before a checkpoint has it.
+        // can still apply the write and serve, but a node that has lost its copy is not ready before a checkpoint has it.
         if source == Source::Peer
             && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
         {
-            self.replica.note_unstored(write.link.number);
+            self.replica.note_unstored(write.link.number, self.node.parts().has(write.part));
             self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
         }
         let is_small = write.bytes < self.node.settings.small_write_bytes;

@@ -28,6 +28,7 @@ pub struct Process {
     pub log: Arc<Log>,
     pub replication: Arc<Replication>,
     pub disk: MemoryDisk,
+    pub marks: MemoryDisk,
     pub env: Env,
     is_dead: Arc<AtomicBool>,
 }
@@ -159,6 +160,10 @@ impl Cluster {
     }
 
     pub fn start(&self, node: u32, disk: MemoryDisk) {
+        self.start_with_marks(node, disk, MemoryDisk::default());
+    }
+
+    pub fn start_with_marks(&self, node: u32, disk: MemoryDisk, marks: MemoryDisk) {
         let env = Env::simulated(Arc::new(disk.clone()), self.starts.fetch_add(1, Relaxed));
         let env = self.scheduler.clone().into_iter().fold(env, Env::with_scheduler);
         env.memory.set_limit(self.memory_limit_bytes);
@@ -175,7 +180,7 @@ impl Cluster {
         };
         let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
         let seeds = [(NodeId(VOTER), String::new())].into();
-        let bootstrap_disk = Arc::new(MemoryDisk::default());
+        let bootstrap_disk = Arc::new(marks.clone());
         let log = Log::start(
             env.clone(),
             network.clone(),
@@ -193,7 +198,7 @@ impl Cluster {
         self.network_state
             .processes
             .lock()
-            .insert(node, Arc::new(Process { log, replication, disk, env, is_dead }));
+            .insert(node, Arc::new(Process { log, replication, disk, marks, env, is_dead }));
     }
 
     /// Cuts the node's power, and returns what is left on its disk. Its tasks keep running, but no other node

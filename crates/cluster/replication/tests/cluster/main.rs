@@ -3,6 +3,7 @@
 mod charging;
 mod erasing;
 mod exhaustion;
+mod forced;
 mod full_rejoin;
 mod groups;
 mod harness;
@@ -10,5 +11,6 @@ mod memory;
 mod rejoining;
 mod salvage;
 mod storing;
+mod unclaimed;
 mod unexplained;
 mod writing;

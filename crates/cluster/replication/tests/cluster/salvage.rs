@@ -23,22 +23,22 @@ async fn cluster() -> Cluster {
         .await
 }
 
-fn upsert(id: &str, text: &str) -> Change {
+pub fn upsert(id: &str, text: &str) -> Change {
     Change::Upsert(Document { id: id.into(), text: text.into(), ..Document::default() })
 }
 
-async fn write(cluster: &mut Cluster, changes: impl IntoIterator<Item = Change>) {
+pub async fn write(cluster: &mut Cluster, changes: impl IntoIterator<Item = Change>) {
     for change in changes {
         cluster.try_write(Write { changes: vec![change] }, None).await.unwrap();
     }
 }
 
-fn disks(cluster: &Cluster) -> Vec<MemoryDisk> {
+pub fn disks(cluster: &Cluster) -> Vec<MemoryDisk> {
     [1, 2, 3].map(|node| cluster.node(node).disk.copy()).into()
 }
 
 /// The documents, and what is damaged.
-fn salvage(disks: &[MemoryDisk]) -> (BTreeMap<DocId, Document>, Vec<String>) {
+pub fn salvage(disks: &[MemoryDisk]) -> (BTreeMap<DocId, Document>, Vec<String>) {
     let mut salvage = Salvage::default();
     disks.iter().for_each(|disk| salvage.add("disk", Arc::new(disk.clone())).unwrap());
     let mut documents = BTreeMap::new();
@@ -57,7 +57,7 @@ fn salvage(disks: &[MemoryDisk]) -> (BTreeMap<DocId, Document>, Vec<String>) {
     (documents, salvage.damage)
 }
 
-fn acknowledged(cluster: &Cluster) -> BTreeMap<DocId, Document> {
+pub fn acknowledged(cluster: &Cluster) -> BTreeMap<DocId, Document> {
     let changes = cluster.history.values().flat_map(|write| &write.changes);
     let latest: BTreeMap<_, _> = changes.map(|change| (change.id().clone(), change.document())).collect();
     latest.into_iter().filter_map(|(id, document)| Some((id, document?.clone()))).collect()

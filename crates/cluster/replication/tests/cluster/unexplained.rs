@@ -19,18 +19,18 @@ async fn with_checkpoints() -> Cluster {
 }
 
 /// The content of every file whose path contains `pattern`.
-fn contents(disk: &MemoryDisk, pattern: &str) -> Vec<bytes::Bytes> {
+pub fn contents(disk: &MemoryDisk, pattern: &str) -> Vec<bytes::Bytes> {
     let files = disk.files().into_iter().filter(|(path, _)| path.contains(pattern));
     files.map(|(path, _)| disk.read(&path).unwrap().unwrap()).collect()
 }
 
-fn assert_kept(disk: &MemoryDisk, earlier: &[bytes::Bytes]) {
+pub fn assert_kept(disk: &MemoryDisk, earlier: &[bytes::Bytes]) {
     let now = contents(disk, "");
     assert!(!earlier.is_empty() && earlier.iter().all(|file| now.contains(file)), "files were deleted");
 }
 
 /// Stops all nodes, and starts them again with the voter on another disk.
-async fn restart_with_log(cluster: &Cluster, log: MemoryDisk) {
+pub async fn restart_with_log(cluster: &Cluster, log: MemoryDisk) {
     let disks = [1, 2, 3, SPARE].map(|node| (node, cluster.kill(node)));
     cluster.kill(VOTER);
     cluster.start(VOTER, log);
@@ -213,7 +213,6 @@ async fn a_write_that_the_log_has_lost_is_kept_if_it_was_a_second_old() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "files were deleted")]
 async fn a_write_that_the_log_has_lost_is_kept_however_new_it_was() {
     lose_the_last_write(Duration::from_millis(100)).await;
 }

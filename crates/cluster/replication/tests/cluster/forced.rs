@@ -1,0 +1,171 @@
+//! Replicas that have saved writes which a forced log lacks, when no peer has a copy without them.
+
+use std::time::Duration;
+
+use tideline_model::{Change, DocId, Document, ErrorCode, Write};
+use tideline_replication::{ReplicaPhase, Settings};
+use tideline_runtime::{Disk, MemoryDisk};
+use tideline_state::Backlog;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, VOTER, until};
+use crate::unexplained::{assert_kept, contents};
+
+/// A rebuild takes many pages and several checkpoints.
+async fn cluster() -> Cluster {
+    let checkpoint_after = Backlog { writes: 3, bytes: 16 << 10 };
+    let mut cluster = Cluster::with(Settings { checkpoint_after, ..Settings::small() }, 3).await;
+    cluster.write(28).await;
+    cluster.await_collection_of_parts().await;
+    cluster.write(2).await;
+    cluster
+}
+
+/// Makes a write that every replica saves, and stops all nodes. Returns the disks of the replicas, and starts the
+/// voter on a log without that write.
+async fn lose(cluster: &mut Cluster, write: Write) -> [MemoryDisk; 3] {
+    let old_log = cluster.node(VOTER).disk.copy();
+    let number = cluster.try_write(write, None).await.unwrap();
+    cluster.history.remove(&number);
+    cluster.await_collection_of_parts().await;
+    sleep(Duration::from_secs(5)).await;
+    let marks = cluster.node(VOTER).marks.copy();
+    // A loss of power could bring back files that merges have replaced, and that a start rightly deletes.
+    let disks = [1, 2, 3].map(|node| cluster.node(node).disk.copy());
+    (1..=VOTER).for_each(|node| _ = cluster.kill(node));
+    cluster.start_with_marks(VOTER, old_log, marks);
+    disks
+}
+
+async fn force(cluster: &Cluster) {
+    sleep(Duration::from_secs(5)).await;
+    cluster.node(VOTER).log.force_recovery();
+    until("the voter goes on", || cluster.node(VOTER).log.is_ready()).await;
+    cluster.start(SPARE, MemoryDisk::default());
+}
+
+fn given_up() -> Write {
+    let document =
+        |id: u32| Document { id: format!("d{id}").into(), text: "lost".into(), ..Document::default() };
+    Write { changes: (0..10).map(document).map(Change::Upsert).collect() }
+}
+
+fn start_with_empty_peers(cluster: &Cluster, disk: &MemoryDisk) {
+    cluster.start(1, disk.clone());
+    [2, 3].into_iter().for_each(|node| cluster.start(node, MemoryDisk::default()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_replica_serves_the_writes_of_a_forced_log_and_keeps_the_later_ones() {
+    let mut cluster = cluster().await;
+    let chains = cluster.view(1, 0).await.unwrap().chains(Default::default(), 100).unwrap();
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    let segments = contents(&disk, ".segment");
+    force(&cluster).await;
+    start_with_empty_peers(&cluster, &disk);
+    cluster.check().await;
+    assert_eq!(cluster.view(1, 0).await.unwrap().chains(Default::default(), 100).unwrap(), chains);
+    assert_kept(&disk, &segments);
+    cluster.write(5).await;
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_are_all_ahead_of_a_forced_log_serve_again() {
+    let mut cluster = cluster().await;
+    let disks = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    (1..).zip(disks).for_each(|(node, disk)| cluster.start(node, disk));
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_replica_needs_neither_its_peers_nor_the_kept_files() {
+    let mut cluster = cluster().await;
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    cluster.start(1, disk.clone());
+    cluster.await_ready().await;
+    let disk = cluster.kill(1);
+    disk.files().iter().filter(|it| it.0.contains(".kept")).for_each(|it| disk.remove(&it.0).unwrap());
+    start_with_empty_peers(&cluster, &disk);
+    cluster.check().await;
+}
+
+/// The peers confirm the new writes while they are waiting for node 1.
+#[tokio::test(start_paused = true)]
+async fn a_replica_is_rebuilt_although_the_forced_log_has_gone_on() {
+    let mut cluster = cluster().await;
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    [2, 3].into_iter().for_each(|node| cluster.start(node, MemoryDisk::default()));
+    sleep(Duration::from_secs(5)).await;
+    cluster.write(20).await;
+    cluster.start(1, disk);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_goes_on_after_full_disks_and_losses_of_power() {
+    let mut cluster = cluster().await;
+    let [mut disk, ..] = lose(&mut cluster, given_up()).await;
+    let segments = contents(&disk, ".segment");
+    force(&cluster).await;
+    disk.set_capacity(Some(disk.used_bytes() + 10_000));
+    start_with_empty_peers(&cluster, &disk);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.view(2, 0).await.err().map(|it| it.code), Some(ErrorCode::ShardRejoining));
+    for milliseconds in (0..300).step_by(10) {
+        disk = cluster.kill(1);
+        disk.set_capacity(None);
+        cluster.start(1, disk.clone());
+        sleep(Duration::from_millis(milliseconds)).await;
+    }
+    cluster.check().await;
+    assert_kept(&disk, &segments);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_lost_purge_has_erased_is_refused_until_the_purge_is_repeated() {
+    let mut cluster = cluster().await;
+    let id = DocId::from("d30");
+    let purge = Write { changes: vec![Change::Purge(id.clone())] };
+    let [disk, ..] = lose(&mut cluster, purge.clone()).await;
+    force(&cluster).await;
+    start_with_empty_peers(&cluster, &disk);
+    cluster.await_ready().await;
+    let view = cluster.view(1, id.shard(2).0).await.unwrap();
+    assert_eq!(view.segments().err().map(|it| it.code), Some(ErrorCode::SnapshotPurged));
+    cluster.try_write(purge, None).await.unwrap();
+    cluster.view(1, id.shard(2).0).await.unwrap().segments().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_is_given_up_without_a_force_even_if_there_was_an_earlier_one() {
+    let mut cluster = Cluster::new().await;
+    cluster.write(2).await;
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    start_with_empty_peers(&cluster, &disk);
+    cluster.check().await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    cluster.kill(VOTER);
+    cluster.start(VOTER, old_log);
+    cluster.start(SPARE, MemoryDisk::default());
+    start_with_empty_peers(&cluster, &disk);
+    cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.view(1, 0).await.is_err() && cluster.view(1, 1).await.is_err());
+}
+
+/// The log has trimmed nothing, so node 1 first takes the empty checkpoint of a peer in place of its own files.
+#[tokio::test(start_paused = true)]
+async fn a_replica_is_rebuilt_from_files_that_have_made_way_for_a_copy() {
+    let mut cluster = Cluster::new().await;
+    cluster.write(2).await;
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    start_with_empty_peers(&cluster, &disk);
+    cluster.check().await;
+}

@@ -1,0 +1,161 @@
+//! Parts that a start finds without a commit. The log may have lost it, so they stay, but never at any price.
+
+use std::time::Duration;
+
+use tideline_model::{Change, NodeId, Write};
+use tideline_replication::Settings;
+use tideline_runtime::MemoryDisk;
+use tideline_state::Command;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, VOTER, until};
+use crate::salvage::{acknowledged, disks, salvage, upsert, write};
+use crate::unexplained::{contents, restart_with_log};
+
+const SECRET: &str = "the second bid was agreed";
+
+/// Its files of parts are large, so parts stay in them after they have been saved.
+async fn cluster() -> Cluster {
+    let settings = Settings { part_file_bytes: 1 << 20, reserve_bytes: 80_000, ..Settings::small() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    cluster.write(3).await;
+    sleep(Duration::from_millis(2500)).await;
+    cluster
+}
+
+/// The write is acknowledged, and the log goes back to before it at once.
+async fn lose(cluster: &mut Cluster, change: Change) {
+    let (old_log, text) = (cluster.node(VOTER).disk.copy(), change.document().unwrap().text.to_string());
+    cluster.node(SPARE).replication.write("cases", Write { changes: vec![change] }, None).await.unwrap();
+    until("all have the part", || disks(cluster).iter().all(|disk| has(disk, &text))).await;
+    restart_with_log(cluster, old_log).await;
+}
+
+async fn restart(cluster: &Cluster) {
+    restart_with_log(cluster, cluster.node(VOTER).disk.copy()).await;
+}
+
+fn has(disk: &MemoryDisk, text: &str) -> bool {
+    contents(disk, "").iter().any(|file| file.windows(text.len()).any(|it| it == text.as_bytes()))
+}
+
+fn holders(cluster: &Cluster) -> usize {
+    disks(cluster).iter().filter(|disk| has(disk, SECRET)).count()
+}
+
+fn unclaimed_bytes(cluster: &Cluster) -> u64 {
+    cluster.node(1).replication.status().unclaimed_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_write_can_be_salvaged_after_more_writes_and_restarts_and_raises_no_alarm() {
+    let mut cluster = cluster().await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    for _ in 0..3 {
+        cluster.write(10).await;
+        restart(&cluster).await;
+    }
+    cluster.check().await;
+    cluster.await_collection_of_parts().await;
+    let (mut documents, damage) = salvage(&disks(&cluster));
+    assert_eq!(documents.remove(&"last".into()).map(|document| document.text).as_deref(), Some(SECRET));
+    assert_eq!((documents, damage), (acknowledged(&cluster), vec![]));
+    assert!(cluster.node(VOTER).log.cluster_state().nodes().all(|node| !node.keeps_unexplained));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_write_after_a_start_without_parts_is_kept() {
+    let mut cluster = cluster().await;
+    cluster.await_collection_of_parts().await;
+    sleep(Duration::from_secs(2)).await;
+    restart(&cluster).await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    assert_eq!(holders(&cluster), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unclaimed_part_does_not_undo_a_later_write_in_a_salvage() {
+    let mut cluster = cluster().await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    write(&mut cluster, [upsert("last", "later")]).await;
+    cluster.await_collection_of_parts().await;
+    assert_eq!(holders(&cluster), 3);
+    assert_eq!(salvage(&disks(&cluster)).0, acknowledged(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_whose_commits_were_seen_are_not_kept() {
+    let mut cluster = cluster().await;
+    for _ in 0..5 {
+        cluster.write(10).await;
+        restart(&cluster).await;
+    }
+    cluster.await_collection_of_parts().await;
+    assert_eq!(unclaimed_bytes(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_erases_an_unclaimed_part() {
+    let mut cluster = cluster().await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    assert_eq!(holders(&cluster), 3);
+    write(&mut cluster, [Change::Purge("last".into())]).await;
+    let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
+    until("the purge is erased", || erasing().is_empty()).await;
+    assert_eq!(holders(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_purge_erases_only_the_unclaimed_parts_that_repeat_its_document() {
+    for (id, expected) in [("last", 0), ("other", 3)] {
+        let mut cluster = cluster().await;
+        let purged = ["last", "a", "b", "c", "d", "e"];
+        write(&mut cluster, purged.map(|id| upsert(id, SECRET))).await;
+        write(&mut cluster, purged.map(|id| Change::Purge(id.into()))).await;
+        assert!(cluster.collection("cases").shards.iter().all(|shard| shard.last_purge.0 > 0));
+        sleep(Duration::from_secs(10)).await;
+        lose(&mut cluster, upsert(id, SECRET)).await;
+        assert_eq!(holders(&cluster), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unclaimed_parts_go_with_their_replica_or_their_collection() {
+    let mut cluster = cluster().await;
+    let change = upsert("last", SECRET);
+    let shard = cluster.shard(change.id().shard(2).0);
+    lose(&mut cluster, change).await;
+    let placed_at = cluster.collection("cases").shard(shard.shard).unwrap().placed_at;
+    cluster.open_spare().await;
+    cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
+    until("node 1 has let go", || holders(&cluster) == 2).await;
+    cluster.commit(Command::DropCollection(shard.collection)).await;
+    until("all have let go", || holders(&cluster) == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unclaimed_parts_go_after_a_month() {
+    let mut cluster = cluster().await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    for (days, expected) in [(29, 3), (1, 0)] {
+        for _ in 0..days * 24 * 6 {
+            cluster.commit(Command::Tick(cluster.node(VOTER).log.cluster_state().ticks() + 1)).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(holders(&cluster), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_oldest_unclaimed_parts_make_way_when_the_disk_is_short() {
+    let mut cluster = cluster().await;
+    let text = |round| format!("round {round} {}", "x ".repeat(2000));
+    for round in 0..5 {
+        lose(&mut cluster, upsert("last", &text(round))).await;
+    }
+    let disk = cluster.node(1).disk.clone();
+    assert!((0..5).all(|round| has(&disk, &text(round))));
+    disk.set_capacity(Some(disk.used_bytes() + 80_000));
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(Vec::from_iter((0..5).filter(|&round| has(&disk, &text(round)))), [3, 4]);
+}
