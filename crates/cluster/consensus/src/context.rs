@@ -13,6 +13,7 @@ use tideline_transport::{Network, NoReply, Service, decode, encode};
 use tokio::sync::watch;
 
 use crate::Config;
+use crate::callers::Callers;
 use crate::export::StateExport;
 use crate::liveness::Liveness;
 use crate::message::LogRequest;
@@ -38,6 +39,7 @@ pub struct Context {
     /// which would deadlock with only one.
     pub pulling_through: tokio::sync::Mutex<()>,
     pub router: Arc<Router>,
+    pub callers: Callers,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
 }
@@ -54,6 +56,7 @@ impl Context {
             me: config.me.id,
             env,
             config,
+            callers: Callers::new(router.clone(), tail.clone()),
             tail,
             catch_up_target: watch::Sender::default(),
             export: Default::default(),

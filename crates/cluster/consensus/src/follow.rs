@@ -30,13 +30,9 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// The parent's side of a poll. It waits until there is something new for the child, or until the hold is over.
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
-    context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
-    // A node that can reach a leader gets its new address into the log.
     let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
-    if let Some(address) = follow.address.filter(|_| is_cut_off) {
-        context.router.network().introduce(from, &address);
-        context.tail.witness.callers.lock().insert(from);
-    }
+    context.callers.hear(from, &follow, is_cut_off);
+    context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
     let mut changes = context.tail.changes();
     let mut announcements = context.liveness.announcement.subscribe();
     // A stale announcement is not passed on, so it must not end the wait either.
@@ -122,6 +118,7 @@ struct Follower {
 impl Follower {
     /// Polls one source until it fails, or until it is time to see whether the first choice is back.
     async fn follow_one_source(&mut self) {
+        self.context.callers.drop_lapsed_claims();
         let sources = self.sources();
         let Some(&source) = sources.get(self.failures % sources.len().max(1)) else {
             return sleep(ANNOUNCE_INTERVAL).await;

@@ -14,6 +14,7 @@
 //!
 //! `docs/explanation/safety/voters.md` argues why no committed command is lost.
 
+mod callers;
 mod catch_up;
 mod config;
 mod context;

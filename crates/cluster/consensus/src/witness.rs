@@ -3,7 +3,7 @@
 //! Every node is a witness, whether or not it votes. `tail` compares what arrives with what is kept here, and
 //! `voter::mark` keeps it on disk and tells the other nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
@@ -32,8 +32,6 @@ pub struct Witness {
     pub absent: Mutex<Vec<NodeId>>,
     /// The same, as the last voter that this one polled has said of its own recovery.
     pub absent_elsewhere: Mutex<Vec<NodeId>>,
-    /// The nodes that have told this one their addresses, which may be newer than those of a roll.
-    pub callers: Mutex<BTreeSet<NodeId>>,
     /// The objection to the latest lineage that has met one.
     pub objection: watch::Sender<Option<Objection>>,
 }

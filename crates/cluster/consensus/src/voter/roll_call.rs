@@ -94,8 +94,9 @@ impl Voter {
         nodes.truncate(ASKED_AT_ONCE);
         call.asked_last = nodes.last().copied().unwrap_or_default();
         let known = &self.context.contacts() | &self.context.bystanders();
-        let callers = self.context.tail.witness.callers.lock();
-        for node in nodes.iter().filter(|node| !known.contains(node) && !callers.contains(node)) {
+        for node in
+            nodes.iter().filter(|node| !known.contains(node) && !self.context.callers.has_claim_of(**node))
+        {
             self.context.router.network().introduce(*node, &call.roll.nodes[node]);
         }
         nodes

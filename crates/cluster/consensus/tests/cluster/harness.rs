@@ -36,6 +36,8 @@ struct NetworkState {
     recorded: Option<Vec<(NodeId, NodeId, Bytes)>>,
     /// A field that is left out of all replies, as an earlier program would leave it out.
     hidden_field: Option<&'static str>,
+    /// Where each node would call each other one. Calls arrive whatever this says.
+    addresses: BTreeMap<(NodeId, NodeId), String>,
 }
 
 struct TestNetwork {
@@ -82,7 +84,9 @@ impl Network for TestNetwork {
         self.me
     }
 
-    fn introduce(&self, _: NodeId, _: &str) {}
+    fn introduce(&self, node: NodeId, address: &str) {
+        self.network_state.lock().addresses.insert((self.me, node), address.to_owned());
+    }
 
     async fn call(&self, to: NodeId, _: Service, request: Bytes, limit: Duration) -> Result<Bytes, NoReply> {
         self.network_state.lock().calls.push((self.me, to));
@@ -115,6 +119,7 @@ pub struct Cluster {
     pub settings: Settings,
     /// What the nodes that start from now on support.
     pub versions: VersionRange,
+    pub address: &'static str,
     pub disks: BTreeMap<u32, MemoryDisk>,
     pub bootstrap_disk: BTreeMap<u32, MemoryDisk>,
     /// Counts the starts of nodes, and gives each its seed.
@@ -131,6 +136,7 @@ impl Cluster {
             voters: founders as usize,
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
+            address: "",
             disks: Default::default(),
             bootstrap_disk: Default::default(),
             draw: seed << 16,
@@ -149,7 +155,13 @@ impl Cluster {
         let id = NodeId(node);
         let name = format!("n{node}");
         let config = Config {
-            me: NodeSpec { id, machine: name.clone(), name, ..NodeSpec::default() },
+            me: NodeSpec {
+                id,
+                machine: name.clone(),
+                name,
+                address: self.address.into(),
+                ..NodeSpec::default()
+            },
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             peers: self.peers.iter().map(|&peer| (NodeId(peer), String::new())).collect(),
             may_found: !self.replaced.contains(&node),
@@ -213,6 +225,17 @@ impl Cluster {
             let log = self.log(to.0);
             tokio::spawn(async move { log.handle(from, request).await });
         }
+    }
+
+    /// The first recorded request that has this field.
+    pub fn recorded_call_with(&self, field: &str) -> Bytes {
+        let recorded = self.network_state.lock().recorded.take().unwrap_or_default();
+        let has_field = |request: &Bytes| request.windows(field.len()).any(|it| it == field.as_bytes());
+        recorded.into_iter().map(|(.., request)| request).find(has_field).expect("no call has the field")
+    }
+
+    pub fn address_at(&self, caller: u32, node: u32) -> String {
+        self.network_state.lock().addresses[&(NodeId(caller), NodeId(node))].clone()
     }
 
     pub fn calls_by(&self, node: u32) -> Vec<u32> {

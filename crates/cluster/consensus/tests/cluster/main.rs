@@ -1,6 +1,7 @@
 //! Small clusters of logs, on simulated time.
 
 mod delays;
+mod duplicates;
 mod harness;
 mod late_copies;
 mod rollbacks;
