@@ -1,5 +1,7 @@
 //! Checks that a key's filter confines its searches, fetches, writes and receipts.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
 use serde_json::{Value, json};
 
@@ -98,19 +100,37 @@ async fn a_search_is_cancelled_only_by_the_key_that_sent_it() {
     let theirs = secure.key_for("m2").await;
     let settings = json!({"replicas": 1, "attributes": {"matter": "keyword"}});
     secure.ok(&secure.root, "PUT /v1/collections/thin", settings).await;
-    secure.ok(&mine, "POST /v1/collections/thin/search", json!({})).await;
-    secure.cluster.pause(3);
 
+    // A paused node is given up after a few seconds, which one slow sync of the audit log can take. The
+    // search then ends by itself and names that cause, and only then is there another try.
     let body = json!({"request_id": "r", "timeout_ms": 600_000});
-    let cancel = async |key| secure.send_to(0, key, "DELETE /v1/searches/r", &body).await.status;
-    let cancels = async {
-        let runs = || async { secure.cluster.client(0).metrics().await.ok()?.find("searches_running 1") };
-        eventually("the search to begin", runs).await;
-        (cancel(&theirs).await, cancel(&mine).await)
-    };
-    let search = secure.send_to(0, &mine, "POST /v1/collections/thin/search", &body);
-    let (search, cancels) = tokio::join!(search, cancels);
-    assert_eq!((search.status, cancels), (504, (404, 200)));
+    for tries in 1.. {
+        secure.ok(&mine, "POST /v1/collections/thin/search", json!({})).await;
+        secure.cluster.pause(3);
+        let has_ended = Cell::new(false);
+        let cancel = async |key| secure.send_to(0, key, "DELETE /v1/searches/r", &body).await.status;
+        let cancels = async {
+            let has_begun = || async {
+                let metrics = secure.cluster.client(0).metrics().await.ok()?;
+                (metrics.contains("searches_running 1") || has_ended.get()).then_some(())
+            };
+            eventually("the search to begin", has_begun).await;
+            (cancel(&theirs).await, cancel(&mine).await)
+        };
+        let search = async {
+            let answer = secure.send_to(0, &mine, "POST /v1/collections/thin/search", &body).await;
+            has_ended.set(true);
+            answer
+        };
+        let (search, cancels) = tokio::join!(search, cancels);
+        secure.cluster.resume(3);
+        let names_lost_shards =
+            search.body["error"]["message"].as_str().unwrap_or_default().contains("replica of");
+        if !names_lost_shards {
+            return assert_eq!((search.status, cancels), (504, (404, 200)), "{}", search.body);
+        }
+        assert!(cancels == (404, 404) && tries < 5, "{cancels:?} in try {tries}");
+    }
 }
 
 #[tokio::test]
