@@ -12,5 +12,6 @@ Besides, for each new connection, a full [porch](bug-d-idle-connections.md) coun
 **What was changed.** It chooses among the oldest 64. Clients then waited up to 4 s and not 8, in single runs on a busy machine, but were still reset.
 `a_full_porch_looks_only_at_its_oldest_connections_to_make_way` checks that bound.
 
-**Still open.** Closing silent connections sooner would lose a burst of slow clients, and nothing tells a client from strangers that have sent a byte.
-No cure has been tried. `a_flood_of_silent_connections_keeps_no_client_out` and `a_flood_of_single_bytes_from_many_addresses_sends_no_client_away` are expected to fail.
+**Still open.** The flood of silent connections [has since been cured](bug-d-flood-of-silent-connections.md). But nothing tells a client from strangers that have sent a byte.
+Seats would have to turn over as fast as the flood comes, which on a small node is faster than a TLS handshake, so that has not been tried.
+`a_flood_of_single_bytes_from_many_addresses_sends_no_client_away` is expected to fail.

@@ -27,6 +27,8 @@ const FIRST_COMERS_EIGHTHS: u64 = 5;
 /// The one to send away is chosen among so many of the oldest. That is done for each new connection
 /// of a flood, and a look at all would keep the porch locked.
 const CANDIDATES: usize = 64;
+/// Fewer silent connections than this are no flood. So many more come before a client's turn to be sent away.
+const LEAST_FLOOD: usize = 4 * CANDIDATES;
 
 /// The connections of one port that have been accepted, and have no seat yet.
 pub struct Porch {
@@ -45,6 +47,8 @@ struct Waiters {
     asking: BTreeMap<u64, Waiter>,
     /// Whether a task is seating them.
     is_served: bool,
+    /// How many silent ones have been sent away without a break, and when the last was.
+    dismissed: Option<(usize, Instant)>,
 }
 
 struct Waiter {
@@ -95,7 +99,7 @@ impl Porch {
             let newcomers_bytes = self.lobby.newcomers().len() as u64 * self.seat_bytes;
             self.lobby.bytes().saturating_sub(newcomers_bytes) > self.lobby.limit_bytes / 4
         };
-        remove_overdue(&mut waiters.silent, self.lobby.grace)
+        waiters.remove_silent(self.lobby.grace)
             || (is_flooded() && remove_overdue(&mut waiters.asking, self.lobby.grace))
     }
 
@@ -153,6 +157,18 @@ impl Waiters {
     fn next_number(&mut self) -> u64 {
         self.entered += 1;
         self.entered
+    }
+
+    /// If each silent one had its `grace`, a flood would fill the kernel's backlog, which drops clients too. So they
+    /// lose it once many have stayed silent through theirs, as a burst of slow clients doesn't.
+    fn remove_silent(&mut self, grace: Duration) -> bool {
+        let dismissed = self.dismissed.filter(|(_, at)| at.elapsed() < grace).map_or(0, |(count, _)| count);
+        let is_flood = self.silent.len() >= LEAST_FLOOD && dismissed >= self.silent.len() / 4;
+        let has_removed = remove_overdue(&mut self.silent, if is_flood { Duration::ZERO } else { grace });
+        if has_removed {
+            self.dismissed = Some((dismissed + 1, Instant::now()));
+        }
+        has_removed
     }
 
     /// Those that need a seat, in the order of their turns, each with how many of its address are ahead of it.
@@ -302,7 +318,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "clients were not accepted")]
     async fn a_flood_of_silent_connections_keeps_no_client_out() {
         let (dropped, sent_away) = clients_lost_in_flood(false).await;
         assert_eq!(sent_away, 0);
