@@ -321,7 +321,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: idle connections without a key delayed new clients](bug-d-idle-connections.md)
 - [D: HTTP/2 requests with few headers were counted too low](bug-d-requests-with-few-headers.md)
 - [D: single bytes of an HTTP/2 body kept whole buffers alive](bug-d-scattered-bodies.md)
-- [D: several full budgets pass the memory limit together](bug-d-separate-budgets.md)
+- [D: several full budgets passed the memory limit together](bug-d-separate-budgets.md)
 - [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
 - [D: A key learned an id's hidden past by writing it](bug-d-versions-of-a-hidden-past.md)
 - [E1: deletes put every node into a crash loop](bug-e1-deletes-fill-memory.md)

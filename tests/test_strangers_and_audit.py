@@ -5,6 +5,7 @@ import json
 import os
 import re
 import resource
+import select
 import selectors
 import socket
 import subprocess
@@ -332,6 +333,25 @@ def test_uploads_are_answered_while_other_connections_have_all_the_room(tmp_path
             assert upload.recv(8) == b"HTTP/1.1"
 
 
+def test_idle_http2_connections_give_up_their_room_when_it_is_short(tmp_path):
+    """They would otherwise keep it for 100 s, which is longer than this test waits."""
+    allow_connections(1000)
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        closed = select.poll()
+        for _ in range(800):
+            log_in(node, client := clients.enter_context(node.connect()))
+            closed.register(client, select.POLLRDHUP)
+        assert closed.poll(60_000)
+
+
+def test_uploads_over_http2_are_answered_beside_connections_that_have_sent_large_frames(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        body, headers = b'{"delete": ["a"]}' + b" " * 900_000, {"authorization": f"Bearer {node.key}"}
+        for _ in range(180):
+            client = clients.enter_context(node.http2())
+            assert client.post(f"{CASES}/write", content=body, headers=headers).is_success
+
+
 def test_the_large_frames_of_connections_with_a_key_keep_a_node_within_its_memory_limit(tmp_path):
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
         for _ in range(600):
@@ -342,20 +362,61 @@ def test_the_large_frames_of_connections_with_a_key_keep_a_node_within_its_memor
         assert node.peak_mib() < MEMORY_LIMIT_MIB
 
 
-@pytest.mark.xfail(strict=False, raises=MemoryError, reason="separate budgets; the peak depends on timing")
 def test_a_client_that_fills_several_budgets_keeps_a_node_within_its_memory_limit(tmp_path):
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
         searcher = clients.enter_context(node.connect())
         frames = log_in(node, searcher)
         for _ in range(600):
-            with suppress(OSError):
+            with suppress(OSError, StopIteration):
                 log_in(node, client := clients.enter_context(node.connect()))
                 client.sendall(frame(UNKNOWN, 0, 0, bytes(256 << 10))[:-1])
         searcher.sendall(waiting_searches())
         wait_until_read(searcher, frames)
         time.sleep(0.5)
-        if node.peak_mib() >= MEMORY_LIMIT_MIB:
-            raise MemoryError(f"the node took {node.peak_mib()} MiB")
+        assert node.peak_mib() < MEMORY_LIMIT_MIB
+
+
+def fill_connections(node, clients):
+    for _ in range(500):
+        log_in(node, clients.enter_context(node.connect()))
+
+
+def fill_bodies(node, clients):
+    """Neither the writes nor the search get their last byte."""
+    for route, length in [("write", 1_900_000)] * 8 + [("search", 40_000_000)]:
+        with suppress(OSError):
+            clients.enter_context(node.begin(f"POST {CASES}/{route}", "long", length + 1, b" " * length))
+
+
+def fill_answers(node, clients):
+    """The client takes none of them."""
+    frames = log_in(node, client := clients.enter_context(node.connect()))
+    client.sendall(frame(SETTINGS, 0, 0, b"\0\4\0\0\0\0"))
+    for number in range(1, 70):
+        client.sendall(post(number, "search") + frame(DATA, 1, 1 + 2 * number, b'{"include": ["text"]}'))
+        any(kind in (HEADERS, RESET) for kind, _ in frames)
+
+
+def fill_requests(node, clients):
+    frames = log_in(node, client := clients.enter_context(node.connect()))
+    client.sendall(waiting_searches() + frame(PING, 0, 0, b"all read"))
+    any(kind == PING for kind, _ in frames)
+
+
+@pytest.mark.parametrize("first", range(4))
+def test_the_budgets_for_clients_share_what_a_node_has_left(tmp_path, first):
+    """The limit is for the memory that no file backs, so the program's own pages are left out."""
+    steps = [fill_connections, fill_bodies, fill_requests, fill_answers]
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
+        document = {"id": "long", "text": "a " * 250_000}
+        assert node.ask(node.key, f"POST {CASES}/write", {"upsert": [document]})[0] == 200
+        for step in steps[first:] + steps[:first]:
+            # A connection that finds no room stays in the lobby, and may be evicted from there.
+            with suppress(OSError, StopIteration):
+                step(node, clients)
+            status = Path(f"/proc/{node.process.pid}/status").read_text()
+            assert int(re.search(r"RssAnon:\s+(\d+)", status)[1]) >> 10 < MEMORY_LIMIT_MIB
+        assert node.ask(node.key, f"GET {CASES}")[0] == 200
 
 
 def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):
@@ -395,6 +456,16 @@ def test_a_client_passes_idle_connections_from_its_own_address(tmp_path, sent):
             for connection in idle:
                 closed.register(connection, selectors.EVENT_READ)
             assert len(closed.select(0)) < 700
+
+
+def test_connections_that_have_sent_nothing_take_no_seats_from_each_other(tmp_path):
+    """The lobby has 128 seats. If these took any, the later ones would evict the earlier after a second."""
+    with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as held:
+        silent = [held.enter_context(node.connect()) for _ in range(400)]
+        with selectors.DefaultSelector() as closed:
+            for connection in silent:
+                closed.register(connection, selectors.EVENT_READ)
+            assert not closed.select(4)
 
 
 def test_health_checks_can_keep_their_http2_connection(tmp_path):

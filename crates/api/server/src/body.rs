@@ -37,25 +37,27 @@ const BUDGET_BYTES: usize = 1 << 30;
 /// A body that is estimated to need no more than this is never refused as `memory_full`. It may be
 /// a delete, which is how a user frees memory.
 const SMALL_SHARE_BYTES: usize = 4 << 20;
+/// The largest share of a search that is not weighed again before it is parsed.
+const MOST_INLINE_SHARE_BYTES: usize = 40 * INLINE_BYTES;
 
 /// The memory that is set aside for bodies and for what is parsed from them, which can be 40 times
 /// as large as the JSON.
 #[derive(Clone)]
 pub struct BodyMemory {
     free: Arc<Semaphore>,
+    all_bytes: usize,
     /// No body is charged more than this. An estimate can exceed the whole limit, yet every legal
     /// body must be accepted. Two bodies this large don't fit at once, and one leaves room for
     /// ordinary requests.
     max_share_bytes: usize,
-    /// The node's memory account, if these bodies may be refused when the node is short of memory.
-    /// Writes may be, but searches must go on.
-    memory: Option<Memory>,
+    memory: Memory,
+    /// Whether these bodies are charged to the node's account, as those of writes are. The others count
+    /// among what clients hold, and a large one is weighed again as a whole before it is parsed. Its share
+    /// can be less than it takes, so it must find the rest in the node's account.
+    is_charged: bool,
     /// Estimates the memory that a chunk of JSON takes once it is parsed. `journal/http-api.md` has
     /// the measurements.
     weigh: fn(&[u8]) -> usize,
-    /// The node's memory account, if a large body is weighed again as a whole before it is parsed.
-    /// Its share can be less than it takes, so a search must find the rest there.
-    memory_for_parsing: Option<Memory>,
     max_body_bytes: usize,
     scheduler: Scheduler,
 }
@@ -63,7 +65,7 @@ pub struct BodyMemory {
 /// The memory reserved for one body. Keep it for as long as anything parsed from the body lives.
 pub struct BodyReservation {
     permits: OwnedSemaphorePermit,
-    memory: Option<Charge>,
+    memory: Charge,
     parsed: Held,
 }
 
@@ -78,16 +80,13 @@ impl BodyMemory {
                 |wanted| json.chunks(192).map(|few| usize::from(count_few(few, wanted))).sum::<usize>();
             2 * json.len() + 64 * count(b'"') + 256 * count(b'{')
         };
-        Self { memory: Some(memory.clone()), ..Self::new(memory, scheduler, weigh) }
+        Self { is_charged: true, ..Self::new(memory, scheduler, weigh) }
     }
 
     /// The memory for all other requests. Their text is parsed into terms and expressions, so the
     /// estimate assumes the worst case for every byte.
     pub fn for_searches_and_settings(memory: &Memory, scheduler: Scheduler) -> Self {
-        Self {
-            memory_for_parsing: Some(memory.clone()),
-            ..Self::new(memory, scheduler, |json| 40 * json.len())
-        }
+        Self::new(memory, scheduler, |json| 40 * json.len())
     }
 
     fn new(memory: &Memory, scheduler: Scheduler, weigh: fn(&[u8]) -> usize) -> Self {
@@ -95,10 +94,11 @@ impl BodyMemory {
         let free = Arc::new(Semaphore::new(bytes));
         Self {
             free,
+            all_bytes: bytes,
             max_share_bytes: bytes / 4 * 3,
-            memory: None,
+            memory: memory.clone(),
+            is_charged: false,
             weigh,
-            memory_for_parsing: None,
             max_body_bytes: MAX_BODY_BYTES,
             scheduler,
         }
@@ -123,7 +123,7 @@ impl BodyMemory {
         let (bytes, mut share) = timed(Phase::Body, self.receive(body)).await?;
         // The closure owns the reservation, because parsing continues even if the client hangs up.
         let length = bytes.len();
-        let memory = self.memory_for_parsing.clone().filter(|_| length > INLINE_BYTES);
+        let memory = (!self.is_charged && length > INLINE_BYTES).then(|| self.memory.clone());
         let work = move || {
             if let Some(memory) = memory {
                 share.parsed = reserve_for_parsing(&bytes, &memory)?;
@@ -147,7 +147,7 @@ impl BodyMemory {
 
     async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, BodyReservation)> {
         let mut received = Received::default();
-        let memory = self.memory.as_ref().map(|memory| memory.charge(0));
+        let memory = if self.is_charged { self.memory.charge(0) } else { self.memory.nothing_for_clients() };
         let mut share = BodyReservation { permits: self.take(0)?, memory, parsed: Held::default() };
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(unreadable)?;
@@ -155,29 +155,50 @@ impl BodyMemory {
                 let message = format!("body: larger than {} MiB", self.max_body_bytes >> 20);
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
-            self.grow(&mut share, (self.weigh)(&chunk))?;
+            self.grow(&mut share, &chunk, received.length + chunk.len())?;
             received.push(chunk).await;
         }
         Ok((received.finish().await, share))
     }
 
-    fn grow(&self, share: &mut BodyReservation, bytes: usize) -> Result<()> {
+    /// Reserves for a `chunk` that brings its body to `length` bytes.
+    fn grow(&self, share: &mut BodyReservation, chunk: &[u8], length: usize) -> Result<()> {
+        let bytes = (self.weigh)(chunk);
         share.permits.merge(self.take(bytes.min(self.max_share_bytes - share.permits.num_permits()))?);
-        if let Some((memory, charge)) = self.memory.as_ref().zip(share.memory.as_mut()) {
-            charge.merge(match charge.bytes() as usize + bytes {
-                ..=SMALL_SHARE_BYTES => memory.charge(bytes as u64),
-                _ => memory
-                    .reserve(bytes as u64, Purpose::Maintenance)
-                    .map_err(|error| error.within("body"))?,
-            });
-        }
+        let more = if self.is_charged { self.charge(share, bytes)? } else { self.hold(share, length)? };
+        share.memory.merge(more);
         Ok(())
     }
 
-    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
-        self.free.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
+    fn charge(&self, share: &BodyReservation, bytes: usize) -> Result<Charge> {
+        if share.memory.bytes() as usize + bytes > SMALL_SHARE_BYTES {
+            return self.memory.reserve(bytes as u64, Purpose::Maintenance).map_err(|it| it.within("body"));
+        }
+        // The charge counts against clients too, so their room is only tested.
+        drop(self.memory.reserve_for_clients(bytes as u64, self.held_beside(share)).ok_or_else(spent)?);
+        Ok(self.memory.charge(bytes as u64))
     }
+
+    /// A small body counts as what may be parsed from it, and a large one as three times its bytes. It is
+    /// copied as it grows, and the allocator keeps the old copies for a while.
+    fn hold(&self, share: &BodyReservation, length: usize) -> Result<Charge> {
+        let bytes = share.permits.num_permits().min(MOST_INLINE_SHARE_BYTES).max(3 * length) as u64;
+        let held_bytes = self.held_beside(share) + length.saturating_sub(SMALL_SHARE_BYTES) as u64;
+        self.memory.reserve_for_clients(bytes - share.memory.bytes(), held_bytes).ok_or_else(spent)
+    }
+
+    /// What the other bodies hold. A small one that is alone is thus taken however full the node is.
+    fn held_beside(&self, share: &BodyReservation) -> u64 {
+        (self.all_bytes - self.free.available_permits() - share.permits.num_permits()) as u64
+    }
+
+    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
+        self.free.clone().try_acquire_many_owned(bytes as u32).map_err(|_| spent())
+    }
+}
+
+fn spent() -> Error {
+    Error::new(ErrorCode::Overloaded, "this node holds too many request bodies")
 }
 
 /// The node may have given a body up by itself, and then the error says why.
@@ -288,6 +309,20 @@ mod tests {
                 .await
                 .is_ok()
         );
+    }
+
+    #[tokio::test]
+    async fn a_node_without_memory_takes_no_crowd_of_small_bodies() {
+        let memory = Memory::new(1 << 30);
+        let _full = memory.charge(1 << 30);
+        for kind in [BodyMemory::for_writes, BodyMemory::for_searches_and_settings] {
+            let (bodies, mut shares) = (kind(&memory, Scheduler::new(1)), Vec::new());
+            while let Ok((_, share)) = bodies.receive(Body::from(vec![b' '; 10_000])).await {
+                shares.push(share);
+            }
+            let held_mib = shares.iter().map(|share| share.permits.num_permits()).sum::<usize>() >> 20;
+            assert_eq!(held_mib, 16);
+        }
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@
 mod audit;
 mod auth;
 mod body;
+mod budget;
 mod extract;
 mod listener;
 mod metrics;

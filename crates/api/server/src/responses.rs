@@ -1,16 +1,14 @@
 //! Limits the memory that all responses take together, from the start of a search until the client
 //! has read the last byte.
 
-use std::sync::Arc;
-
 use axum::body::Bytes;
 use axum::response::Response;
 use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search};
 use tideline_runtime::Memory;
 use tideline_scheduler::{Phase, Scheduler, timed};
-use tokio::sync::{OwnedSemaphorePermit as Share, Semaphore};
 
 use crate::body::{sized, within_limit};
+use crate::budget::{Budget, Portion};
 use crate::reply::encoded;
 
 /// The limit on a large machine. A smaller node uses a quarter of its memory instead.
@@ -24,7 +22,8 @@ const NUMBER_BYTES: usize = 16;
 /// The memory that is set aside for responses. A request that finds too little is refused as
 /// `overloaded`.
 pub struct ResponseMemory {
-    free: Arc<Semaphore>,
+    budget: Budget,
+    most_bytes: usize,
     /// No response is charged more than this. That way even the largest legal response can be sent,
     /// and it leaves room for ordinary ones.
     max_share_bytes: usize,
@@ -35,7 +34,7 @@ pub struct ResponseMemory {
 /// connection drops the bytes.
 struct ReservedJson {
     json: Vec<u8>,
-    _share: Share,
+    _share: Portion,
 }
 
 impl AsRef<[u8]> for ReservedJson {
@@ -47,11 +46,11 @@ impl AsRef<[u8]> for ReservedJson {
 impl ResponseMemory {
     pub fn new(memory: &Memory, scheduler: Scheduler) -> Self {
         let bytes = within_limit(BUDGET_BYTES, memory);
-        Self { free: Arc::new(Semaphore::new(bytes)), max_share_bytes: bytes / 4 * 3, scheduler }
+        Self { budget: Budget::new(memory), most_bytes: bytes, max_share_bytes: bytes / 4 * 3, scheduler }
     }
 
     /// Reserves memory for the candidates that a search holds while it runs.
-    pub fn reserve(&self, search: &Search) -> Result<Share> {
+    pub fn reserve(&self, search: &Search) -> Result<Portion> {
         self.charge(search.k.min(Search::MAX_K) as usize * HIT_BYTES)
     }
 
@@ -66,15 +65,15 @@ impl ResponseMemory {
         let mut share = self.charge(2 * bytes)?;
         let write = move || {
             let json = make();
-            drop(share.split(share.num_permits().saturating_sub(json.len())));
+            share.shrink_to(json.len() as u64);
             encoded(Bytes::from_owner(ReservedJson { json, _share: share }))
         };
         Ok(timed(Phase::Encode, sized(&self.scheduler, bytes, write)).await)
     }
 
-    fn charge(&self, bytes: usize) -> Result<Share> {
-        let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many large answers");
-        self.free.clone().try_acquire_many_owned(bytes.min(self.max_share_bytes) as u32).map_err(spent)
+    fn charge(&self, bytes: usize) -> Result<Portion> {
+        let spent = || Error::new(ErrorCode::Overloaded, "this node holds too many large answers");
+        self.budget.reserve(bytes.min(self.max_share_bytes) as u64, self.most_bytes as u64).ok_or_else(spent)
     }
 }
 
@@ -103,7 +102,8 @@ mod tests {
     #[tokio::test]
     async fn an_answer_keeps_its_share_until_its_bytes_are_dropped() {
         let responses = ResponseMemory {
-            free: Arc::new(Semaphore::new(2500)),
+            budget: Budget::new(&Memory::default()),
+            most_bytes: 2500,
             max_share_bytes: 2500,
             scheduler: Scheduler::new(1),
         };

@@ -26,6 +26,10 @@ const LEAST_FOR_SEARCHES: u64 = 32 * MIB;
 const LARGE_SEARCH_DIVISOR: u64 = 32;
 /// So many may go as far as any search, which is enough for both ends of one.
 const FEW_LARGE_SEARCHES: u64 = 2;
+/// Clients must leave this much and an eighth of the limit, for strangers and for all else that is not charged.
+const KEPT_FROM_CLIENTS: u64 = 28 * MIB;
+/// However full a node is, each budget for clients may fill a 64th of its limit, and at least this.
+const LEAST_FOR_A_BUDGET: u64 = 2 * MIB;
 
 /// A node's memory limit and its current use. Clones share one account, and the default has no limit.
 #[derive(Clone, Debug)]
@@ -35,6 +39,9 @@ pub struct Memory {
     searches: ByteAccount,
     /// It counts large searches, each as one byte.
     large_searches: ByteAccount,
+    /// What the connections, requests and answers of clients may come to hold. It is no part of `charged`,
+    /// since idle clients would then get writes refused for memory that they don't use.
+    clients: ByteAccount,
     limit_bytes: Arc<AtomicU64>,
     /// How much more memory the process used than was charged, when it was last measured.
     uncharged_bytes: Arc<AtomicU64>,
@@ -76,6 +83,7 @@ impl Memory {
             charged: ByteAccount::default(),
             searches: ByteAccount::default(),
             large_searches: ByteAccount::default(),
+            clients: ByteAccount::default(),
             limit_bytes,
             uncharged_bytes: Arc::default(),
             process: Arc::default(),
@@ -125,6 +133,25 @@ impl Memory {
                  but this may take only {allowed} of the node's limit of {limit}"
             ))
         })
+    }
+
+    /// Reserves for one of the budgets for clients, which has `held_bytes` already. They share what the node
+    /// has left. One that holds little is never refused, so that neither documents nor the others lock it.
+    pub fn reserve_for_clients(&self, bytes: u64, held_bytes: u64) -> Option<Charge> {
+        let limit_bytes = self.limit_bytes();
+        if held_bytes <= LEAST_FOR_A_BUDGET.max(limit_bytes / 64) {
+            return Some(self.clients.charge(bytes));
+        }
+        if self.used_bytes() + bytes > limit_bytes / 20 * 19 {
+            return None;
+        }
+        let room_bytes = (limit_bytes / 8 * 7).saturating_sub(KEPT_FROM_CLIENTS + self.charged.bytes());
+        self.clients.charge_within(bytes, room_bytes)
+    }
+
+    /// An empty charge, into which those of [`Self::reserve_for_clients`] can be merged.
+    pub fn nothing_for_clients(&self) -> Charge {
+        self.clients.charge(0)
     }
 
     /// The most that searches can ever reserve.
@@ -282,6 +309,18 @@ mod tests {
         assert_eq!([1, 2].map(|mib| hold(mib).err()), [None, Some(ErrorCode::Overloaded)]);
         drop(first);
         assert_eq!(memory.used_bytes(), 1000 * MIB);
+    }
+
+    #[test]
+    fn clients_share_what_is_free_and_each_budget_gets_a_little_of_a_full_node() {
+        let memory = Memory::new(1024 * MIB);
+        let reserve = |mib, held_mib| memory.reserve_for_clients(mib * MIB, held_mib * MIB);
+        let _documents = memory.charge(768 * MIB);
+        let connections = reserve(60, 17).unwrap();
+        assert_eq!([40, 41].map(|mib| reserve(mib, 17).is_some()), [true, false]);
+        drop(connections);
+        memory.uncharged_bytes.store(205 * MIB, Relaxed);
+        assert_eq!([16, 17].map(|held_mib| reserve(1, held_mib).is_some()), [true, false]);
     }
 
     #[test]

@@ -9,6 +9,8 @@ use hyper::body::{Frame, SizeHint};
 use tideline_model::{Error, ErrorCode, Result};
 use tideline_runtime::{ByteAccount, Charge, Memory};
 
+use crate::budget::{Budget, Portion};
+
 /// How much of one body is read ahead. An upload can send at most this much for each round trip.
 pub(super) const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// Every connection has room for a read buffer of this size. That of HTTP/2 grows to its largest frame.
@@ -20,6 +22,8 @@ const MOST_BUFFER_BYTES: u64 = 128 << 10;
 const BUFFER_DIVISOR: u64 = 64 << 10;
 /// What a connection holds beside its read buffer, of which it can have two.
 const CONNECTION_BYTES: u64 = 40 << 10;
+/// The connections that may send large frames share this fraction of the memory limit.
+const LARGE_FRAMES_DIVISOR: u64 = 8;
 /// The bodies that wait share this fraction of the memory limit.
 const WAITING_BODIES_DIVISOR: u64 = 8;
 /// A quarter of that is kept for bodies up to this size, so that a bulk load doesn't keep tags out.
@@ -31,24 +35,26 @@ const SMALL_FRAMES_DIVISOR: u64 = 16;
 #[derive(Clone)]
 pub(super) struct Buffers {
     memory: Memory,
-    connections: ByteAccount,
-    waiting_bodies: ByteAccount,
+    connections: Budget,
+    large_frames: Budget,
+    waiting_bodies: Budget,
     small_frames: ByteAccount,
 }
 
 /// A body that keeps its room until something begins to read it.
 struct WaitingBody {
     body: Body,
-    room: Option<Charge>,
+    room: Option<Portion>,
 }
 
 impl Buffers {
     pub fn new(memory: Memory) -> Self {
         Self {
-            memory,
-            connections: ByteAccount::default(),
-            waiting_bodies: ByteAccount::default(),
+            connections: Budget::new(&memory),
+            large_frames: Budget::new(&memory),
+            waiting_bodies: Budget::new(&memory),
             small_frames: ByteAccount::default(),
+            memory,
         }
     }
 
@@ -62,19 +68,20 @@ impl Buffers {
         CONNECTION_BYTES + 2 * self.read_bytes()
     }
 
-    pub fn reserve_connection(&self) -> Option<Charge> {
-        self.connections.charge_within(self.connection_bytes(), self.room_for_connections())
+    pub fn reserve_connection(&self) -> Option<Portion> {
+        self.connections.reserve(self.connection_bytes(), self.room_for_connections())
     }
 
-    /// Idle HTTP/1.1 connections must leave the last quarter of the room to HTTP/2 and to running requests.
+    /// Idle connections must leave the last quarter of the room to new ones and to running requests.
     pub fn has_room_for_idle(&self) -> bool {
         self.connections.bytes() <= self.room_for_connections() / 4 * 3
     }
 
-    /// Reserves for a read buffer that grows by `bytes`. New connections can't take the last of this room.
-    pub fn reserve_growth(&self, bytes: usize) -> Option<Charge> {
-        let most_bytes = self.room_for_connections() + self.memory.limit_bytes() / 8;
-        self.connections.charge_within(2 * bytes as u64, most_bytes)
+    /// Reserves for the read buffer of a connection that may send large HTTP/2 frames. That is done before it is
+    /// told so, since a frame can't be refused by itself.
+    pub fn reserve_large_frames(&self) -> Option<Portion> {
+        let bytes = 2 * (u64::from(STREAM_WINDOW_BYTES) - LEAST_BUFFER_BYTES as u64);
+        self.large_frames.reserve(bytes, self.memory.limit_bytes() / LARGE_FRAMES_DIVISOR)
     }
 
     /// Connections may take an eighth of the memory limit, and up to half while a quarter of it is free.
@@ -84,15 +91,15 @@ impl Buffers {
     }
 
     /// Reserves as much of `body` as its client may send while it waits.
-    pub fn reserve_read_ahead(&self, body: &Body) -> Result<Charge> {
+    pub fn reserve_read_ahead(&self, body: &Body) -> Result<Portion> {
         self.reserve_for_waiting(body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into()))
     }
 
-    pub fn reserve_for_waiting(&self, bytes: u64) -> Result<Charge> {
+    pub fn reserve_for_waiting(&self, bytes: u64) -> Result<Portion> {
         let all_bytes = self.memory.limit_bytes() / WAITING_BODIES_DIVISOR;
         let most_bytes = if bytes <= SMALL_BODY_BYTES { all_bytes } else { all_bytes / 4 * 3 };
         let full = || Error::new(ErrorCode::Overloaded, "this node holds too many request bodies that wait");
-        self.waiting_bodies.charge_within(bytes, most_bytes).ok_or_else(full)
+        self.waiting_bodies.reserve(bytes, most_bytes).ok_or_else(full)
     }
 
     /// An empty charge for the small frames of one connection.
@@ -106,7 +113,7 @@ impl Buffers {
 }
 
 /// Makes `body` hold `room` for as long as it waits.
-pub(crate) fn keep_until_read(body: &mut Body, room: Charge) {
+pub(crate) fn keep_until_read(body: &mut Body, room: Portion) {
     *body = Body::new(WaitingBody { body: std::mem::take(body), room: Some(room) });
 }
 

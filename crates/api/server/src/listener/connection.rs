@@ -14,6 +14,7 @@ use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
 use tideline_transport::Ticket;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -24,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
-use super::buffers::{Buffers, STREAM_WINDOW_BYTES};
+use super::buffers::{Buffers, LEAST_BUFFER_BYTES, STREAM_WINDOW_BYTES};
 use super::intake::{Intake, MAX_STREAMS, RequestMemory, Reservation};
 use super::socket::Socket;
 use super::stranger::{Metered, Stranger};
@@ -61,9 +62,11 @@ pub(super) struct Connection {
 
 impl Connection {
     pub async fn run(self, stream: TcpStream, ticket: Ticket, tls: Option<TlsAcceptor>) {
+        // A socket that has just been accepted counts as readable, so only a look shows that something has come.
+        let mut first_byte = [0];
         let seat = tokio::select! {
             biased;
-            seat = ticket.seat(stream.readable()) => seat,
+            seat = ticket.seat(stream.peek(&mut first_byte)) => seat,
             () = sleep(self.idle) => None,
             () = self.stopping.cancelled() => None,
         };
@@ -98,16 +101,22 @@ impl Connection {
         streams: Arc<Streams>,
     ) {
         let intake = Intake::new(self.request_memory.clone(), self.buffers.clone());
-        let service = service_fn(|request| self.take_request(request, &intake, &streams, &socket));
+        let large_frames = Mutex::new(self.buffers.reserve_large_frames());
+        let protocols = protocols(self.buffers.read_bytes(), large_frames.lock().is_some());
+        let service = service_fn(|request: Request<Incoming>| {
+            // Only now is it known which protocol the client speaks.
+            large_frames.lock().take_if(|_| request.version() != Version::HTTP_2);
+            self.take_request(request, &intake, &streams, &socket)
+        });
         let stream = Metered::new(stream, streams.stranger.clone(), intake.clone());
         let idle = self.idle;
-        let protocols = protocols(self.buffers.read_bytes());
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
             _ = intake.drive(connection.as_mut()) => return,
             () = streams.stalled_for(idle) => return,
             () = streams.idle_for(idle) => {}
+            () = streams.crowded_out() => {}
             () = streams.worn_out(idle) => {}
             () = self.stopping.cancelled() => {}
         }
@@ -153,7 +162,7 @@ impl Connection {
     }
 }
 
-fn protocols(buffer_bytes: u64) -> auto::Builder<TokioExecutor> {
+fn protocols(buffer_bytes: u64, allows_large_frames: bool) -> auto::Builder<TokioExecutor> {
     let mut protocols = auto::Builder::new(TokioExecutor::new());
     // With `writev`, hyper keeps the response's own buffer instead of copying it, so its memory
     // stays reserved until it is sent.
@@ -164,7 +173,7 @@ fn protocols(buffer_bytes: u64) -> auto::Builder<TokioExecutor> {
         .max_header_list_size(HEADER_LIST_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(STREAM_WINDOW_BYTES)
+        .max_frame_size(if allows_large_frames { STREAM_WINDOW_BYTES } else { LEAST_BUFFER_BYTES as u32 })
         .max_pending_accept_reset_streams(MAX_CANCELLED_UNSEEN);
     protocols
 }

@@ -15,11 +15,12 @@ use axum::http::{Request, Uri, Version};
 use http_body_util::BodyExt;
 use hyper::body::Frame;
 use parking_lot::Mutex;
-use tideline_runtime::{ByteAccount, Charge, Memory};
+use tideline_runtime::Memory;
 
 use super::buffers::Buffers;
 use super::trailers::Found;
 use super::unread::UnreadBodies;
+use crate::budget::{Budget, Portion};
 
 /// The limit on concurrent requests on one connection. It lets a proxy or a load generator send all
 /// of a busy node's requests on a single connection.
@@ -31,7 +32,7 @@ const REQUEST_BYTES: u64 = 16 << 10;
 const HEADER_BYTES: u64 = 256;
 /// One with few headers holds more than that estimate, so it counts as nearly an ordinary one.
 const LEAST_HEADERS_BYTES: u64 = 3584;
-/// All requests share this fraction of the memory limit, but one connection's worth of ordinary ones always fits.
+/// All requests share this fraction of the memory limit, or enough for one connection's worth of ordinary ones.
 const REQUESTS_DIVISOR: u64 = 8;
 const ORDINARY_HEADERS_BYTES: u64 = 4 << 10;
 /// The most that the trailers of one request can take.
@@ -40,7 +41,7 @@ const MOST_TRAILER_BYTES: u64 = 128 << 10;
 /// The memory of the HTTP/2 requests on all of a node's connections. Clones share it.
 #[derive(Clone)]
 pub(super) struct RequestMemory {
-    account: ByteAccount,
+    budget: Budget,
     limit_bytes: u64,
 }
 
@@ -56,33 +57,33 @@ struct State {
     has_refused: bool,
     requests: u64,
     /// Nothing tells when trailers are freed, so they stay charged for as long as the open requests could hold them.
-    trailers: Charge,
+    trailers: Portion,
 }
 
 /// The memory of one request.
 pub(super) struct Reservation {
     intake: Arc<Intake>,
-    _charge: Charge,
+    _charge: Portion,
 }
 
 impl RequestMemory {
     pub fn new(memory: &Memory) -> Self {
         let least_bytes = u64::from(MAX_STREAMS) * (REQUEST_BYTES + ORDINARY_HEADERS_BYTES);
         Self {
-            account: ByteAccount::default(),
+            budget: Budget::new(memory),
             limit_bytes: least_bytes.max(memory.limit_bytes() / REQUESTS_DIVISOR),
         }
     }
 
-    fn reserve(&self, bytes: u64) -> Option<Charge> {
-        self.account.charge_within(bytes, self.limit_bytes)
+    fn reserve(&self, bytes: u64) -> Option<Portion> {
+        self.budget.reserve(bytes, self.limit_bytes)
     }
 }
 
 impl Intake {
     pub fn new(memory: RequestMemory, buffers: Buffers) -> Arc<Self> {
         let state =
-            State { turn_bytes: 0, has_refused: false, requests: 0, trailers: memory.account.charge(0) };
+            State { turn_bytes: 0, has_refused: false, requests: 0, trailers: memory.budget.nothing() };
         Arc::new(Self { memory, state: Mutex::new(state), unread: Mutex::new(UnreadBodies::new(buffers)) })
     }
 
@@ -117,7 +118,7 @@ impl Intake {
     /// which can't be refused by themselves.
     pub fn note_read(&self, bytes: usize, found: Found) -> io::Result<()> {
         let Found { trailer_bytes, small_frames, buffer_bytes } = found;
-        self.unread.lock().grow_buffer(buffer_bytes)?;
+        self.unread.lock().note_buffer(buffer_bytes);
         self.unread.lock().note_small_frames(small_frames);
         let mut state = self.state.lock();
         state.turn_bytes += bytes;
@@ -163,7 +164,7 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.intake.state.lock();
         state.requests -= 1;
-        let bytes = state.trailers.bytes().min(state.requests * MOST_TRAILER_BYTES);
-        state.trailers.resize(bytes);
+        let bytes = state.requests * MOST_TRAILER_BYTES;
+        state.trailers.shrink_to(bytes);
     }
 }

@@ -14,13 +14,13 @@ use std::task::{Context, Poll, ready};
 
 use axum::http::{Request, Version};
 use futures::task::AtomicWaker;
-use tideline_runtime::Charge;
 use tideline_transport::Seat;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::buffers::Buffers;
 use super::intake::Intake;
 use super::trailers::{Found, TrailerFinder};
+use crate::budget::Portion;
 
 const SLICE_BYTES: usize = 1 << 10;
 /// What an HTTP/2 request and its answer are taken to hold, and how much more for each header.
@@ -45,7 +45,7 @@ pub(crate) struct Stranger {
     seat: Seat,
     pub(super) buffers: Buffers,
     /// The memory that the connection has in place of its seat, once it has been admitted.
-    admitted: OnceLock<Charge>,
+    admitted: OnceLock<Portion>,
     has_shown_key: AtomicBool,
     speaks_http1: AtomicBool,
     pauses: AtomicUsize,

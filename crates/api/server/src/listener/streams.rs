@@ -12,17 +12,19 @@ use axum::http::Version;
 use hyper::body::Buf;
 use parking_lot::Mutex;
 use tideline_model::Result;
-use tideline_runtime::Charge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use super::intake::Reservation;
 use super::stranger::Stranger;
+use crate::budget::Portion;
 
 /// How many streams a connection may have open until one of its requests has been authenticated.
 pub(super) const MAX_ANONYMOUS_STREAMS: usize = 16;
 /// How many times a connection is checked during one timeout.
 const CHECKS_PER_TIMEOUT: u32 = 10;
+/// How long a connection may be idle while the room for connections is short.
+const IDLE_WHILE_CROWDED: Duration = Duration::from_secs(5);
 
 /// The open requests of one connection. Each request carries this as an extension, so that the
 /// `auth` middleware can mark the connection as authenticated.
@@ -114,6 +116,17 @@ impl Streams {
         self.check_until(timeout, |state| state.open.is_empty() && self.stranger.is_worn_out()).await
     }
 
+    /// Resolves once the connection has been idle for a while, and others need its room or its seat.
+    pub(super) async fn crowded_out(&self) {
+        let is_idle =
+            |state: &State| state.open.is_empty() && state.last_closed_at.elapsed() >= IDLE_WHILE_CROWDED;
+        // It looks no more often than it must, since every connection does.
+        self.check_until(IDLE_WHILE_CROWDED * CHECKS_PER_TIMEOUT, |state| {
+            is_idle(state) && self.stranger.lacks_room()
+        })
+        .await
+    }
+
     async fn check_until(&self, timeout: Duration, has_passed: impl Fn(&State) -> bool) {
         loop {
             sleep(timeout / CHECKS_PER_TIMEOUT).await;
@@ -126,7 +139,7 @@ impl Streams {
 
 /// Reserves what HTTP/2 may take in of a request's body while the request waits. The bodies of strangers
 /// count against their seats instead, and those of HTTP/1.1 stay within their connections' buffers.
-pub(crate) fn reserve_read_ahead(request: &Request) -> Result<Option<Charge>> {
+pub(crate) fn reserve_read_ahead(request: &Request) -> Result<Option<Portion>> {
     let is_read_ahead = request.version() == Version::HTTP_2 && !request.body().is_end_stream();
     let streams = request.extensions().get::<Arc<Streams>>();
     let streams = streams.filter(|streams| is_read_ahead && streams.stranger.is_admitted());

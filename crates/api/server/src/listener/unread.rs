@@ -4,7 +4,6 @@
 //! could hold gigabytes. Small frames are therefore charged for their buffers. When those of all
 //! connections take too much, a connection copies its unread bodies together, which frees the buffers.
 
-use std::io;
 use std::mem::take;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -16,6 +15,7 @@ use parking_lot::Mutex;
 use tideline_runtime::Charge;
 
 use super::buffers::{Buffers, LEAST_BUFFER_BYTES};
+use crate::budget::Portion;
 
 /// The unread bodies of one connection, and the buffers that they came through.
 pub(super) struct UnreadBodies {
@@ -23,14 +23,13 @@ pub(super) struct UnreadBodies {
     bodies: Vec<Weak<Mutex<Arrived>>>,
     small_frames: Charge,
     buffer_bytes: usize,
-    growth: Option<Charge>,
 }
 
 /// A body with what has been copied out of it.
 #[derive(Default)]
 struct Arrived {
     copied: Vec<u8>,
-    room: Option<Charge>,
+    room: Option<Portion>,
     /// The trailers or the error that followed the copied bytes.
     ending: Option<Result<Frame<Bytes>, axum::Error>>,
     rest: Body,
@@ -49,7 +48,6 @@ impl UnreadBodies {
             buffers,
             bodies: Vec::new(),
             buffer_bytes: LEAST_BUFFER_BYTES,
-            growth: None,
         }
     }
 
@@ -62,16 +60,8 @@ impl UnreadBodies {
         Body::new(SharedBody { arrived, is_shared: true })
     }
 
-    /// Reserves a read buffer of `bytes`. It fails without room, since a frame can't be refused by itself.
-    pub fn grow_buffer(&mut self, bytes: usize) -> io::Result<()> {
-        if bytes > self.buffer_bytes {
-            self.growth = None;
-            self.growth = Some(
-                self.buffers.reserve_growth(bytes - LEAST_BUFFER_BYTES).ok_or(io::ErrorKind::OutOfMemory)?,
-            );
-            self.buffer_bytes = bytes;
-        }
-        Ok(())
+    pub fn note_buffer(&mut self, bytes: usize) {
+        self.buffer_bytes = bytes;
     }
 
     /// The most that a small frame keeps alive.
@@ -117,7 +107,7 @@ impl Arrived {
             }
         }
         let bytes = self.copied.capacity() as u64;
-        if bytes > self.room.as_ref().map_or(0, Charge::bytes) {
+        if bytes > self.room.as_ref().map_or(0, Portion::bytes) {
             self.room = None;
             match buffers.reserve_for_waiting(bytes) {
                 Ok(room) => self.room = Some(room),

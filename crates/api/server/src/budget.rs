@@ -1,0 +1,57 @@
+//! Accounts of what clients make a node hold. Each has a limit of its own, and all share the memory that
+//! the node has left, so that a client who fills several can't pass the memory limit.
+
+use tideline_runtime::{ByteAccount, Charge, Memory};
+
+/// The memory for one kind of thing, such as connections or answers. Clones share it.
+#[derive(Clone)]
+pub struct Budget {
+    memory: Memory,
+    held: ByteAccount,
+}
+
+/// Bytes that count in a budget, and among all that clients hold, until this is dropped.
+#[must_use]
+pub struct Portion {
+    own: Charge,
+    common: Charge,
+}
+
+impl Budget {
+    pub fn new(memory: &Memory) -> Self {
+        Self { memory: memory.clone(), held: ByteAccount::default() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.held.bytes()
+    }
+
+    /// Returns `None` if this budget would then hold over `most_bytes`, or if the node has no room.
+    pub fn reserve(&self, bytes: u64, most_bytes: u64) -> Option<Portion> {
+        let common = self.memory.reserve_for_clients(bytes, self.bytes())?;
+        Some(Portion { own: self.held.charge_within(bytes, most_bytes)?, common })
+    }
+
+    pub fn nothing(&self) -> Portion {
+        Portion { own: self.held.charge(0), common: self.memory.nothing_for_clients() }
+    }
+}
+
+impl Portion {
+    pub fn bytes(&self) -> u64 {
+        self.own.bytes()
+    }
+
+    /// Gives back whatever it holds beyond `bytes`.
+    pub fn shrink_to(&mut self, bytes: u64) {
+        let bytes = bytes.min(self.bytes());
+        self.own.resize(bytes);
+        self.common.resize(bytes);
+    }
+
+    /// Takes over the bytes of `other`, which must be of the same budget.
+    pub fn merge(&mut self, other: Self) {
+        self.own.merge(other.own);
+        self.common.merge(other.common);
+    }
+}
