@@ -209,7 +209,7 @@ impl Command {
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
             Self::TrimPurged(shards) => shards.len() / 3,
             Self::RestoreKeys { keys, .. } => keys.len() / 2,
-            Self::AddNodes(nodes) => nodes.len(),
+            Self::AddNodes(nodes) => nodes.iter().map(|node| 1 + node.text_bytes() / BYTES_PER_ITEM).sum(),
             Self::CreateCollection { spec, .. } => spec.schema.attributes.len(),
             Self::BeginRestore { spec, key_ends, .. } => spec.schema.attributes.len() + key_ends.len(),
             _ => 1,

@@ -23,6 +23,12 @@ pub struct NodeSpec {
     pub zone: String,
 }
 
+impl NodeSpec {
+    pub(crate) fn text_bytes(&self) -> usize {
+        [&self.name, &self.address, &self.url, &self.machine, &self.zone].map(String::len).iter().sum()
+    }
+}
+
 /// A member of the cluster, whether or not it is running.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeState {

@@ -64,3 +64,8 @@ async fn a_long_list_of_commands_arrives_in_pages() {
 async fn a_voter_gets_its_entries_in_pages() {
     returns_after(3, Settings::default(), (0..200).map(|number| large_command(number, 1))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_gets_entries_with_long_descriptions_in_pages() {
+    returns_after(3, Settings::default(), (0..16).map(|number| large_command(number, 60))).await;
+}
