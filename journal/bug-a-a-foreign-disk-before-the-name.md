@@ -1,24 +1,23 @@
-# A: A cluster below version 4 takes the log of a foreign disk (open)
+# A: A cluster below version 4 took the log of a foreign disk
 
-**How it shows.** Three voters are below version 4, as during an upgrade from before 0.3.0. One gets the data folder of a cluster that has a name, with its
+**How it showed.** Three voters were below version 4, as during an upgrade from before 0.3.0. One got the data folder of another cluster, with its
 own marks, the foreign ones or none.
 
-- If the foreign log is the better one, it is elected, and every node serves the other cluster's collections. Voters that restart first set their logs aside as
-  `log/*.abandoned`. Those that keep running keep no copy.
-- If it is the worse one, the cluster stops. A healthy voter that restarts says that its *own* disk is of another cluster, and advises to replace it.
-- The disk of a node that doesn't vote can have the second effect, and can make a restarted voter set its log aside and fetch it again.
+- If the foreign log was the better one, it was elected, and every node served the other cluster's collections. Voters that kept running kept no copy of their logs.
+- If it was the worse one and had a name, a healthy voter that restarted said that its *own* disk was of another cluster, and advised to replace it.
+- The disk of a node that doesn't vote could have the second effect, and could make a restarted voter set its log aside.
 
-**Cause.** Only the name tells two clusters apart. A node that knows none takes the first that it hears (`round` in `consensus/src/voter/recover.rs`), and a node that
-has one doesn't count a node without one as a stranger. Without their marks, these disks are just what two voters have that went back to before version 4, beside a
-third that has everything. There the named log must win, and here it must not, so all that the nodes could do is wait.
+**Cause.** Only the name told two clusters apart, and a node that knew none took the first that it heard.
 
-**What was tried.** A recovery waited if some node had a name and a majority of the voters had logs without it, and a node reported a name that it found in its own log.
-No foreign collection was served in the first case of the test. It was undone, for these reasons:
+**A cure that failed.** A recovery waited if some node had a name and most voters had logs without it. Two voters with disks from before the name then no longer recovered from the third,
+the healthy voters remembered the foreign node's last commit, and it did nothing if the foreign disk had no name either.
 
-- Two voters with disks and marks from before version 4 no longer recovered from the third (`disks_from_before_the_name_catch_up_after_a_power_cut`).
-- The healthy voters still remembered the foreign node's last commit, and so waited on after its disk was replaced.
-- By reading: a running voter that has the name in its log, but doesn't know it to be committed, counts as nameless. So a crash of the other two could stop an honest cluster.
-  To avoid that, every reply would have to say whether the log has a name, which those of 0.3.0 don't.
-- It does nothing if the foreign disk has no name either.
+**Fix.** The voters [compare what their logs hold](../docs/explanation/safety/voters.md#without-a-name), and drop a report that most of them speak against before anything of it is remembered.
+Beside voters of an earlier program, a node compares eras, and the nodes' starts with those in the leader's state. A log that one seed founded alone waits for most of the configured seeds.
+[What is left](bug-a-earlier-programs-take-a-foreign-log.md) has a file of its own.
 
-**Test.** `a_cluster_that_has_no_name_yet_takes_no_log_from_a_foreign_disk`, which is expected to fail.
+**Tests.** `a_cluster_that_has_no_name_yet_takes_no_log_from_a_foreign_disk`, and those of `consensus/tests/cluster/nameless.rs`, which try twelve foreign folders with three kinds of marks.
+
+**Cost.** A new call, `Outline`, which adds a round trip to each step of a recovery below version 4. There a restarted voter serves only after its survey. If most voters have gone back with
+their marks to before version 4, and further than the last one's log reaches (usually 10,000 entries), that one must be forced. To the nodes it is just a foreign disk.
+Beside running voters of an earlier program, a log from before every node's latest start is set aside and fetched again.

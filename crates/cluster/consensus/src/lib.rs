@@ -10,6 +10,7 @@
 //! - `liveness` is what a node knows about who leads and who is alive. That travels through the same tree.
 //! - `leader_requests` and `routes` take commits and reads to the leader.
 //! - `witness` is what every node remembers of the log, so that it notices if the log goes back.
+//! - `kinship` tells another cluster's log from this one's while they have no names.
 //! - `controller` is the leader's loop that moves votes and replicas off failed nodes.
 //!
 //! `docs/explanation/safety/voters.md` argues why no committed command is lost.
@@ -21,6 +22,7 @@ mod context;
 mod export;
 mod follow;
 mod keys;
+mod kinship;
 mod leader_requests;
 mod liveness;
 pub mod message;
@@ -230,6 +232,9 @@ impl Log {
                     Some(encode(&()))
                 }
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
+                LogRequest::Outline(process, indexes) => {
+                    Some(encode(&self.voter.get()?.outline(process, &indexes)?))
+                }
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
             }
         };

@@ -1,5 +1,6 @@
 //! The messages of the log service. The comment on each request names the type of its reply.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,9 @@ pub enum LogRequest {
     Object(Option<ClusterId>, Objection),
     /// Tells a node of another cluster that the sender knows it as one of its own voters. The reply is `()`.
     Claim,
+    /// Asks what the receiver's log holds at these indexes. The reply is an `Outline`. Only the named process gives
+    /// it, since a later one may have another disk.
+    Outline(ProcessId, BTreeSet<u64>),
 }
 
 /// Makes a leader's refusal final. The leader remembers which tickets it has turned away until it restarts, and
@@ -157,6 +161,9 @@ pub struct RecoveryReply {
     /// Only a member of the Raft group sends one, and only for a survey.
     #[serde(default)]
     pub roll: Option<Arc<Roll>>,
+    /// The process to ask for a [`LogRequest::Outline`], which release 0.4 and earlier ones drop.
+    #[serde(default)]
+    pub outlined_by: Option<ProcessId>,
 }
 
 /// What voters ask of each other: Raft's own messages, and a few that replace a late leader sooner.

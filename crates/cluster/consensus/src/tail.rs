@@ -197,6 +197,11 @@ impl LogTail {
     pub fn check_confirmed(&self, head: Snapshot, position: Snapshot) -> bool {
         let Some(before) = self.witness.before.get() else { return false };
         let (lineage, cluster_state) = self.whole();
+        // Without both names, only the logs can tell whether this node's folders are of the leader's cluster.
+        let is_named = before.identity.cluster.and(cluster_state.cluster_id()).is_some();
+        if !is_named && self.witness.is_log_in_doubt.load(SeqCst) {
+            return false;
+        }
         let lacks_mark = head < before.moment.position || cluster_state.contradicts(before.moment);
         if head < position || lineage == before.lineage && lacks_mark {
             self.object(lineage);

@@ -178,6 +178,29 @@ impl Store {
         Ok(compacted == Some(cluster) || entries.iter().any(names))
     }
 
+    /// Whether the log has one of the starts of a node that `theirs` remembers. It may decode the whole Raft snapshot.
+    pub async fn shares_start_with(&self, theirs: Arc<ClusterState>) -> io::Result<bool> {
+        let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));
+        let search = move || {
+            let is_shared = |entry: &Entry| {
+                let EntryPayload::Normal(proposal) = &entry.payload else { return false };
+                let &Command::Register { node, nonce, .. } = proposal.command().without_ticket() else {
+                    return false;
+                };
+                theirs.node(node).is_some_and(|it| it.started_with(nonce))
+            };
+            if entries.iter().any(is_shared) {
+                return Ok(true);
+            }
+            let contents = snapshot.map(|it| raft_snapshot::read_contents(&it.snapshot)).transpose()?;
+            let ours = contents.unwrap_or_default().cluster_state;
+            Ok(ours
+                .nodes()
+                .any(|node| theirs.node(node.spec.id).is_some_and(|it| it.remembers_start_of(node))))
+        };
+        self.0.env.blocking(search).await
+    }
+
     /// The cluster state that the whole log leads to, whether or not its last entries were committed.
     pub async fn replay(&self) -> io::Result<ClusterState> {
         let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));

@@ -45,10 +45,13 @@ impl Voter {
         context.config.seeds.keys().eq([&context.me])
             && self.store.bootstrap_state().get() == Some(Tip::FIRST)
             && self.state.lock().is_verified
-            && self.store.read(|image| {
-                let membership = image.membership();
-                membership.log_id().map(Tip::from) == Some(Tip::FIRST) && members(&membership).len() == 1
-            })
+            && self.was_founded_alone()
+    }
+
+    /// Whether the log was founded with one member, and has never had another.
+    pub(super) fn was_founded_alone(&self) -> bool {
+        let membership = self.store.read(|image| image.membership());
+        membership.log_id().map(Tip::from) == Some(Tip::FIRST) && members(&membership).len() == 1
     }
 
     /// Returns once this node has met another voter, or may take itself for the only one. A new node that has been

@@ -53,7 +53,10 @@ impl Voter {
         // A mark may name the cluster before it names any commit, and then it can't tell an old log from a foreign one.
         let is_doubtful = is_unnamed || mark.identity.cluster.is_none();
         self.state.lock().is_unchecked = is_doubtful && tip > Some(Tip::FIRST);
-        self.context.learn_members(&self.store.read(|image| image.membership()));
+        let membership = self.store.read(|image| image.membership());
+        let will_recover = members(&membership).contains(me) || config.seeds.contains_key(me);
+        tail.witness.is_log_in_doubt.store(will_recover && tip > Some(Tip::FIRST), SeqCst);
+        self.context.learn_members(&membership);
         self.context.learn_members(&mark.membership);
         for (&node, address) in mark.addresses.iter().filter(|(node, _)| !config.seeds.contains_key(node)) {
             self.context.router.network().introduce(node, address);
@@ -74,13 +77,17 @@ impl Voter {
         let is_unnamed = was_unnamed && !has_seen_name || !self.store.is_of(cluster).await.unwrap_or(false);
         let furthest = named.iter().filter_map(|report| report.tip.max(report.witnessed)).max();
         if has_seen_name && is_unnamed && self.store.read(|image| image.last()).map(Tip::from) >= furthest {
-            let reason = format!(
-                "its own disk: the log is of another cluster than the other nodes. {CURE}, and the same for its marks"
-            );
-            _ = self.context.tail.witness.misplaced.set(reason);
+            self.refuse_own_log();
         }
         let mut state = self.state.lock();
         (state.is_unnamed, state.is_unchecked) = (is_unnamed, is_unnamed && !has_seen_name);
+    }
+
+    pub(super) fn refuse_own_log(&self) {
+        let reason = format!(
+            "its own disk: the log is of another cluster than the other nodes. {CURE}, and the same for its marks"
+        );
+        _ = self.context.tail.witness.misplaced.set(reason);
     }
 
     /// Notes whether a log without the cluster's name goes as far as any node of a round has got. The name was

@@ -6,6 +6,7 @@
 
 mod challenge;
 mod compact;
+mod compare;
 mod confirmations;
 mod inbound;
 mod lead;
@@ -83,7 +84,8 @@ struct State {
     reign: Option<(u64, Reign)>,
     /// Whether this process has written the log's first entry.
     has_founded: bool,
-    /// Whether the log lacks the name that the node's cluster has. It is then old, or another cluster's.
+    /// Whether the log lacks the name that the node's cluster has, or else all the starts that it remembers. The log
+    /// is then old, or another cluster's.
     is_unnamed: bool,
     /// Whether the node started with a log that may be another cluster's, and has yet to compare it with other nodes'.
     is_unchecked: bool,

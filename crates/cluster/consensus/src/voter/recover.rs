@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,10 +11,12 @@ use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use openraft::raft::VoteRequest;
 use openraft::{BasicNode, EntryPayload};
+use serde::de::DeserializeOwned;
 use tideline_model::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
+use super::compare::Replies;
 use super::roll_call::RollCall;
 use crate::context::Context;
 use crate::liveness::CUT_OFF_AFTER;
@@ -35,9 +38,9 @@ const ROUND_PAUSE: Duration = Duration::from_millis(100);
 const INTRODUCTIONS: usize = 16;
 const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no permission to found a new cluster. \
                              See \"A seed that founds no cluster\" in the runbook";
-const SUSPECT_LOG: &str = "its own disk: the log lacks the cluster's name, so it is probably of another cluster. Stop the \
-                           node, and put its own folder or an empty one in that place. Force a recovery only if \
-                           every voter's disk has gone back to before version 4";
+const SUSPECT_LOG: &str = "its own disk: the log lacks the cluster's name or its nodes' starts, so it is probably of \
+                           another cluster. Stop the node, and put its own folder or an empty one in that place. \
+                           Force a recovery only if every voter's disk has gone back to before version 4";
 
 impl Voter {
     /// Runs a recovery to its end and sets the target. Returns the voter that is best placed to campaign, or
@@ -54,13 +57,23 @@ impl Voter {
         let mut request = RecoveryRequest::Survey;
         let best = loop {
             recovery.forced = self.state.lock().is_forced;
-            let reports = self.round(&recovery, request, &mut strangers, &mut call).await;
+            let (reports, misfits) = self.round(&recovery, request, &mut strangers, &mut call).await;
             if self.is_misplaced() {
                 break None;
             }
             let step =
                 recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
             recovery.remember(request, &reports);
+            let is_compared = step.is_some() || is_conclusive(&reports) && reports.contains_key(me);
+            if is_compared && !self.state.lock().is_suspect {
+                self.context.tail.witness.is_log_in_doubt.store(false, SeqCst);
+            }
+            let disks = foreign_disks(&strangers) + &doubtful_disks(&misfits);
+            if request != RecoveryRequest::Survey && step.is_some() && self.has_come_to_need(&call, &reports)
+            {
+                (request, call) = (RecoveryRequest::Survey, RollCall::default());
+                continue;
+            }
             let absent = match (request, step) {
                 (RecoveryRequest::Survey, Some(RecoveryStep::Ask(_))) => {
                     self.absent_nodes(&mut call, &reports).await
@@ -69,11 +82,11 @@ impl Voter {
             };
             self.context.tail.witness.absent.lock().clone_from(&absent);
             match step {
-                _ if !absent.is_empty() => self.wait_for(absence(&absent) + &foreign_disks(&strangers)).await,
+                _ if !absent.is_empty() => self.wait_for(absence(&absent) + &disks).await,
                 Some(RecoveryStep::Ask(_) | RecoveryStep::Start(_)) if self.state.lock().is_suspect => {
                     self.wait_for(SUSPECT_LOG.into()).await
                 }
-                None => self.wait_for_more(&recovery, &reports, &strangers).await,
+                None => self.wait_for_more(&recovery, &reports, &disks).await,
                 Some(RecoveryStep::Found) if !config.may_found => self.wait_for(NOT_PERMITTED.into()).await,
                 Some(RecoveryStep::Found) => self.found().await,
                 Some(RecoveryStep::Ask(next)) => request = next,
@@ -138,14 +151,15 @@ impl Voter {
     /// Sends one request to every known voter and to this node itself, and returns their reports. A survey
     /// also goes to some other nodes, which may have seen more than the voters remember.
     ///
-    /// The nodes that answer for another cluster are put in `strangers`, and their reports are dropped.
+    /// The nodes that answer for another cluster are put in `strangers`, and their reports are dropped. So are
+    /// those of the nodes whose disks don't fit the others', which are returned too.
     async fn round(
         &self,
         recovery: &Recovery,
         request: RecoveryRequest,
         strangers: &mut BTreeSet<NodeId>,
         call: &mut RollCall,
-    ) -> VoterReports {
+    ) -> (VoterReports, BTreeSet<NodeId>) {
         let is_survey = request == RecoveryRequest::Survey;
         let limit = if is_survey && !recovery.forced { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
@@ -158,7 +172,7 @@ impl Voter {
             asked.difference(strangers).map(|&node| self.ask(node, request, limit)).collect();
         let mut reports = VoterReports::new();
         let mut cluster = self.context.tail.cluster_id();
-        let mut named = Vec::new();
+        let mut replies = Replies::new();
         let mut deadline = Instant::now() + limit;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             let Some((node, reply)) = answer else { continue };
@@ -171,16 +185,32 @@ impl Voter {
                 continue;
             }
             self.context.learn_members(&reply.membership);
-            named.extend(reply.cluster.filter(|_| node != self.context.me).map(|_| reply.report.clone()));
-            reports.insert(node, reply.report);
-            call.note_answer(node);
-            call.hear_of(reply.roll);
+            reports.insert(node, reply.report.clone());
+            replies.push((node, reply));
             // Any node that is still to answer may be the only one that remembers the last entries. After the
             // survey that is true only of voters, and only a forced round goes on without some of those.
             let is_enough = is_conclusive(&reports) || !is_survey && !recovery.forced;
             if is_enough && recovery.next(request, &reports).is_some() {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
+        }
+        drop(answers);
+        let misfits = self.drop_misfits(&mut replies, recovery.forced).await;
+        let reports = self.take_replies(replies, call).await;
+        self.state.lock().is_suspect |= misfits.contains(&self.context.me);
+        (reports, misfits)
+    }
+
+    /// Checks this node's log against the replies that count, and enters them in the roll call.
+    async fn take_replies(&self, replies: Replies, call: &mut RollCall) -> VoterReports {
+        let mut cluster = self.context.tail.cluster_id();
+        let (mut reports, mut named) = (VoterReports::new(), Vec::new());
+        for (node, reply) in replies {
+            cluster = cluster.or(reply.cluster);
+            named.extend(reply.cluster.filter(|_| node != self.context.me).map(|_| reply.report.clone()));
+            reports.insert(node, reply.report);
+            call.note_answer(node);
+            call.hear_of(reply.roll);
         }
         if let Some(cluster) = cluster {
             self.check_log_against(cluster, &named).await;
@@ -201,7 +231,11 @@ impl Voter {
     fn is_outnumbered(&self, reports: &VoterReports, strangers: &BTreeSet<NodeId>) -> bool {
         let seeds = self.context.config.seeds.keys();
         let foreign = seeds.clone().filter(|seed| strangers.contains(seed)).count();
-        foreign > seeds.filter(|seed| reports.contains_key(seed)).count()
+        let answered = seeds.clone().filter(|seed| reports.contains_key(seed)).count();
+        // A cluster that has several seeds was not founded by one. Such a log needs no other voter's answer.
+        let is_of_lone_seed = seeds.len() > 1 && self.was_founded_alone() && !self.state.lock().is_forced;
+        foreign > answered
+            || is_of_lone_seed && 2 * answered <= seeds.len()
             || !strangers.is_empty() && self.context.tail.cluster_id().is_none()
     }
 
@@ -213,20 +247,20 @@ impl Voter {
     ) -> Option<(NodeId, RecoveryReply)> {
         let reply = match node == self.context.me {
             true => self.answer(request).await?,
-            false => self.ask_by_any_route(node, request, limit).await?,
+            false => self.ask_by_any_route(node, || LogRequest::Recover(request), limit).await?,
         };
         Some((node, reply))
     }
 
     /// Asks `node` directly, and through every other voter if that is slow or fails. Some steps need the
     /// answer of every voter, so one broken link would otherwise stop them for good.
-    async fn ask_by_any_route(
+    pub(super) async fn ask_by_any_route<Reply: DeserializeOwned>(
         &self,
         node: NodeId,
-        request: RecoveryRequest,
+        request: impl Fn() -> LogRequest,
         limit: Duration,
-    ) -> Option<RecoveryReply> {
-        let via = |via| Box::pin(self.context.ask_via(via, node, LogRequest::Recover(request), limit));
+    ) -> Option<Reply> {
+        let via = |via| Box::pin(self.context.ask_via(via, node, request(), limit));
         let mut direct = via(node);
         let direct = match timeout(limit / 3, &mut direct).await {
             Ok(Ok(reply)) => return Some(reply),
@@ -238,7 +272,7 @@ impl Voter {
         routes.filter_map(|reply| ready(reply.ok())).next().await
     }
 
-    async fn wait_for_more(&self, recovery: &Recovery, reports: &VoterReports, strangers: &BTreeSet<NodeId>) {
+    async fn wait_for_more(&self, recovery: &Recovery, reports: &VoterReports, disks: &str) {
         let contacts = self.context.contacts();
         let voters = reports.iter().filter(|(node, _)| contacts.contains(node) || **node == self.context.me);
         let empty = voters.clone().filter(|(_, report)| report.integrity == Integrity::Lost).count();
@@ -253,7 +287,7 @@ impl Voter {
             reason +=
                 &format!("; no cluster is founded until nodes {peers:?} have said that they know of none");
         }
-        self.wait_for(reason + &foreign_disks(strangers)).await;
+        self.wait_for(reason + disks).await;
     }
 
     /// Says what the recovery is waiting for, and pauses before its next round.
@@ -375,6 +409,7 @@ impl Voter {
             membership: self.latest_membership(),
             cluster: self.context.tail.cluster_id(),
             roll: None,
+            outlined_by: Some(self.process),
         }
     }
 }
@@ -386,4 +421,16 @@ fn foreign_disks(strangers: &BTreeSet<NodeId>) -> String {
     }
     let strangers: Vec<u32> = strangers.iter().map(|node| node.0).collect();
     format!("; nodes {strangers:?} have the disks of another cluster")
+}
+
+/// The same for nodes whose disks don't fit the others'. Without names, nothing says which side is the foreign one.
+fn doubtful_disks(misfits: &BTreeSet<NodeId>) -> String {
+    if misfits.is_empty() {
+        return String::new();
+    }
+    let misfits: Vec<u32> = misfits.iter().map(|node| node.0).collect();
+    format!(
+        "; the disks of nodes {misfits:?} don't fit those of the other voters, so one may be of another cluster. \
+         Empty no disk yet: see \"Disks that don't fit together\" in the runbook"
+    )
 }

@@ -51,8 +51,8 @@ impl Voter {
         Some(replayed.filter(|roll| roll.at > applied.at).unwrap_or_else(|| Arc::new(applied)))
     }
 
-    /// The nodes that must still answer before a survey with these reports may end.
-    pub(super) async fn absent_nodes(&self, call: &mut RollCall, reports: &VoterReports) -> Vec<NodeId> {
+    /// Whether voters that gave these reports can't tell alone whether they have lost entries.
+    fn needs_roll_call(&self, reports: &VoterReports) -> bool {
         // An earlier recovery counts only once the log has reached its target, since those who had more may have
         // gone back meanwhile. A forced one also counts for as long as some voter has the log that it accepted.
         let is_settled = {
@@ -61,7 +61,17 @@ impl Voter {
             state.is_verified || state.is_forced || state.was_forced && is_in_reach
         };
         let stays_alone = self.context.config.voters == 1 && self.context.bystanders().is_empty();
-        call.is_open = !is_settled && !stays_alone && !is_conclusive(reports);
+        !is_settled && !stays_alone && !is_conclusive(reports)
+    }
+
+    /// Whether a voter that spared the survey its roll call has restarted since, and so may have gone back.
+    pub(super) fn has_come_to_need(&self, call: &RollCall, reports: &VoterReports) -> bool {
+        !call.is_open && self.needs_roll_call(reports)
+    }
+
+    /// The nodes that must still answer before a survey with these reports may end.
+    pub(super) async fn absent_nodes(&self, call: &mut RollCall, reports: &VoterReports) -> Vec<NodeId> {
+        call.is_open = self.needs_roll_call(reports);
         if !call.is_open {
             return Vec::new();
         }

@@ -4,6 +4,7 @@ mod delays;
 mod duplicates;
 mod harness;
 mod late_copies;
+mod nameless;
 mod rollbacks;
 mod slow_links;
 mod tight_disks;

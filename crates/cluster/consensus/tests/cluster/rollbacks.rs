@@ -12,16 +12,16 @@ use crate::A_WHILE;
 use crate::harness::Cluster;
 
 /// Long enough for every node to write its mark.
-const MARKING: Duration = Duration::from_secs(3);
+pub const MARKING: Duration = Duration::from_secs(3);
 
 /// A ready cluster at version 4, with one collection.
-async fn named(founders: u32, nodes: u32, seed: u64) -> Cluster {
+pub async fn named(founders: u32, nodes: u32, seed: u64) -> Cluster {
     let cluster = Cluster::ready(founders, nodes, seed).await;
     name(&cluster, nodes).await;
     cluster
 }
 
-async fn name(cluster: &Cluster, nodes: u32) {
+pub async fn name(cluster: &Cluster, nodes: u32) {
     let log = cluster.log(1);
     for node in (1..=nodes).map(NodeId) {
         let register = Command::Register { node, replaces: None, nonce: 0, supports: Version::V4 };
@@ -33,15 +33,15 @@ async fn name(cluster: &Cluster, nodes: u32) {
 }
 
 /// A copy of a node's data folder and of its marks.
-type Image = (MemoryDisk, MemoryDisk);
+pub type Image = (MemoryDisk, MemoryDisk);
 
 impl Cluster {
-    fn image(&self, node: u32) -> Image {
+    pub fn image(&self, node: u32) -> Image {
         (self.disks[&node].copy(), self.bootstrap_disk[&node].copy())
     }
 
     /// Stops the node, and gives it these folders. Empty ones are those of a new machine.
-    fn put_back(&mut self, node: u32, (data, marks): Image) {
+    pub fn put_back(&mut self, node: u32, (data, marks): Image) {
         self.crash(node);
         self.disks.insert(node, data);
         self.bootstrap_disk.insert(node, marks);
@@ -49,20 +49,20 @@ impl Cluster {
 
     /// Stops the node, and gives it a new machine with nothing but its configuration. A seed that gets empty
     /// folders from [`Self::put_back`] is a copy from before its first start, and so may still found a cluster.
-    fn replace(&mut self, node: u32) {
+    pub fn replace(&mut self, node: u32) {
         self.put_back(node, Image::default());
         self.replaced.insert(node);
     }
 
-    fn start_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
+    pub fn start_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
         nodes.into_iter().for_each(|node| self.start(node));
     }
 
-    fn crash_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
+    pub fn crash_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
         nodes.into_iter().for_each(|node| self.crash(node));
     }
 
-    async fn create_many(&self, node: u32, prefix: &str, count: u32) {
+    pub async fn create_many(&self, node: u32, prefix: &str, count: u32) {
         for number in 0..count {
             self.create(node, format!("{prefix}{number}")).await.unwrap();
         }
@@ -88,7 +88,7 @@ impl Cluster {
     }
 
     /// Asserts that after a while these nodes are not ready, and refuse to read with an error that has `words`.
-    async fn expect_refusal(&self, nodes: impl IntoIterator<Item = u32>, words: &str) {
+    pub async fn expect_refusal(&self, nodes: impl IntoIterator<Item = u32>, words: &str) {
         sleep(A_WHILE).await;
         for node in nodes {
             let error = self.log(node).read_index().await.err();
@@ -1080,9 +1080,7 @@ async fn disks_from_before_the_name_catch_up_after_a_power_cut() {
     }
 }
 
-/// A known issue: see the README. To the nodes, the other two have gone back whole to before the cluster had its name.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves the other cluster's collections")]
 async fn a_cluster_that_has_no_name_yet_takes_no_log_from_a_foreign_disk() {
     for (is_named, restarts) in [(true, true), (true, false), (false, false)] {
         let foreign = foreign_image(is_named).await;
@@ -1128,4 +1126,28 @@ async fn a_force_excuses_no_roll_call_once_the_log_that_it_accepted_has_gone_bac
     cluster.start(2);
     cluster.slow_down(1, 1_000_000_000);
     cluster.expect_refusal(1..=2, "nodes [3] to answer").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_goes_back_whole_after_another_s_survey_makes_it_call_the_roll() {
+    for after_ms in (50..700).step_by(50) {
+        let mut cluster = named(2, 3, 0).await;
+        let (first, second) = (cluster.leader(), 3 - cluster.leader());
+        let old = [first, second].map(|node| cluster.image(node));
+        // The second voter gets the entry, but not the news that it is committed.
+        cluster.slow_down(second, 10_000);
+        cluster.create(3, "late").await.unwrap();
+        cluster.cut_off(&[3]);
+        cluster.put_back(first, old[0].clone());
+        cluster.slow_down(second, 1_000_000_000);
+        cluster.delay(first, Duration::from_millis(100));
+        cluster.start(first);
+        sleep(Duration::from_millis(after_ms)).await;
+        cluster.put_back(second, old[1].clone());
+        cluster.start(second);
+        sleep(A_WHILE).await;
+        if let Ok(cluster_state) = cluster.log(first).read_index().await {
+            assert!(cluster_state.collection("late").is_ok(), "it serves without a write ({after_ms} ms)");
+        }
+    }
 }

@@ -1,0 +1,167 @@
+//! Tells the logs of two clusters apart while one of them has no name, by what the logs themselves hold.
+//!
+//! Every committed entry was in a majority of the logs. So a log of this cluster fits most of the others, unless
+//! those have gone back further than it reaches. This module only decides. `voter::compare` sends the requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, NodeId};
+use tideline_state::Command;
+
+use crate::message::RecoveryReply;
+use crate::recovery::{Era, Integrity, Tip, VoterReport};
+use crate::store::Image;
+use crate::types::Entry;
+
+/// The nodes register among the first entries, with random numbers.
+const FIRST_ENTRIES: u64 = 32;
+/// The other entries that are compared lie at doubling distances from the end of each log.
+const DOUBLINGS: u32 = 15;
+const LARGEST_DECODED_BYTES: usize = 64 << 10;
+
+/// What a log holds at some indexes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outline {
+    /// The last entry that a snapshot has replaced.
+    purged: Option<Tip>,
+    /// The last entry that the log holds and that its node knows to be committed.
+    committed: Option<Tip>,
+    entries: BTreeMap<u64, (Tip, Option<Digest>)>,
+}
+
+impl Outline {
+    pub fn of(image: &Image, witnessed: [Option<Tip>; 2], indexes: &BTreeSet<u64>) -> Self {
+        let at = |index| image.entries(index..=index).pop();
+        let purged = image.purged.map(Tip::from);
+        let covered = image.snapshot.as_ref().and_then(|it| it.meta.last_log_id).map(Tip::from);
+        let is_held = |tip: &Tip| at(tip.index).is_some_and(|it| *tip == it.log_id.into());
+        let witnessed = witnessed.into_iter().flatten().filter(is_held).max();
+        let held =
+            indexes.iter().filter_map(|&index| at(index)).map(|it| (it.log_id.into(), fingerprint(&it)));
+        let entries = held.chain(purged.map(|tip| (tip, None))).map(|entry: (Tip, _)| (entry.0.index, entry));
+        Self { purged, committed: covered.max(witnessed), entries: entries.collect() }
+    }
+}
+
+/// Covers only fields that every program keeps, since an earlier one drops those that it doesn't know.
+fn fingerprint(entry: &Entry) -> Option<Digest> {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return Some(Digest::default()) };
+    let command = (proposal.rough_bytes() <= LARGEST_DECODED_BYTES).then(|| proposal.command())?;
+    Some(match command.without_ticket() {
+        Command::Register { nonce: number, .. } | Command::Tick(number) => Digest::of(&number.to_le_bytes()),
+        Command::Commit(commit) | Command::Purge(commit) => commit.digest,
+        Command::CreateCollection { spec, .. } => Digest::of(spec.name.as_bytes()),
+        _ => Digest::of(&[]),
+    })
+}
+
+/// The indexes at which these logs are compared.
+pub fn indexes_for(tips: impl IntoIterator<Item = Tip>) -> BTreeSet<u64> {
+    let before = |tip: Tip| (0..=DOUBLINGS).filter_map(move |power| tip.index.checked_sub((1 << power) - 1));
+    tips.into_iter().flat_map(before).chain(1..=FIRST_ENTRIES).filter(|&index| index > 0).collect()
+}
+
+/// Whether the log goes beyond its founding and the first election, which all logs may have in common.
+pub fn has_history(report: &VoterReport) -> bool {
+    report.tip.is_some_and(|tip| tip.index > 1)
+}
+
+pub fn names_as_voter(report: &VoterReport, node: NodeId) -> bool {
+    report.configs.iter().any(|voters| voters.contains(&node))
+}
+
+/// Whether the node has recovered, and needed other voters for that.
+pub fn is_accepted(report: &VoterReport) -> bool {
+    report.integrity == Integrity::Verified && report.configs.iter().any(|voters| voters.len() > 1)
+}
+
+/// A log with a history. A node of an earlier program gives no outline.
+pub struct Candidate<'a> {
+    pub node: NodeId,
+    pub reply: &'a RecoveryReply,
+    pub outline: Option<Outline>,
+}
+
+/// What one log says about another.
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Fits,
+    /// The other log is so far behind that a snapshot will replace it, whosever it is.
+    Nothing,
+    /// Nothing shows that the other log continues this one, although it would take its place.
+    Unproven,
+    Contradicts,
+}
+
+impl Candidate<'_> {
+    fn tip(&self) -> Tip {
+        self.reply.report.tip.unwrap_or(Tip::FIRST)
+    }
+
+    /// Whether the node knows that its cluster's log has got as far as `tip`.
+    fn has_heard_of(&self, tip: Option<Tip>) -> bool {
+        let VoterReport { witnessed, forgotten, .. } = self.reply.report;
+        let mut known = [Some(self.tip()), witnessed, forgotten].into_iter().flatten();
+        known.any(|known| tip.is_none_or(|tip| known >= tip && known.index >= tip.index))
+    }
+
+    fn judge(&self, other: &Self) -> Verdict {
+        let (worse, better) = if self.tip() <= other.tip() { (self, other) } else { (other, self) };
+        // Within a lineage, the better log has every entry that was committed in the worse.
+        let is_bound = worse.tip().lineage() == better.tip().lineage();
+        let committed = worse.outline.as_ref().and_then(|it| it.committed).filter(|_| is_bound);
+        let committed = committed.map_or(0, |tip| tip.index);
+        if committed > better.tip().index {
+            return Verdict::Contradicts;
+        }
+        let (Some(ours), Some(theirs)) = (&self.outline, &other.outline) else {
+            return self.judge_by_report(other);
+        };
+        let common = ours.entries.iter().filter_map(|(index, ours)| Some((ours, theirs.entries.get(index)?)));
+        let mut shares_entry = false;
+        for (&(tip, content), &(their_tip, their_content)) in common.clone() {
+            let differs = content.zip(their_content).is_some_and(|(ours, theirs)| ours != theirs);
+            let is_conflict = if tip == their_tip { differs } else { tip.index <= committed };
+            if is_conflict {
+                return Verdict::Contradicts;
+            }
+            shares_entry |= tip == their_tip;
+        }
+        let lacks_name = other.reply.cluster.is_some() && self.reply.cluster.is_none();
+        match other.tip() > self.tip() {
+            _ if shares_entry => Verdict::Fits,
+            true if common.count() == 0 && self.has_heard_of(theirs.purged) => Verdict::Fits,
+            false if !lacks_name => Verdict::Nothing,
+            _ => Verdict::Unproven,
+        }
+    }
+
+    /// Judges without comparing entries, because one of the two nodes runs an earlier program.
+    fn judge_by_report(&self, other: &Self) -> Verdict {
+        let report = &self.reply.report;
+        // Voters that kept running have the name, or soon learn that it was committed.
+        let lacks_name = is_accepted(report) && self.reply.cluster.is_none() && other.reply.cluster.is_some();
+        let purged = other.outline.as_ref().and_then(|outline| outline.purged);
+        if lacks_name || Era::of(other.tip().term) > report.fenced || !self.has_heard_of(purged) {
+            Verdict::Unproven
+        } else {
+            Verdict::Fits
+        }
+    }
+}
+
+/// The nodes whose logs more voters speak against than for. `blank` is the number of voters without a history,
+/// any of which may have had the best log. An operator's force stands in for a missing proof.
+pub fn misfits(logs: &[Candidate], blank: usize, is_forced: bool) -> BTreeSet<NodeId> {
+    let is_misfit = |log: &&Candidate| {
+        let voters =
+            logs.iter().filter(|it| it.node != log.node && names_as_voter(&it.reply.report, it.node));
+        let verdicts: Vec<_> = voters.map(|voter| voter.judge(log)).collect();
+        let count = |verdict| verdicts.iter().filter(|it| **it == verdict).count();
+        let unproven = if is_forced { 0 } else { count(Verdict::Unproven).saturating_sub(blank) };
+        !is_accepted(&log.reply.report) && count(Verdict::Contradicts) + unproven > count(Verdict::Fits)
+    };
+    logs.iter().filter(is_misfit).map(|log| log.node).collect()
+}

@@ -1,0 +1,117 @@
+//! Keeps another cluster's disk out of a recovery while the cluster has no name. [`crate::kinship`] has the rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tideline_model::NodeId;
+use tokio::time::timeout;
+
+use super::Voter;
+use crate::kinship::{Candidate, Outline, has_history, indexes_for, is_accepted, misfits, names_as_voter};
+use crate::liveness::ProcessId;
+use crate::message::{LogRequest, RecoveryReply};
+
+const OUTLINE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A majority that runs Raft soon has a leader, unless its links or disks fail.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The replies of one round, in the order in which they came.
+pub type Replies = Vec<(NodeId, RecoveryReply)>;
+
+impl Voter {
+    pub fn outline(&self, process: ProcessId, indexes: &BTreeSet<u64>) -> Option<Outline> {
+        let tail = &self.context.tail;
+        let witnessed = [tail.witness.before.get()?.committed, tail.committed_since_start()];
+        (process == self.process).then(|| self.store.read(|image| Outline::of(image, witnessed, indexes)))
+    }
+
+    /// Takes out the replies that may be of another cluster, although no name shows that. Returns their nodes.
+    pub(super) async fn drop_misfits(&self, replies: &mut Replies, is_forced: bool) -> BTreeSet<NodeId> {
+        let nameless = replies.iter().filter(|(_, it)| it.cluster.is_none() && has_history(&it.report));
+        let is_voter = |node| nameless.clone().all(|(_, it)| names_as_voter(&it.report, node));
+        let voters = replies.iter().filter(|(node, _)| is_voter(*node));
+        let named = voters.clone().filter(|(_, it)| it.cluster.is_some()).count();
+        let blank = voters.filter(|(_, it)| it.cluster.is_none() && !has_history(&it.report)).count();
+        let name_prevails = named > 0 && named + blank > nameless.clone().count()
+            || replies.iter().any(|(_, it)| it.cluster.is_some() && is_accepted(&it.report));
+        if name_prevails || nameless.count() == 0 {
+            return BTreeSet::new();
+        }
+        let (logs, silent) = self.candidates(replies).await;
+        // A round that lacks a log which it was offered can't tell which of the others fit.
+        if silent {
+            replies.clear();
+            return BTreeSet::new();
+        }
+        let mut dropped = misfits(&logs, blank, is_forced);
+        replies.retain(|(node, _)| !dropped.contains(node));
+        if !is_forced && self.is_name_unfounded(replies).await {
+            let named = replies.extract_if(.., |(_, it)| it.cluster.is_some());
+            dropped.extend(named.map(|(node, _)| node));
+        }
+        self.compare_starts(replies).await;
+        dropped
+    }
+
+    /// Fetches the outlines of the logs. Also returns whether some node that offered one has not sent it.
+    async fn candidates<'a>(&self, replies: &'a Replies) -> (Vec<Candidate<'a>>, bool) {
+        let logs = replies.iter().filter(|(_, reply)| has_history(&reply.report));
+        let indexes = &indexes_for(logs.clone().filter_map(|(_, reply)| reply.report.tip));
+        let fetch = |&(node, ref reply): &'a (NodeId, RecoveryReply)| async move {
+            let outline = match reply.outlined_by {
+                Some(process) if node == self.context.me => self.outline(process, indexes),
+                Some(process) => {
+                    let request = || LogRequest::Outline(process, indexes.clone());
+                    self.ask_by_any_route(node, request, OUTLINE_TIMEOUT).await
+                }
+                None => None,
+            };
+            Candidate { node, reply, outline }
+        };
+        let logs = join_all(logs.map(fetch)).await;
+        let is_silent = logs.iter().any(|log| log.reply.outlined_by.is_some() && log.outline.is_none());
+        (logs, is_silent)
+    }
+
+    /// Whether only nodes without a log know of a name, and this node's log, which has other voters, lacks it.
+    async fn is_name_unfounded(&self, replies: &Replies) -> bool {
+        let mut named = replies.iter().filter(|(_, it)| it.cluster.is_some());
+        let Some(cluster) = named.clone().find_map(|(_, it)| it.cluster) else { return false };
+        let is_own_log = |(node, it): &(NodeId, RecoveryReply)| {
+            *node == self.context.me && it.cluster.is_none() && has_history(&it.report)
+        };
+        replies.iter().any(is_own_log)
+            && !named.any(|(_, it)| has_history(&it.report))
+            && !self.store.is_of(cluster).await.unwrap_or(false)
+    }
+
+    /// Voters of an earlier program give no outlines, but their leader gives its cluster state. A log that has
+    /// none of the starts which that state remembers is another cluster's, or older than all of them.
+    async fn compare_starts(&self, replies: &Replies) {
+        let reports: BTreeMap<_, _> = replies.iter().map(|(node, it)| (*node, &it.report)).collect();
+        let is_running = |node: &&NodeId| reports.get(node).is_some_and(|it| is_accepted(it));
+        let has_leader =
+            |voters: &BTreeSet<NodeId>| 2 * voters.iter().filter(is_running).count() > voters.len();
+        let is_earlier = |(_, it): &(_, RecoveryReply)| {
+            it.outlined_by.is_none() && is_accepted(&it.report) && it.report.configs.iter().all(has_leader)
+        };
+        let is_due = self.context.tail.witness.is_log_in_doubt.load(SeqCst) && !self.state.lock().is_unnamed;
+        if !is_due || !replies.iter().any(is_earlier) {
+            return;
+        }
+        let mut announcements = self.context.liveness.announcement.subscribe();
+        _ = timeout(LEADER_TIMEOUT, announcements.wait_for(Option::is_some)).await;
+        let cluster_state = self.context.tail.cluster_state();
+        let Some(first) = cluster_state.nodes().filter_map(|node| node.incarnation).min() else { return };
+        if self.store.shares_start_with(cluster_state).await.unwrap_or(false) {
+            return;
+        }
+        // An old log of this cluster would end before those starts.
+        if self.store.read(|image| image.last()).is_some_and(|last| last.index >= first.0.0) {
+            self.refuse_own_log();
+        }
+        self.state.lock().is_unnamed = true;
+    }
+}
