@@ -37,12 +37,20 @@ impl Outline {
         let purged = image.purged.map(Tip::from);
         let covered = image.snapshot.as_ref().and_then(|it| it.meta.last_log_id).map(Tip::from);
         let is_held = |tip: &Tip| at(tip.index).is_some_and(|it| *tip == it.log_id.into());
-        let witnessed = witnessed.into_iter().flatten().filter(is_held).max();
+        // A node registers only after a read, so by then the first election's entry was committed.
+        let has_registered = (1..=FIRST_ENTRIES).filter_map(at).any(|entry| is_registration(&entry));
+        let first = at(1).filter(|_| has_registered).map(|entry| entry.log_id.into());
+        let witnessed = witnessed.into_iter().flatten().filter(is_held).chain(first).max();
         let held =
             indexes.iter().filter_map(|&index| at(index)).map(|it| (it.log_id.into(), fingerprint(&it)));
         let entries = held.chain(purged.map(|tip| (tip, None))).map(|entry: (Tip, _)| (entry.0.index, entry));
         Self { purged, committed: covered.max(witnessed), entries: entries.collect() }
     }
+}
+
+fn is_registration(entry: &Entry) -> bool {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return false };
+    matches!(proposal.command().without_ticket(), Command::Register { .. })
 }
 
 /// Covers only fields that every program keeps, since an earlier one drops those that it doesn't know.

@@ -65,7 +65,7 @@ impl Voter {
                 recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
             recovery.remember(request, &reports);
             let is_compared = step.is_some() || is_conclusive(&reports) && reports.contains_key(me);
-            if is_compared && !self.state.lock().is_suspect {
+            if is_compared && !self.state.lock().is_suspect || step == Some(RecoveryStep::Outside) {
                 self.context.tail.witness.is_log_in_doubt.store(false, SeqCst);
             }
             let disks = foreign_disks(&strangers) + &doubtful_disks(&misfits);

@@ -189,3 +189,19 @@ async fn voters_that_went_back_whole_beyond_the_third_s_log_take_it_once_it_is_f
     cluster.log(3).force_recovery();
     cluster.expect_collections(61).await;
 }
+
+/// Raft would overwrite it, and it may be the other cluster's only copy.
+#[tokio::test(start_paused = true)]
+async fn a_short_foreign_log_is_refused_whoever_led_first() {
+    for seed in 0..crate::SEEDS {
+        let foreign = Cluster::ready(3, 3, seed).await;
+        let register = Command::Register { node: NodeId(1), replaces: None, nonce: 2, supports: Version::V4 };
+        foreign.log(1).commit(register).await.unwrap().unwrap();
+        sleep(MARKING).await;
+        let mut cluster = nameless(3, 1, "own", 0).await;
+        cluster.restart_on(2, cluster.disks[&2].copy());
+        cluster.wait_ready().await;
+        cluster.restart_on(1, foreign.image(1).0);
+        cluster.expect_refusal([1], "don't fit").await;
+    }
+}
