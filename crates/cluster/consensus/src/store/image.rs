@@ -196,6 +196,6 @@ impl Image {
     }
 }
 
-fn rough_bytes(entry: &Entry) -> usize {
+pub fn rough_bytes(entry: &Entry) -> usize {
     if let EntryPayload::Normal(proposal) = &entry.payload { proposal.rough_bytes() } else { 0 }
 }

@@ -31,7 +31,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
 pub use bootstrap::BootstrapState;
-pub use image::{Image, JournalRecord};
+pub use image::{Image, JournalRecord, rough_bytes};
 pub use raft_snapshot::open_raft_snapshot;
 
 use self::held::Held;

@@ -20,12 +20,15 @@ use tokio::time::{Instant, timeout_at};
 use super::Voter;
 use crate::message::{Appended, Chunk, LogRequest, RaftRequest};
 use crate::routes::DETOUR;
+use crate::store::rough_bytes;
 use crate::types::{RaftSnapshot, Types, Vote};
 
 /// openraft would allow a call only one heartbeat interval, which a slow disk can't meet. Our timeout starts
 /// short, so that a lost message costs little, and then stays at twice the time that the last call took.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(250);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// The last call may have been a small one, so a large one also gets the time that it takes at this rate.
+const SLOWEST_BYTES_PER_SECOND: usize = 256 << 10;
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 const CHUNK_ATTEMPTS: usize = 3;
@@ -145,7 +148,9 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let began = Instant::now();
-        let reply = self.ask::<Appended>(RaftRequest::Append(request), self.append_timeout).await;
+        let bytes: usize = request.entries.iter().map(rough_bytes).sum();
+        let timeout = self.append_timeout + Duration::from_secs((bytes / SLOWEST_BYTES_PER_SECOND) as u64);
+        let reply = self.ask::<Appended>(RaftRequest::Append(request), timeout).await;
         self.append_timeout = (began.elapsed() * 2).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
         Ok(reply?.into())
     }
