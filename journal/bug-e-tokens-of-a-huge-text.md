@@ -26,5 +26,4 @@ That no byte changes is shown by `batches_give_the_same_index` and `a_merge_of_r
 **Cost.** A part with 1 MiB of text or more is analyzed twice, and one of over half a million tokens or 65,536 terms is sorted in two stages. Neither has been timed.
 A node of 512 MiB now refuses 26 MiB of distinct words.
 
-**What is left.** A text of distinct words still takes about nine times its size. If 0.3.0 has acknowledged one of over a tenth of the limit, the node needs a higher one to save it
-(`a_text_of_distinct_words_is_indexed_in_four_times_its_size` is expected to fail).
+**What was left.** A text of distinct words still took about nine times its size, which was [mended later](bug-e-text-of-distinct-words.md).

@@ -15,7 +15,7 @@ use tideline_index::{Settings, ShardStore, memory_to_prepare, prepare};
 use tideline_model::{
     Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Snapshot, Value, Write,
 };
-use tideline_runtime::{Disk, MemoryDisk, process_cpu_time};
+use tideline_runtime::{Disk, MemoryDisk, RealDisk, process_cpu_time};
 
 #[global_allocator]
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -199,15 +199,40 @@ fn the_distinct_words_of_a_huge_text_count_in_the_memory_to_index_it() {
     assert!(bytes < reserved as usize, "{bytes} bytes against {reserved}");
 }
 
-/// A known issue: see the README. Release 0.3.0 acknowledged a text if there was room for four times its size.
+/// Release 0.3.0 acknowledged a text if there was room for four times its size.
 #[test]
-#[should_panic(expected = "more than an earlier program reserved")]
 fn a_text_of_distinct_words_is_indexed_in_four_times_its_size() {
     let _turn = TURN.lock();
     let changes = with_text((0..1 << 20).map(|number| format!("{number:x} ")).collect());
     let bytes = peak_bytes(|| drop(prepare(&Schema::default(), &changes)));
     let reserved = 4 * changes[0].document().unwrap().text.len();
     assert!(bytes < reserved, "{bytes} bytes are more than an earlier program reserved");
+}
+
+#[test]
+fn an_attribute_of_distinct_words_is_indexed_in_four_times_its_size() {
+    let _turn = TURN.lock();
+    let text: String = (0..1 << 20).map(|number| format!("{number:x} ")).collect();
+    let reserved = 4 * text.len();
+    let changes = [upsert("a", [("note".to_owned(), Value::Text(text))])];
+    let bytes = peak_bytes(|| drop(prepare(&Schema::default(), &changes)));
+    assert!(bytes < reserved, "{bytes} bytes are more than an earlier program reserved");
+}
+
+#[test]
+fn the_checkpoint_of_a_text_of_distinct_words_does_not_build_its_index_again() {
+    let _turn = TURN.lock();
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(folder.path().to_owned()).unwrap());
+    let settings = Settings { max_segment_bytes: 4 << 20, ..Settings::default() };
+    let shard = ShardStore::open(disk, "shard", Schema::default(), settings).unwrap();
+    shard.allow_sparse_lengths();
+    apply(&shard, &with_text((0..1 << 20).map(|number| format!("{number:x} ")).collect()));
+    let index_bytes = shard.unsaved_bytes() as usize;
+    let bytes = peak_bytes(|| _ = shard.checkpoint().unwrap());
+    assert!(bytes < index_bytes / 2, "{bytes} bytes on top of {index_bytes}");
+    let view = shard.view(shard.applied());
+    assert!(view.is_in_memory(), "the first search would have to read the file");
 }
 
 #[test]

@@ -21,13 +21,22 @@ pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
 
 /// The result is the same for every `batch_tokens`.
 pub(crate) fn build_in_batches<'a>(texts: impl IntoIterator<Item = &'a str>, batch_tokens: usize) -> Vec<u8> {
+    let mut index = Vec::new();
+    append_index(&mut index, texts, batch_tokens);
+    index
+}
+
+fn append_index<'a>(out: &mut Vec<u8>, texts: impl IntoIterator<Item = &'a str>, batch_tokens: usize) {
     let mut tokens = Tokens::default();
     let mut runs = Runs::default();
     let mut lengths = Vec::new();
+    let mut has_many_terms = false;
     for text in texts {
         let mut length = 0usize;
         analyzer::for_each_token(text, |token, _| {
             if tokens.stream.len() >= batch_tokens || tokens.numbers.len() >= BATCH_TERMS {
+                has_many_terms |=
+                    tokens.numbers.len() >= BATCH_TERMS && tokens.stream.len() < 2 * BATCH_TERMS;
                 tokens.drain_into(&mut runs);
             }
             tokens.add(token);
@@ -36,17 +45,21 @@ pub(crate) fn build_in_batches<'a>(texts: impl IntoIterator<Item = &'a str>, bat
         lengths.push(u32::try_from(length).expect("a text is under 4 GiB"));
     }
     if runs.is_empty() {
-        return tokens.index(lengths);
+        return tokens.into_writer(lengths).append_to(out);
     }
     tokens.drain_into(&mut runs);
     drop(tokens);
-    runs.into_writer(lengths).finish()
+    // An index of words that are mostly distinct is several times as large as they are.
+    match has_many_terms {
+        true => runs.append_in_place(out, &lengths),
+        false => runs.into_writer(lengths).append_to(out),
+    }
 }
 
 /// Adds a `text` attribute to an index that [`build`] returned. There must be one value for each
 /// document, with `""` for none. Attributes must be added in ascending order of their names.
 pub fn add_attribute<'a>(index: &mut Vec<u8>, name: &str, values: impl IntoIterator<Item = &'a str>) {
-    append_attribute(index, name, &build(values), Layout::Sparse);
+    append_attribute(index, name, Layout::Sparse, |out| append_index(out, values, BATCH_TOKENS));
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,14 +87,14 @@ impl Tokens {
     }
 
     /// The index of texts with these lengths, all of whose tokens are in this batch.
-    fn index(&self, lengths: Vec<u32>) -> Vec<u8> {
+    fn into_writer(self, lengths: Vec<u32>) -> Writer {
         let mut writer = Writer::new(lengths.clone());
         let mut unpacked = UnpackedPostings::default();
         self.for_each_term(&lengths, |term, places| {
             fill(&mut unpacked, places);
             writer.add(term, &unpacked);
         });
-        writer.finish()
+        writer
     }
 
     fn drain_into(&mut self, runs: &mut Runs) {

@@ -23,7 +23,7 @@ use tideline_model::{Error, Result};
 use crate::packing::{put_varint, take, take_varint};
 use crate::term_table::TermHashTable;
 
-const HEAD_BYTES: usize = 8;
+pub const HEAD_BYTES: usize = 8;
 const OFFSETS_BYTES: usize = 24;
 const TERMS_PER_SAMPLE: usize = 16;
 /// The records from one sample to the next usually fit in this many cache lines.
@@ -58,6 +58,8 @@ pub struct DictionaryWriter {
     heads: Vec<u8>,
     offsets: Vec<u8>,
     records: Vec<u8>,
+    /// How many bytes of records, of lists and of positions have been taken out of their buffers.
+    pub taken_bytes: [usize; 3],
 }
 
 impl DictionaryWriter {
@@ -66,8 +68,9 @@ impl DictionaryWriter {
     pub fn add(&mut self, term: &[u8], entry: &TermEntry) {
         if self.terms.is_multiple_of(TERMS_PER_SAMPLE) {
             self.heads.extend(term_key(term).0.to_be_bytes());
-            for offset in [self.records.len(), entry.list.start, entry.positions.start] {
-                self.offsets.extend((offset as u64).to_le_bytes());
+            let offsets = [self.records.len(), entry.list.start, entry.positions.start];
+            for (offset, taken) in offsets.into_iter().zip(self.taken_bytes) {
+                self.offsets.extend(((taken + offset) as u64).to_le_bytes());
             }
         }
         self.terms += 1;
@@ -76,6 +79,11 @@ impl DictionaryWriter {
         for size in [entry.postings, entry.list.len(), entry.positions.len()] {
             put_varint(&mut self.records, size as u64);
         }
+    }
+
+    /// The heads, the offsets and the records.
+    pub fn buffers(&mut self) -> [&mut Vec<u8>; 3] {
+        [&mut self.heads, &mut self.offsets, &mut self.records]
     }
 
     pub fn finish(mut self) -> Vec<u8> {

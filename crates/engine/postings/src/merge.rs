@@ -42,6 +42,9 @@ pub fn merge_in_pieces(
     pause: fn(),
     mut write: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
+    if let Some(index) = unchanged(inputs, layout) {
+        return write(&index);
+    }
     let lengths = merged_lengths(inputs);
     let documents = lengths.len();
     merge_terms(inputs, lengths, pause)?.into_pieces().into_iter().try_for_each(|piece| write(&piece))?;
@@ -52,10 +55,19 @@ pub fn merge_in_pieces(
         let mut lengths = vec![0; documents];
         kept_lengths(&having).for_each(|(new, length)| lengths[new] = length);
         let mut piece = Vec::new();
-        append_attribute(&mut piece, name, &merge_terms(&having, lengths, pause)?.finish(), layout);
+        let writer = merge_terms(&having, lengths, pause)?;
+        append_attribute(&mut piece, name, layout, |out| writer.append_to(out));
         write(&piece)?;
     }
     Ok(())
+}
+
+/// The only input, if the merge would just make it again. So one huge write is not in memory twice. An index on
+/// the heap has the sparse layout.
+fn unchanged<'a>(inputs: &[(&'a Postings, &[u32])], layout: Layout) -> Option<Cow<'a, [u8]>> {
+    let [(input, new_ordinals)] = inputs else { return None };
+    let has_layout = layout == Layout::Sparse || input.attributes.is_empty();
+    input.bytes_on_heap().filter(|_| has_layout && new_ordinals.iter().copied().eq(0..input.documents()))
 }
 
 fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -> Result<Writer> {

@@ -26,7 +26,7 @@ use tideline_model::{Error, Result};
 
 use crate::check::Sections;
 use crate::common_terms::CommonTerms;
-use crate::dictionary::{Dictionary, DictionaryWriter, TermEntry};
+use crate::dictionary::{Dictionary, DictionaryWriter, HEAD_BYTES, TermEntry};
 use crate::lengths::{self, Lengths};
 use crate::list::{DecodedBlock, List, UnpackedPostings};
 use crate::list_writer::ListWriter;
@@ -94,47 +94,101 @@ impl Writer {
         }
     }
 
-    pub fn finish(self) -> Vec<u8> {
+    pub fn append_to(self, out: &mut Vec<u8>) {
         let pieces = self.into_pieces();
-        let mut out = Vec::with_capacity(pieces.iter().map(Vec::len).sum());
+        out.reserve(pieces.iter().map(Vec::len).sum());
         pieces.into_iter().for_each(|piece| out.extend(piece));
-        out
     }
 
     /// The header and the sections, for a caller that needs no copy of them end to end.
     pub fn into_pieces(self) -> [Vec<u8>; 1 + SECTIONS] {
-        let tokens: u64 = self.lengths.iter().map(|&length| u64::from(length)).sum();
-        let lengths = self.lengths.iter().flat_map(|length| length.to_le_bytes()).collect();
-        let mut pieces =
-            [MAGIC.to_vec(), lengths, self.dictionary.finish(), self.lists.lists, self.lists.positions];
-        let [header, sections @ ..] = &mut pieces;
-        header.extend(tokens.to_le_bytes());
-        sections.iter().for_each(|section| header.extend((section.len() as u64).to_le_bytes()));
-        pieces
+        let (dictionary, ListWriter { lists, positions, .. }) = (self.dictionary.finish(), self.lists);
+        let [header, lengths] =
+            header_and_lengths(&self.lengths, [&dictionary, &lists, &positions].map(Vec::len));
+        [header, lengths, dictionary, lists, positions]
+    }
+
+    /// Empties the buffers, after showing each with its place among them: heads, offsets, records, lists and
+    /// positions.
+    fn take_out(&mut self, mut visit: impl FnMut(usize, &[u8])) {
+        let [heads, offsets, records] = self.dictionary.buffers();
+        let buffers = [heads, offsets, records, &mut self.lists.lists, &mut self.lists.positions];
+        let [_, _, sizes @ ..] = buffers.each_ref().map(|buffer| buffer.len());
+        for (place, buffer) in buffers.into_iter().enumerate() {
+            visit(place, buffer);
+            buffer.clear();
+        }
+        self.dictionary.taken_bytes.iter_mut().zip(sizes).for_each(|(taken, size)| *taken += size);
     }
 }
 
-/// Appends an attribute's own index to the index of the texts. An attribute without any tokens is
-/// left out.
-pub(crate) fn append_attribute(index: &mut Vec<u8>, name: &str, attribute: &[u8], layout: Layout) {
-    let mut rest = &attribute[MAGIC.len()..];
-    let tokens = rest.get_u64_le();
-    if tokens == 0 {
-        return;
-    }
+/// The start of an index whose dictionary, lists and positions have these sizes.
+fn header_and_lengths(lengths: &[u32], sizes: [usize; SECTIONS - 1]) -> [Vec<u8>; 2] {
+    let tokens: u64 = lengths.iter().map(|&length| u64::from(length)).sum();
+    let mut header = [MAGIC, &tokens.to_le_bytes()].concat();
+    [size_of_val(lengths)]
+        .into_iter()
+        .chain(sizes)
+        .for_each(|size| header.extend((size as u64).to_le_bytes()));
+    [header, lengths.iter().flat_map(|length| length.to_le_bytes()).collect()]
+}
+
+/// Appends an index in no more memory than it takes in the end. `write` must add all terms to a new writer, and
+/// pass that to its argument after each. It is called once to find the sizes, and then again.
+pub(crate) fn write_in_place(
+    index: &mut Vec<u8>,
+    lengths: &[u32],
+    write: impl Fn(&mut dyn FnMut(&mut Writer)),
+) {
+    let mut sizes = [0; 5];
+    write(&mut |writer| writer.take_out(|place, bytes| sizes[place] += bytes.len()));
+    let [heads, offsets, records, lists, positions] = sizes;
+    let samples = ((heads / HEAD_BYTES) as u64).to_le_bytes();
+    let dictionary = samples.len() + heads + offsets + records;
+    index.extend(header_and_lengths(lengths, [dictionary, lists, positions]).concat());
+    index.extend(samples);
+    let mut end = index.len();
+    let mut free = sizes.map(|size| {
+        end += size;
+        end - size
+    });
+    index.reserve_exact(end - index.len());
+    index.resize(end, 0);
+    write(&mut |writer| {
+        writer.take_out(|place, bytes| {
+            index[free[place]..][..bytes.len()].copy_from_slice(bytes);
+            free[place] += bytes.len();
+        });
+    });
+}
+
+/// Appends an attribute's name to the index of the texts, and lets `write` append its own index. An attribute
+/// without any tokens is left out.
+pub(crate) fn append_attribute(
+    index: &mut Vec<u8>,
+    name: &str,
+    layout: Layout,
+    write: impl FnOnce(&mut Vec<u8>),
+) {
+    let before = index.len();
     index.extend((name.len() as u32).to_le_bytes());
     index.extend(name.as_bytes());
-    let length_bytes = rest.get_u64_le() as usize;
-    let (stored, other_sections) = attribute[HEADER_BYTES..].split_at(length_bytes);
+    let start = index.len();
+    write(index);
+    let mut rest = &index[start + MAGIC.len()..];
+    let tokens = rest.get_u64_le();
+    if tokens == 0 {
+        return index.truncate(before);
+    }
+    let end = start + HEADER_BYTES + rest.get_u64_le() as usize;
+    let stored = &index[start + HEADER_BYTES..end];
     let Some(pairs) = lengths::sparse(stored.as_chunks().0).filter(|_| layout == Layout::Sparse) else {
-        return index.extend(attribute);
+        return;
     };
-    index.extend(SPARSE_MAGIC);
-    index.extend(tokens.to_le_bytes());
-    index.extend((size_of_val(&*pairs) as u64).to_le_bytes());
-    index.extend(&rest[..8 * (SECTIONS - 1)]);
-    index.extend(pairs.iter().flat_map(|&(ordinal, length)| [ordinal, length]).flat_map(u32::to_le_bytes));
-    index.extend(other_sections);
+    let sizes = [tokens, size_of_val(&*pairs) as u64].map(u64::to_le_bytes);
+    let mut sparse = [SPARSE_MAGIC, sizes.as_flattened(), &rest[..8 * (SECTIONS - 1)]].concat();
+    sparse.extend(pairs.iter().flat_map(|&(ordinal, length)| [ordinal, length]).flat_map(u32::to_le_bytes));
+    index.splice(start..end, sparse);
 }
 
 /// One segment's inverted index, read in place. Documents are identified by their ordinals, from 0.
@@ -351,6 +405,11 @@ impl Postings {
         buffer: &'a mut PageBuffer,
     ) -> Result<&'a [u8]> {
         self.pages.read_in(part_of(&self.positions, block.positions()), buffer)
+    }
+
+    /// All that [`Self::open`] was given, or `None` for a mapped file.
+    pub(crate) fn bytes_on_heap(&self) -> Option<Cow<'_, [u8]>> {
+        (!self.pages.is_mapped()).then(|| self.pages.read(0..self.pages.len()).ok())?
     }
 
     pub(crate) fn all_lists_and_positions(&self) -> Result<[Cow<'_, [u8]>; 2]> {

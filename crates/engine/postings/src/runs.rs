@@ -4,7 +4,8 @@
 //! texts. Runs are never stored.
 //!
 //! ```text
-//! run    for each term: its size | the term | the size of its steps | its steps; varints
+//! run    for each term: sizes | the rest of the term | the size of its steps | its steps; varints
+//! sizes  the size of that rest times 8, plus how many bytes the term first shares with the one before
 //! step   a token's index, less that of the term's previous token or else of the run's first token
 //! ```
 
@@ -12,10 +13,13 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use crate::dictionary::{TermKey, term_key};
+use crate::dictionary::term_key;
 use crate::list::UnpackedPostings;
 use crate::packing::{put_varint, take, take_varint};
-use crate::postings::Writer;
+use crate::postings::{Writer, write_in_place};
+
+/// A term leaves out fewer bytes than this.
+const SHARED_SIZES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Runs {
@@ -23,15 +27,17 @@ pub(crate) struct Runs {
     ended: Vec<(usize, Box<[u8]>)>,
     tokens: usize,
     current: Vec<u8>,
+    last_term: Vec<u8>,
     steps: Vec<u8>,
 }
 
 /// A run's next term. These sort by the term, and then by the run.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Head<'a> {
-    key: TermKey<'a>,
+    /// The term's first bytes, which decide most comparisons.
+    leading: u64,
+    term: Vec<u8>,
     first_index: usize,
-    term: &'a [u8],
     steps: &'a [u8],
     rest: &'a [u8],
 }
@@ -49,51 +55,68 @@ impl Runs {
             put_varint(&mut self.steps, u64::from(place - previous));
             previous = place;
         }
-        for bytes in [term, &self.steps] {
-            put_varint(&mut self.current, bytes.len() as u64);
-            self.current.extend_from_slice(bytes);
-        }
+        let shared =
+            term.iter().zip(&self.last_term).take(SHARED_SIZES - 1).take_while(|(a, b)| a == b).count();
+        put_varint(&mut self.current, ((term.len() - shared) * SHARED_SIZES + shared) as u64);
+        self.current.extend_from_slice(&term[shared..]);
+        put_varint(&mut self.current, self.steps.len() as u64);
+        self.current.extend_from_slice(&self.steps);
+        term.clone_into(&mut self.last_term);
     }
 
     pub fn end_run(&mut self, tokens: usize) {
         self.ended.push((self.tokens, self.current[..].into()));
         self.current.clear();
+        self.last_term.clear();
         self.tokens += tokens;
     }
 
     /// Writes every term of the texts, which have these lengths.
     pub fn into_writer(self, lengths: Vec<u32>) -> Writer {
+        self.write(lengths, |_| ())
+    }
+
+    /// Appends the same index as that writer's, without its growing buffers and their copy. It takes twice as long.
+    pub fn append_in_place(&self, out: &mut Vec<u8>, lengths: &[u32]) {
+        write_in_place(out, lengths, |after_term| drop(self.write(lengths.to_vec(), after_term)));
+    }
+
+    fn write(&self, lengths: Vec<u32>, mut after_term: impl FnMut(&mut Writer)) -> Writer {
         let mut starts = vec![0];
         lengths.iter().for_each(|&length| starts.push(starts[starts.len() - 1] + length as usize));
         let mut writer = Writer::new(lengths);
-        let heads = self.ended.iter().filter_map(|(first_index, run)| Head::read(*first_index, run));
+        let heads = self.ended.iter().filter_map(|(first_index, run)| Head::before(*first_index, run).next());
         let mut heads: BinaryHeap<_> = heads.map(Reverse).collect();
         let mut alike = Vec::new();
         let mut postings = UnpackedPostings::default();
-        while let Some(key) = heads.peek().map(|head| head.0.key) {
-            alike.clear();
-            while let Some(Reverse(head)) = heads.peek_mut().filter(|it| it.0.key == key).map(PeekMut::pop) {
-                heads.extend(Head::read(head.first_index, head.rest).map(Reverse));
-                alike.push(head);
+        while let Some(Reverse(first)) = heads.pop() {
+            alike.push(first);
+            while let Some(head) = heads.peek_mut().filter(|it| it.0.term == alike[0].term) {
+                alike.push(PeekMut::pop(head).0);
             }
             postings.clear();
             occurrences(&alike, &starts).for_each(|(ordinal, _)| postings.count(ordinal));
-            writer.add_streamed(alike[0].term, &postings, occurrences(&alike, &starts).map(|(_, gap)| gap));
+            writer.add_streamed(&alike[0].term, &postings, occurrences(&alike, &starts).map(|(_, gap)| gap));
+            after_term(&mut writer);
+            heads.extend(alike.drain(..).filter_map(Head::next).map(Reverse));
         }
         writer
     }
 }
 
 impl<'a> Head<'a> {
-    fn read(first_index: usize, mut rest: &'a [u8]) -> Option<Self> {
-        if rest.is_empty() {
-            return None;
-        }
-        let [term, steps] = [(); 2].map(|()| {
-            let size = take_varint(&mut rest);
-            take(&mut rest, size as usize)
-        });
-        Some(Self { key: term_key(term), first_index, term, steps, rest })
+    fn before(first_index: usize, run: &'a [u8]) -> Self {
+        Self { leading: 0, term: Vec::new(), first_index, steps: &[], rest: run }
+    }
+
+    fn next(mut self) -> Option<Self> {
+        let sizes = (!self.rest.is_empty()).then(|| take_varint(&mut self.rest))? as usize;
+        self.term.truncate(sizes % SHARED_SIZES);
+        self.term.extend_from_slice(take(&mut self.rest, sizes / SHARED_SIZES));
+        self.leading = term_key(&self.term).0;
+        let size = take_varint(&mut self.rest);
+        self.steps = take(&mut self.rest, size as usize);
+        Some(self)
     }
 
     fn indexes(&self) -> impl Iterator<Item = usize> {

@@ -123,7 +123,11 @@ fn body(documents: &[&Document], rows: &mut Rows) -> Body {
         vectors.extend_from_slice(vector);
         let record = encode_record(document);
         rows.records.push(&record);
-        records.extend(record);
+        // The first record is not copied, since it may be all of a huge write.
+        match records.is_empty() {
+            true => records = record,
+            false => records.extend(record),
+        }
     }
     let reader = Postings::open(postings.clone()).expect("just built");
     rows.lengths = (0..reader.documents()).map(|ordinal| reader.length(ordinal)).collect();

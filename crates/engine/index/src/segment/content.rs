@@ -22,6 +22,8 @@ const ZSTD_LEVEL: i32 = 1;
 /// is allocated from the length that the record states.
 const MAX_TEXT_BYTES: usize = 128 << 20;
 
+const LARGE_BUFFER_BYTES: usize = 1 << 20;
+
 thread_local! {
     /// Kept for reuse, because creating one costs more than decompressing a document. It holds no
     /// state between uses.
@@ -148,7 +150,13 @@ pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
     let mut record = postcard::to_stdvec(&(attributes, document.text.len())).expect("plain data");
     if !document.text.is_empty() {
         let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(document.text.as_bytes()));
-        record.extend(frame.expect("zstd compresses any bytes"));
+        // The frame's buffer is as large as the text, so the rest goes into it, and what is spare is given back.
+        let mut frame = frame.expect("zstd compresses any bytes");
+        frame.splice(..0, record);
+        if frame.capacity() > LARGE_BUFFER_BYTES {
+            frame.shrink_to_fit();
+        }
+        record = frame;
     }
     record
 }

@@ -57,12 +57,18 @@ impl ShardStore {
         {
             outputs.push(claim.write(inputs, inputs, sources(inputs).collect(), &[], Self::known_basis)?);
         }
-        claim.commit(outputs, state.applied)?;
+        let (applied, files) = (state.applied, Vec::from_iter(outputs.iter().map(|it| it.segment.clone())));
+        drop(state);
+        claim.commit(outputs, applied)?;
+        files
+            .iter()
+            .filter(|file| !file.removals.is_history())
+            .try_for_each(|file| file.readers().map(drop))?;
         self.folder.remove_where(|name| name.ends_with(PART));
         self.release_idle_history();
         self.thin_patch_logs();
         self.fold_patches()?;
-        Ok(state.applied)
+        Ok(applied)
     }
 
     /// Makes the files' logs forget old patches that later ones have replaced. A file that is being merged is
@@ -268,7 +274,10 @@ impl RewriteGuard<'_> {
             .segment
             .set_patch_log(output.segment.patch_log().thinned(&output.segment, &shard.settings).into());
         output.segment.fold_patches(output.carried_through)?;
-        output.segment.make_resident(&*shard.folder.disk, &path)?;
+        // The checkpoint of a huge write loads its file only once the copy in memory is gone.
+        if !matches!(inputs, [only] if only.file.is_none() && only.bytes > shard.settings.max_segment_bytes) {
+            output.segment.make_resident(&*shard.folder.disk, &path)?;
+        }
         Ok(output)
     }
 

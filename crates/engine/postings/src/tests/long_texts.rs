@@ -46,3 +46,19 @@ fn a_merge_of_repetitive_texts_gives_what_building_them_does() {
         assert!(merged == at_once(kept.iter().map(|&place| &texts[place])));
     }
 }
+
+/// The long text has too many terms for one batch, so its index is written in place. The merge builds it anew.
+#[test]
+fn a_text_of_distinct_words_gives_what_merging_its_index_does() {
+    let word = |number: usize| format!("{}{:x} the{} ", "é".repeat(number % 7), number * 7919, number % 3);
+    let distinct =
+        (0..100_000).map(|number| word(number).replace(" the", if number % 9 == 0 { " " } else { "" }));
+    let mut all = texts(&mut ChaCha8Rng::seed_from_u64(3), 300, 20);
+    all.push(distinct.collect());
+    let built = Postings::open(at_once(&all).into()).unwrap();
+    let reversed = Vec::from_iter((0..all.len() as u32).rev());
+    let backwards = merge(&[(&built, &reversed)], || ()).unwrap();
+    assert!(backwards == at_once(all.iter().rev()));
+    let backwards = Postings::open(backwards.into()).unwrap();
+    assert!(merge(&[(&backwards, &reversed)], || ()).unwrap() == at_once(&all));
+}
