@@ -22,5 +22,4 @@ A node of 256 MiB, on which 20,000 documents were retagged again and again, used
 **Cost.** The first search of an old snapshot reads all of the shard's patches up to it: 1.1 s for 3.7 million, on a busy machine. That [pauses, and reserves its memory](bug-e-replay-of-old-patches.md).
 A start reads the patches three times, a purge reads them once, and each page of a backup reads the files that it touches. Files of history that 0.3.0 merged can be large, which makes their backup slow.
 
-**What is left.** A list within reach of its limit of 65,536 keywords keeps its amendments, since each may decide what fits
-(`amendments_of_a_nearly_full_list_take_no_memory_once_they_are_undone` is expected to fail). Old versions of documents keep their rows.
+**What is left.** Old versions of documents keep their rows. [A list within reach of its limit of 65,536 keywords](bug-e-amendments-of-a-full-list.md) was mended later.

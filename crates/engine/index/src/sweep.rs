@@ -64,6 +64,18 @@ impl<'a> Sweep<'a> {
         staying.chain([&*self.segments[place]]).map(Segment::memory_to_unshelve).sum()
     }
 
+    /// About the most memory that those files take at any time, in a sweep between these numbers.
+    pub fn most_memory(segments: &[Arc<Segment>], after: Snapshot, through: Snapshot) -> u64 {
+        let mut held: Vec<&Segment> = Vec::new();
+        let shelves = Sweep::of_shelves(segments, after, through).shelves;
+        let sums = shelves.into_iter().rev().map(|(first, place)| {
+            held.retain(|segment| segment.shelf.as_ref().is_some_and(|shelf| shelf.last >= first));
+            held.push(&segments[place]);
+            held.iter().map(|segment| segment.memory_to_unshelve()).sum()
+        });
+        sums.max().unwrap_or(0)
+    }
+
     /// The next writes, whole and in no order. They may be none, although more follow.
     pub fn next_batch(&mut self) -> Result<Option<Vec<ChangeRef>>> {
         if std::mem::replace(&mut self.has_begun, true) {

@@ -536,6 +536,15 @@ impl View {
         Ok(page)
     }
 
+    /// About the most memory that [`Self::history`] and [`Self::chains`] need for the files that they read.
+    pub fn memory_to_read_history(&self, after: Snapshot) -> u64 {
+        let ViewState { segments, snapshot, .. } = &*self.0;
+        // The ids of purges that found nothing to erase are not in memory, so any write may be a purge.
+        let purged = segments.iter().filter(|segment| segment.may_shelve_any_of(&[("", *snapshot)]));
+        let purged_bytes = purged.map(|segment| segment.memory_to_unshelve());
+        purged_bytes.fold(Sweep::most_memory(segments, after, *snapshot), u64::max)
+    }
+
     fn writes_after(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
         let mut sweep = self.changes_after(after);
         let mut page = HistoryPage { through: self.0.snapshot, ..HistoryPage::default() };

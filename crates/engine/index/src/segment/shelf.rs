@@ -56,8 +56,12 @@ impl Segment {
 
     /// Like [`Self::unshelved`], but only if one of these purges may erase a shelved patch.
     pub fn unshelved_for(&self, purges: &[(&str, Snapshot)]) -> Result<Option<Self>> {
-        let shelf = self.shelf.as_ref().filter(|shelf| purges.iter().any(|purge| shelf.may_concern(purge.1)));
-        shelf.map(|_| self.unshelved()).transpose()
+        self.may_shelve_any_of(purges).then(|| self.unshelved()).transpose()
+    }
+
+    /// Whether one of these purges may erase a shelved patch.
+    pub fn may_shelve_any_of(&self, purges: &[(&str, Snapshot)]) -> bool {
+        self.shelf.as_ref().is_some_and(|shelf| purges.iter().any(|purge| shelf.may_concern(purge.1)))
     }
 
     /// The ordinals of the upserts and patches here that a purge of `id` with this number erases.

@@ -30,14 +30,17 @@ impl ShardStore {
         self.erase_once_within(|_| Ok(()))
     }
 
-    /// Like [`Self::erase_once`], but before a rewrite it calls `reserve` with the cost, and keeps
-    /// the result until the rewrite ends.
-    pub fn erase_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<()> {
+    /// Like [`Self::erase_once`], but before it rewrites a file or reads its shelved patches it calls
+    /// `reserve` with the cost, and keeps the result until that has ended.
+    pub fn erase_once_within<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<()> {
         let state = self.state();
         let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
         let purges = Vec::from_iter(purges_after(&state.segments, erased).filter(|it| it.1 <= state.durable));
         for segment in &*state.segments {
+            let to_read = RewriteCost { disk_bytes: 0, memory_bytes: segment.memory_to_unshelve() };
+            let reading = segment.may_shelve_any_of(&purges).then(|| reserve(to_read)).transpose()?;
             let mut ordinals = to_erase(segment, &purges)?;
+            drop(reading);
             if ordinals.is_empty() {
                 segment.shelf.iter().for_each(|shelf| shelf.note_erased(state.durable));
                 continue;

@@ -1,11 +1,12 @@
 //! Checks shards whose few documents are patched again and again, so that their patches are shelved and
 //! their logs thinned.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tideline_corpus::Adversary;
-use tideline_index::{Settings, ShardStore, View, prepare};
+use tideline_index::{RewriteCost, Settings, ShardStore, View, prepare};
 use tideline_model::{
     Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Snapshot, Value, Write,
 };
@@ -206,11 +207,41 @@ fn a_list_that_was_full_for_a_while_keeps_the_amendments_that_filled_it() {
     review.check(&review.shard.view(review.shard.applied()));
 }
 
-/// A known issue: see the README.
+/// The lists have room for only some of the tags, so the order of the amendments decides which get in.
 #[test]
-#[should_panic(expected = "the amendments stay in memory")]
+fn every_snapshot_of_lists_that_are_often_full_keeps_its_tags_in_their_order() {
+    for seed in 0..2 {
+        let mut review = Review::new(seed);
+        let list = |free: usize| {
+            let mut list = vec![String::new(); Value::MAX_KEYWORDS - 2 - free];
+            list.extend(["hot", "hot"].map(String::from));
+            list
+        };
+        review.apply(vec![tagged("a", list(1)), tagged("b", vec!["wet".into()])]);
+        review.apply(vec![patch("b", Operation::Set(Value::Keywords(list(seed as usize))))]);
+        for round in 1..=24 {
+            let mut amend = |id| patch(id, Operation::Amend { remove: review.tags(0), add: review.tags(1) });
+            let changes = vec![amend("a"), amend("b")];
+            review.apply(changes);
+            if round % 4 == 0 {
+                review.save();
+                review.check(&review.shard.view(review.shard.applied()));
+            }
+        }
+        review.shard = open(&review.disk);
+        (2..=26).step_by(4).for_each(|at| review.check(&review.shard.view(Snapshot(at))));
+    }
+}
+
+#[test]
 fn amendments_of_a_nearly_full_list_take_no_memory_once_they_are_undone() {
+    // The files of the small settings are so small that they are read into memory whole, whatever they hold.
+    let settings = Settings { max_segment_bytes: Settings::default().max_segment_bytes, ..Settings::small() };
+    let open = |disk: &MemoryDisk| {
+        ShardStore::open(Arc::new(disk.clone()), FOLDER, Schema::default(), settings).unwrap()
+    };
     let mut review = Review::new(0);
+    review.shard = open(&review.disk);
     review.apply(vec![tagged("a", vec!["old".into(); Value::MAX_KEYWORDS - 1])]);
     let mut bytes_after = |batches: Range<u32>| {
         for batch in batches {
@@ -247,4 +278,26 @@ fn purges_erase_shelved_patches_and_name_their_writes() {
         let content = review.disk.read(&path).unwrap().unwrap();
         assert!(!content.windows(6).any(|bytes| bytes == b"secret"), "{path}");
     }
+}
+
+#[test]
+fn an_erasure_reserves_the_memory_to_look_through_shelved_patches() {
+    let mut review = Review::new(0);
+    review.apply(vec![tagged("a", vec!["hot".into()])]);
+    review.apply(vec![patch("a", Operation::Set(Value::Keyword("long".repeat(1000))))]);
+    review.save();
+    review.apply(vec![tagged("b", vec!["hot".into()])]);
+    review.apply(vec![Change::Purge("b".into())]);
+    review.shard.checkpoint().unwrap();
+    let reserved_to_read = Cell::new(0);
+    let reserve = |cost: RewriteCost| {
+        if cost.disk_bytes == 0 {
+            reserved_to_read.set(cost.memory_bytes);
+        }
+        Ok(())
+    };
+    while review.shard.erased_through() < review.shard.durable() {
+        review.shard.erase_once_within(reserve).unwrap();
+    }
+    assert!(reserved_to_read.get() > 4000, "the patches were read without a reservation");
 }

@@ -2,15 +2,22 @@
 //!
 //! A `set` or `unset` replaces all before it. Among the amendments that follow, each keyword is decided by the
 //! last one that removes it, and by the first that adds it from then on, which also gives it its place in the
-//! list. That holds unless the list fills up, so a list that might keeps all its amendments.
+//! list. That holds unless the list fills up, so the amendments of a list that might are replayed, and combined
+//! into one.
 //!
-//! Operations are only dropped and never combined, since a million documents may share one.
+//! No others are combined, since a million documents may share one operation, and each would get a copy.
+
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
 use tideline_model::{Operation, Value};
 
-use super::Logged;
+use super::{Logged, logged_bytes};
 use crate::segment::Segment;
+
+/// A document with fewer operations than this keeps them all.
+const LEAST_THINNED: usize = 3;
 
 /// Those of an attribute's operations that are enough to give each document the same value. They include
 /// each document's last, so they also tell when it was last patched.
@@ -20,15 +27,25 @@ pub(super) fn thinned(segment: &Segment, name: &str, mut operations: Vec<Logged>
         segment,
         name,
         numbers: HashMap::default(),
+        words: Vec::new(),
         holders: Vec::new(),
         steps: HashMap::default(),
     };
+    let mut sharers = None;
     let mut kept = Vec::new();
     for all in operations.chunk_by(|a, b| a.1 == b.1) {
         let chain = &all[all.iter().rposition(|logged| logged.2.is_absolute()).unwrap_or(0)..];
+        if chain.len() < LEAST_THINNED {
+            kept.extend_from_slice(chain);
+            continue;
+        }
         match thinner.needed(chain) {
             Some(needed) => kept.extend(chain.iter().zip(needed).filter(|it| it.1).map(|it| it.0.clone())),
-            None => kept.extend_from_slice(chain),
+            None => {
+                let sharers = sharers.get_or_insert_with(|| operations.iter().counts_by(|it| address(&it.2)));
+                let own_bytes = |it: &Logged| logged_bytes(&it.2) + it.2.bytes() / sharers[&address(&it.2)];
+                kept.extend(thinner.combined(chain, own_bytes).unwrap_or_else(|| chain.to_vec()));
+            }
         }
     }
     kept.sort_unstable_by_key(|&(number, ordinal, _)| (number, ordinal));
@@ -40,6 +57,7 @@ struct Thinner<'a> {
     segment: &'a Segment,
     name: &'a str,
     numbers: HashMap<&'a str, usize>,
+    words: Vec<&'a str>,
     /// For each keyword by its number, the documents that were upserted with it.
     holders: Vec<&'a [u32]>,
     /// The operations that have been read, by their addresses.
@@ -60,9 +78,10 @@ struct Deciders {
 }
 
 impl<'a> Thinner<'a> {
-    /// Whether each of one document's operations is needed, or `None` if all are. Only the first may be absolute.
+    /// Whether each of one document's operations is needed, or `None` if its list might fill up. Only the
+    /// first may be absolute.
     fn needed(&mut self, chain: &'a [Logged]) -> Option<Vec<bool>> {
-        let [(_, ordinal, first), _, _, ..] = chain else { return None };
+        let (_, ordinal, first) = chain.first()?;
         chain.iter().for_each(|logged| self.read(&logged.2));
         let steps = Vec::from_iter(chain.iter().map(|logged| &self.steps[&address(&logged.2)]));
         let deciders = deciders(&steps);
@@ -89,6 +108,35 @@ impl<'a> Thinner<'a> {
         Some(needed)
     }
 
+    /// The chain, which must have been read, with one amendment in place of all. It is `None` unless that takes less
+    /// than the `own_bytes` of the amendments, which leave out what other documents share.
+    fn combined(&self, chain: &[Logged], own_bytes: impl Fn(&Logged) -> usize) -> Option<Vec<Logged>> {
+        let (absolute, amendments) = chain.split_at(usize::from(chain[0].2.is_absolute()));
+        let &(number, ordinal, _) = amendments.last()?;
+        let (length, held) = match absolute {
+            [(.., set)] => self.steps.get(&address(set)).map(|it| (it.add.len(), it.add.clone()))?,
+            _ => self.upserted_list(ordinal)?,
+        };
+        let step = net_step(length, held, amendments.iter().map(|logged| &self.steps[&address(&logged.2)]));
+        let named = step.remove.iter().chain(&step.add);
+        let bytes: usize = named.map(|&word| size_of::<String>() + self.words[word].len()).sum();
+        (bytes < amendments.iter().map(own_bytes).sum()).then(|| {
+            let [remove, add] =
+                [step.remove, step.add].map(|all| all.iter().map(|&word| self.words[word].into()).collect());
+            [absolute, &[(number, ordinal, Arc::new(Operation::Amend { remove, add }))]].concat()
+        })
+    }
+
+    /// The length of the document's own list, and those of its keywords that have numbers. It is `None` if the
+    /// document can't be read.
+    fn upserted_list(&self, ordinal: u32) -> Option<(usize, Vec<usize>)> {
+        let document = self.segment.document(ordinal).ok()?;
+        let Some(Value::Keywords(list)) = document.attributes.get(self.name) else {
+            return Some((0, Vec::new()));
+        };
+        Some((list.len(), list.iter().filter_map(|word| self.numbers.get(word.as_str()).copied()).collect()))
+    }
+
     fn read(&mut self, operation: &'a Operation) {
         if self.steps.contains_key(&address(operation)) {
             return;
@@ -109,6 +157,7 @@ impl<'a> Thinner<'a> {
                 let place = column.place_of(&Value::key_of_keyword(word))?;
                 Some(column.holders(place..place + 1))
             });
+            self.words.push(word);
             self.holders.push(holders.unwrap_or_default());
             self.holders.len() - 1
         })
@@ -133,6 +182,30 @@ impl<'a> Thinner<'a> {
 
 fn address(operation: &Operation) -> usize {
     std::ptr::from_ref(operation).addr()
+}
+
+/// The one step that does what all these do to a list of `length` keywords, among which are those in `held`. It
+/// adds only what found room, and removes first, so all of that finds room again.
+fn net_step<'a>(mut length: usize, held: Vec<usize>, steps: impl Iterator<Item = &'a Step>) -> Step {
+    let mut held = held.into_iter().counts();
+    let mut remove = Vec::new();
+    // Each added keyword that is still in the list, with the time of its addition.
+    let mut added = HashMap::default();
+    let mut additions = 0;
+    for step in steps {
+        for word in &step.remove {
+            let copies = held.remove(word).inspect(|_| remove.push(*word));
+            length -= copies.or_else(|| added.remove(word).map(|_| 1)).unwrap_or(0);
+        }
+        for word in &step.add {
+            if length < Value::MAX_KEYWORDS && !held.contains_key(word) && !added.contains_key(word) {
+                added.insert(*word, additions);
+                additions += 1;
+                length += 1;
+            }
+        }
+    }
+    Step { remove, add: added.into_iter().sorted_by_key(|it| it.1).map(|it| it.0).collect() }
 }
 
 fn deciders(steps: &[&Step]) -> HashMap<usize, Deciders> {
