@@ -36,6 +36,8 @@ const MAGIC: &[u8; 4] = b"TLP1";
 const HEADER_BYTES: usize = 56;
 /// A full file is rewritten once less than one in this many of its bytes are still needed.
 const SPARSE: u64 = 4;
+/// Parts are moved to another file in batches of at least this size, since each costs a sync.
+const LEAST_MOVED_BYTES: u64 = 1 << 20;
 
 /// The files of parts, and a catalog of them in memory. Its methods block on the disk.
 pub(super) struct PartFiles {
@@ -328,9 +330,15 @@ impl PartFiles {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
         self.require_room_for(entries.values())?;
-        let mut parts = Vec::new();
+        let (mut parts, mut bytes) = (Vec::new(), 0);
         for (name, entry) in in_stored_order(entries) {
             parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
+            bytes += entry.length as u64;
+            // The file may have been written under a far higher memory limit.
+            if bytes >= LEAST_MOVED_BYTES.max(self.file_bytes / SPARSE) && !parts.is_empty() {
+                self.append_to(tail, &std::mem::take(&mut parts), Instant::now())?;
+                bytes = 0;
+            }
         }
         if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
     }

@@ -185,3 +185,23 @@ fn a_kept_part_that_could_not_be_read_is_copied_once_it_can() {
     disk.remove(&kept_path_of(1)).unwrap();
     assert!(open(&disk).read(name).unwrap().is_some());
 }
+
+/// One append goes to one file, so the files show how much was in memory at once.
+#[test]
+fn the_parts_of_a_file_from_under_a_higher_limit_are_moved_a_few_at_a_time() {
+    let disk = MemoryDisk::default();
+    let large = |fill| {
+        let (small, lease) = part(fill, 99);
+        let bytes = Bytes::from(vec![fill; 1 << 19]);
+        (Part { name: Digest::of(&bytes), bytes, ..small }, lease)
+    };
+    let parts = Vec::from_iter((0..9).map(large).chain([part(9, 20)]));
+    let files = open(&disk);
+    files.append(&parts, Instant::now()).unwrap();
+    files.collect(&after_a_drop()).unwrap();
+    let largest_bytes = *files.catalog.lock().file_lengths.values().max().unwrap();
+    assert!(largest_bytes < 2 * LEAST_MOVED_BYTES, "{largest_bytes} bytes were moved at once");
+    let files = open(&disk.after_power_loss(0));
+    let are_kept = parts.iter().map(|(part, _)| files.read(part.name).unwrap().is_some());
+    assert!(are_kept.eq((0..10).map(|place| place < 9)));
+}
