@@ -9,4 +9,4 @@ have confirmed a sound backup or receipt that ends at a patch. No release had th
 
 **Test.** `every_snapshot_of_a_long_review_keeps_its_tags_in_their_order` now compares pages of chains too.
 
-**Cost.** The list reads the files of old patches, taking turns with backups. Like a backup, it reserves no memory for the file that it is reading.
+**Cost.** The list reads the files of old patches, taking turns with backups. Both have since come to [reserve the memory for that](bug-e-shelves-read-without-room.md).

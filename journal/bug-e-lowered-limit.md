@@ -16,5 +16,4 @@ replicas refuse by name, and that they serve from their own files under the old 
 
 **Cost.** One more small file, which earlier programs ignore. Under a lowered limit a start is slower, and needs room for three times the rows of the file that it is reading.
 
-**What is left.** Without the file, a limit counts as unchanged. So one that is lowered in the very restart that upgrades a node from 0.3.0 goes unnoticed, as does a fall of under a 64th
-(`a_node_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded` is expected to fail). To take a missing file for a lowered limit could keep a full node closed after its upgrade, which is worse.
+**What is left.** A fall of under a 64th goes unnoticed. So did [a limit that was lowered as a node was upgraded](bug-e-limit-lowered-in-an-upgrade.md).

@@ -12,4 +12,5 @@ each replica ahead, which took the room that checkpoints then needed.
 
 **Cost.** Such a start replays more slowly.
 
-**What is left.** Checkpoints are never refused, and come on top of a replay that may fill 90%. Nodes that were killed amid a load, and restarted with 128 MiB, peaked at 125 to 143 MiB. Before, it was 133 to 167.
+**What was left.** Checkpoints are never refused, and came on top of a replay that may fill 90%. Nodes that were killed amid a load, and restarted with 128 MiB, peaked at 125 to 143 MiB,
+where it had been 133 to 167. That was [mended later](bug-e-replay-passes-the-limit.md).

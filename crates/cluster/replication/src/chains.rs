@@ -40,7 +40,7 @@ impl Replication {
 
     pub(crate) async fn read_chains(&self, range: ChainRange, asker: NodeId) -> Result<Chains> {
         let view = self.view(range.shard, range.needs, range.through, asker).await?;
-        let _turn = self.work_limits.history_reads.acquire().await.expect("the semaphore is never closed");
+        let _turn = self.turn_to_read(&view, range.after).await?;
         let chains = self.env.compute_in(Lane::Long, move || view.chains(range.after, range.count));
         chains.await.inspect_err(|_| self.report_damage(range.shard))
     }

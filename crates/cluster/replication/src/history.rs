@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use serde::de::DeserializeOwned;
+use tideline_index::View;
 use tideline_model::{Change, Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Write};
+use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_state::{ShardRef, ShardState};
+use tokio::sync::SemaphorePermit;
 
 use crate::messages::{HistoryRange, Request};
 use crate::{Replication, Settings};
@@ -92,9 +95,33 @@ impl Replication {
 
     pub(crate) async fn read_history(&self, range: HistoryRange, asker: NodeId) -> Result<HistoryPage> {
         let view = self.view(range.shard, range.needs, range.through, asker).await?;
-        let _turn = self.work_limits.history_reads.acquire().await.expect("the semaphore is never closed");
+        let _turn = self.turn_to_read(&view, range.after).await?;
         let page = self.env.compute_in(Lane::Long, move || view.history(range.after, range.bytes as usize));
         page.await.inspect_err(|_| self.report_damage(range.shard))
+    }
+
+    /// Waits for a turn to read the view's writes after `after`, and reserves the memory for the saved patches
+    /// among them. If that is short, the read waits to run alone, and is refused only if it would pass the limit.
+    pub(crate) async fn turn_to_read(
+        &self,
+        view: &View,
+        after: Snapshot,
+    ) -> Result<(SemaphorePermit<'_>, Charge)> {
+        let (turns, memory) = (&self.work_limits.history_reads, &self.env.memory);
+        let bytes = view.memory_to_read_history(after);
+        let turn = turns.acquire().await.expect("the semaphore is never closed");
+        if bytes == 0 {
+            return Ok((turn, memory.charge(0)));
+        }
+        if let Ok(reserved) = memory.reserve(bytes, Purpose::Maintenance) {
+            return Ok((turn, reserved));
+        }
+        drop(turn);
+        let all = turns.acquire_many(shards_at_once(&self.settings) as u32).await;
+        memory.refresh();
+        let reserved =
+            memory.reserve(bytes, Purpose::Necessity).map_err(|it| it.within("reading saved patches"))?;
+        Ok((all.expect("the semaphore is never closed"), reserved))
     }
 }
 

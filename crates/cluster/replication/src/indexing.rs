@@ -12,12 +12,15 @@ use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::ChainLink;
 
+use crate::lowered_limit::LimitChange;
 use crate::parts::{Part, ShardChanges};
 use crate::removals::RemovalAccounts;
 use crate::{Replication, lowered_limit};
 
 /// Deletes and purges that need no more memory than this are taken by a full node too. See `removals`.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
+/// Programs before 0.4.0 accepted a part if they had room for about this many times its size.
+const EARLIER_COPIES_OF_A_PART: u64 = 4;
 /// The memory for a small part's place in the cache of prepared parts, besides its changes.
 const BYTES_PER_CACHED_PART: u64 = 512;
 
@@ -87,8 +90,8 @@ struct Budget {
     /// The index of the part's replica, if that is open.
     index: Option<Arc<Index>>,
     source: Source,
-    /// Whether the replica is rejoining under a lower limit than the one that its parts were accepted under.
-    is_lowered: bool,
+    /// If the replica is rejoining, how the limit compares with the one that its parts were accepted under.
+    limit_change: LimitChange,
 }
 
 impl Budget {
@@ -100,8 +103,8 @@ impl Budget {
         }
     }
 
-    fn reserve(&self, schema: &Schema, shares: &[ShardChanges]) -> Result<Charge> {
-        let Self { memory, removals, index, source, is_lowered } = self;
+    fn reserve(&self, schema: &Schema, shares: &[ShardChanges], part_bytes: u64) -> Result<Charge> {
+        let Self { memory, removals, index, source, limit_change } = self;
         let to_fold = |changes| index.as_ref().map_or(0, |index| index.memory_to_fold(changes));
         let bytes =
             shares.iter().map(|it| memory_to_prepare(schema, &it.changes) + to_fold(&it.changes)).sum();
@@ -113,10 +116,16 @@ impl Budget {
         };
         let is_welcome = only_removes && (removals.has_spare_room(memory) || all_have_effect());
         match source {
-            Source::Disk if *is_lowered && !(only_removes && bytes <= SMALL_REMOVAL_BYTES) => {
-                lowered_limit::reserve(memory, bytes)
-            }
-            Source::Disk => Ok(memory.charge(bytes)),
+            Source::Disk if only_removes && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),
+            Source::Disk => match limit_change {
+                LimitChange::NotLowered => Ok(memory.charge(bytes)),
+                LimitChange::Lowered => lowered_limit::reserve(memory, bytes, Purpose::Maintenance),
+                // Today's estimate could refuse for good what an earlier program accepted under this limit.
+                LimitChange::Unknown => {
+                    let accepted_bytes = bytes.min(EARLIER_COPIES_OF_A_PART * part_bytes);
+                    lowered_limit::reserve(memory, accepted_bytes, Purpose::Maintenance)
+                }
+            },
             _ if is_welcome && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),
             Source::Coordinator if !only_removes => removals.reserve_growth(memory, bytes),
             Source::Coordinator if !is_welcome => memory
@@ -138,18 +147,17 @@ impl Replication {
         all_bytes: u64,
     ) -> Result<DecodedPart> {
         let index = self.replica(part.shard).and_then(|replica| replica.index());
-        let is_lowered = self.lowered_limit.applies()
-            && self.replica(part.shard).is_some_and(|it| it.serving_index().is_none());
+        let is_rejoining = self.replica(part.shard).is_some_and(|it| it.serving_index().is_none());
         let budget = Budget {
             memory: self.env.memory.clone(),
             removals: self.removals.clone(),
             index,
             source,
-            is_lowered,
+            limit_change: if is_rejoining { self.lowered_limit.change() } else { LimitChange::NotLowered },
         };
         let decode_part = move || {
             let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.shares())?;
-            let memory = budget.reserve(&schema, &shares)?;
+            let memory = budget.reserve(&schema, &shares, part.size())?;
             Ok(DecodedPart { schema, shares, part_bytes: part.size(), memory })
         };
         self.transcode(all_bytes, decode_part).await

@@ -34,6 +34,7 @@ mod prepared;
 mod purges;
 mod quorum;
 mod removals;
+mod replay_turns;
 mod replica;
 mod restore;
 mod salvage;
@@ -71,6 +72,7 @@ pub use parts::Lease;
 use parts::PartStore;
 use prepared::PreparedCache;
 use removals::RemovalAccounts;
+use replay_turns::ReplayTurns;
 pub use replica::EMPTY_REPLICA_BYTES;
 use replica::Replica;
 pub use salvage::{Salvage, Salvaged};
@@ -129,8 +131,10 @@ struct WorkLimits {
     applying: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
-    /// For the checkpoints for which no memory could be reserved. They must run anyway, but only one at a time.
-    tight_checkpoints: Semaphore,
+    /// A checkpoint for which no memory could be reserved must run anyway. It holds this for writing and all
+    /// others for reading, so that it runs alone.
+    tight_checkpoints: tokio::sync::RwLock<()>,
+    replays: ReplayTurns,
     merges: Semaphore,
     copies: Semaphore,
     /// For the pages of history that this node puts together, and for those that it reads from its replicas.
@@ -167,7 +171,8 @@ impl Replication {
                 applying: Semaphore::new(settings.cores.max(2)),
                 checking: Semaphore::new(settings.cores),
                 checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
-                tight_checkpoints: Semaphore::new(1),
+                tight_checkpoints: Default::default(),
+                replays: ReplayTurns::default(),
                 merges: Semaphore::new(settings.cores.div_ceil(4)),
                 copies: Semaphore::new(settings::COPIES_AT_ONCE),
                 history_pages: Semaphore::new(1),

@@ -3,9 +3,12 @@
 //! A node opens all that it has accepted under the same limit, whatever the estimates say, or a full node could
 //! never restart. So the file `memory-limit` says, in decimal bytes, under which limit it has held its replicas.
 //! With a lower one it opens only those that fit. The others stay closed and untouched, and keep trying.
+//!
+//! Programs before 0.4.0 left no such file. The node may have been full under this very limit, so the first start
+//! refuses only what no such node could have had. If it ends before all replicas serve, it may have been killed
+//! for its memory, and the next takes the limit for a lowered one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,23 +25,38 @@ const FILE: &str = "memory-limit";
 const TOLERANCE_DIVISOR: u64 = 64;
 /// Replicas may take this much, however low the limit is.
 const LEAST_BYTES: u64 = 256 << 10;
+/// Reading a file that was written under some limit counts as at most that limit divided by this.
+const LIMIT_PER_STEP_BYTE: u64 = 3;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How a node's limit compares with the one under which it has held its replicas.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum LimitChange {
+    #[default]
+    NotLowered,
+    Lowered,
+    Unknown,
+}
 
 #[derive(Default)]
 pub(crate) struct LoweredLimit {
-    /// It is set from the start until every replica has been found to fit.
-    applies: AtomicBool,
+    /// It holds from the start until every replica has been found to fit.
+    change: Mutex<LimitChange>,
     /// Replicas that opened side by side could each take half of the room, and all fail.
     turn: AsyncMutex<()>,
 }
 
 impl LoweredLimit {
     pub fn applies(&self) -> bool {
-        self.applies.load(Relaxed)
+        self.change() != LimitChange::NotLowered
     }
 
-    pub fn set(&self, applies: bool) {
-        self.applies.store(applies, Relaxed);
+    pub fn change(&self) -> LimitChange {
+        *self.change.lock()
+    }
+
+    pub fn set(&self, change: LimitChange) {
+        *self.change.lock() = change;
     }
 
     /// Waits for a replica's turn to open. It returns `None` if replicas may open without one, and need not fit.
@@ -53,21 +71,28 @@ impl LoweredLimit {
 /// The memory of one replica while it opens.
 pub(crate) struct OpeningRoom {
     memory: Memory,
+    change: LimitChange,
     charge: Mutex<Option<Charge>>,
     wanted_bytes: Mutex<u64>,
 }
 
 impl OpeningRoom {
-    pub fn new(memory: Memory) -> Self {
-        Self { memory, charge: Mutex::default(), wanted_bytes: Mutex::default() }
+    pub fn new(memory: Memory, change: LimitChange) -> Self {
+        Self { memory, change, charge: Mutex::default(), wanted_bytes: Mutex::default() }
     }
 
-    /// Replaces the reservation by one of `bytes`, or fails with `memory_full`.
-    pub fn reserve(&self, bytes: u64) -> Result<()> {
+    /// Replaces the reservation by one for what the replica holds and for its next step, or fails with
+    /// `memory_full`.
+    pub fn reserve(&self, [held_bytes, step_bytes]: [u64; 2]) -> Result<()> {
+        let (purpose, excused_bytes) = match self.change {
+            LimitChange::Unknown => (Purpose::Necessity, self.memory.limit_bytes() / LIMIT_PER_STEP_BYTE),
+            _ => (Purpose::Maintenance, 0),
+        };
+        let bytes = held_bytes + step_bytes.saturating_sub(excused_bytes);
         *self.wanted_bytes.lock() = bytes;
         let mut charge = self.charge.lock();
         *charge = None;
-        *charge = Some(reserve(&self.memory, bytes)?);
+        *charge = Some(reserve(&self.memory, bytes, purpose)?);
         Ok(())
     }
 
@@ -78,22 +103,31 @@ impl OpeningRoom {
 }
 
 /// Reserves memory for a replica that has yet to be found to fit.
-pub(crate) fn reserve(memory: &Memory, bytes: u64) -> Result<Charge> {
+pub(crate) fn reserve(memory: &Memory, bytes: u64, purpose: Purpose) -> Result<Charge> {
     match memory.used_bytes() + bytes <= LEAST_BYTES {
         true => Ok(memory.charge(bytes)),
-        false => memory.reserve(bytes, Purpose::Maintenance),
+        false => memory.reserve(bytes, purpose).or_else(|_| {
+            memory.refresh();
+            memory.reserve(bytes, purpose)
+        }),
     }
 }
 
-/// Whether `limit_bytes` is below the recorded limit. A higher one is recorded instead. An earlier program left
-/// no record, so its limit counts as the same.
-pub(crate) fn is_lowered(disk: &dyn Disk, limit_bytes: u64) -> bool {
+/// Compares `limit_bytes` with the recorded limit. A higher one is recorded instead, and so is any limit of a
+/// node that has neither a record nor data.
+pub(crate) fn compare(disk: &dyn Disk, limit_bytes: u64, has_data: bool) -> LimitChange {
     let read = || str::from_utf8(&disk.read(FILE).ok()??).ok()?.trim().parse::<u64>().ok();
-    let recorded_bytes = read().unwrap_or(0);
+    let Some(recorded_bytes) = read().or((!has_data).then_some(0)) else {
+        record(disk, u64::MAX);
+        return LimitChange::Unknown;
+    };
     if limit_bytes > recorded_bytes {
         record(disk, limit_bytes);
     }
-    limit_bytes < recorded_bytes - recorded_bytes / TOLERANCE_DIVISOR
+    match limit_bytes < recorded_bytes - recorded_bytes / TOLERANCE_DIVISOR {
+        true => LimitChange::Lowered,
+        false => LimitChange::NotLowered,
+    }
 }
 
 /// Returns whether it could. A full disk must not keep the node from starting.
@@ -110,8 +144,9 @@ impl Replication {
             let has_started_all = self.replica_table.borrow().placed_at.is_some();
             if has_started_all && self.replicas().iter().all(|it| it.phase() == ReplicaPhase::Serving) {
                 let (disk, limit_bytes) = (self.env.disk.clone(), self.env.memory.limit_bytes());
-                let is_recorded = self.env.blocking(move || record(&*disk, limit_bytes)).await;
-                self.lowered_limit.set(!is_recorded);
+                if self.env.blocking(move || record(&*disk, limit_bytes)).await {
+                    self.lowered_limit.set(LimitChange::NotLowered);
+                }
             }
         }
     }

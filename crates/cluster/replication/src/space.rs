@@ -45,7 +45,14 @@ impl SpaceReservations {
 
     /// Like [`Self::reserve`], but a small erasure may use the checkpoints' half of the reserve, since it gives
     /// back what it takes. On a full disk, the purge itself could otherwise take all the room that it needs.
+    /// A search for what to erase writes nothing, so no disk is too full for it.
     pub fn reserve_to_erase(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
+        if needs.disk_bytes == 0 {
+            return Ok([
+                self.reserved.charge(0),
+                self.memory.reserve(needs.memory_bytes, Purpose::Necessity)?,
+            ]);
+        }
         Self { margin_bytes: self.margin_to_erase(needs.disk_bytes), ..self.clone() }.reserve(needs)
     }
 

@@ -68,6 +68,8 @@ pub enum Purpose {
     /// Work that keeps the node going, such as a merge or catching up. It may use 90% of the limit, and
     /// leaves the rest to searches.
     Maintenance,
+    /// Work that a full node must still do, such as a backup. It is refused only if it would pass the limit.
+    Necessity,
 }
 
 impl Default for Memory {
@@ -123,6 +125,7 @@ impl Memory {
             Purpose::Growth => limit_bytes / 4 * 3,
             Purpose::Report => limit_bytes / 20 * 17,
             Purpose::Maintenance => limit_bytes / 10 * 9,
+            Purpose::Necessity => limit_bytes,
         };
         let chargeable_bytes = allowed_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
         self.charged.charge_within(bytes, chargeable_bytes).ok_or_else(|| {
@@ -228,6 +231,20 @@ impl Memory {
             tokio::time::sleep(MEASURE_INTERVAL).await;
         }
         tracing::warn!("the process's memory can't be measured, so only estimates count towards its limit");
+    }
+
+    /// Brings the account up to date, for work that takes memory faster than it is measured. If over half of the
+    /// limit is in use, the allocator must return what has been freed.
+    pub fn refresh(&self) {
+        self.measure();
+        if let Some(process) = self.process.get().filter(|_| self.is_half_full()) {
+            (process.release_free_pages)();
+            self.measure();
+        }
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.used_bytes() > self.limit_bytes() / 2
     }
 
     fn measure(&self) -> Option<()> {

@@ -172,7 +172,7 @@ impl ReplicaDriver {
         }
         let node = self.node.clone();
         let Some(_turn) = node.lowered_limit.turn().await else { return self.load(goal, files, None).await };
-        let room = Arc::new(OpeningRoom::new(node.env.memory.clone()));
+        let room = Arc::new(OpeningRoom::new(node.env.memory.clone(), node.lowered_limit.change()));
         let opened = self.load(goal, files, Some(room.clone())).await;
         let opened = opened.map_err(|error| error.within("opening under a lowered memory limit"));
         let shortage = opened.as_ref().err().filter(|error| error.code == ErrorCode::MemoryFull).cloned();
@@ -197,7 +197,7 @@ impl ReplicaDriver {
         let open = move || {
             let reserve = room.map(|room| move |bytes| room.reserve(bytes));
             // The files are not read again until there is room for what was refused the last time.
-            reserve.as_ref().zip(refused_bytes).map_or(Ok(()), |(reserve, bytes)| reserve(bytes))?;
+            reserve.as_ref().zip(refused_bytes).map_or(Ok(()), |(reserve, bytes)| reserve([bytes, 0]))?;
             if files == Files::Unchecked {
                 Index::check_files(disk.clone(), &folder)?;
             }

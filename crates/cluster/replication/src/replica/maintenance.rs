@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::Either;
 use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
 use tideline_runtime::Purpose;
@@ -52,17 +53,15 @@ impl Replication {
     /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
         self.choose_layout(index);
-        let memory_bytes = index.memory_to_checkpoint();
-        let (_memory, _alone) = match self.env.memory.reserve(memory_bytes, Purpose::Maintenance) {
-            Ok(memory) => (memory, None),
+        let (memory, tight_checkpoints) = (&self.env.memory, &self.work_limits.tight_checkpoints);
+        let beside_others = tight_checkpoints.read().await;
+        let (_memory, _turn) = match memory.reserve(index.memory_to_checkpoint(), Purpose::Maintenance) {
+            Ok(reserved) => (reserved, Either::Left(beside_others)),
             Err(_) => {
-                let alone = self
-                    .work_limits
-                    .tight_checkpoints
-                    .acquire()
-                    .await
-                    .expect("the semaphore is never closed");
-                (self.env.memory.charge(index.memory_to_checkpoint()), Some(alone))
+                drop(beside_others);
+                let alone = tight_checkpoints.write().await;
+                memory.refresh();
+                (memory.charge(index.memory_to_checkpoint()), Either::Right(alone))
             }
         };
         let disk = self.env.disk.clone();

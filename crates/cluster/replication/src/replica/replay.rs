@@ -16,6 +16,7 @@ use crate::indexing::{ReadyPart, Source};
 use crate::messages::{Request, Supply};
 use crate::parts::{Lease, Part};
 use crate::peers::first_to_supply;
+use crate::replay_turns::turn_bytes;
 use crate::settings::COPIES_AT_ONCE;
 
 /// How many parts are fetched and indexed at once.
@@ -25,6 +26,8 @@ const READ_AHEAD: usize = 8;
 const MAX_UNSAVED_CHECKPOINTS: u64 = 8;
 /// The same, for a replica that is rejoining while over half of the node's memory is in use.
 const FEW_UNSAVED_CHECKPOINTS: u64 = 1;
+/// A checkpoint of less than this frees too little to be worth its file.
+const LEAST_SAVED_BYTES: u64 = 256 << 10;
 
 /// A write whose part could not be found.
 pub(super) struct Missing {
@@ -50,12 +53,49 @@ impl ReplicaDriver {
     /// Applies the goal's writes as far as their parts can be found. Returns the first write whose part was not.
     pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
         let writes: Vec<PendingWrite> = goal.shard.pending_after(index.applied()).copied().collect();
+        if writes.is_empty() || self.replica.serving_index().is_some() {
+            return self.replay_these(goal, index, &writes).await;
+        }
+        let node = self.node.clone();
+        let mut rest = &writes[..];
+        while !rest.is_empty() {
+            let (_turn, count) = node.work_limits.replays.take(&node.env.memory, rest).await;
+            if let Some(missing) = self.replay_these(goal, index, &rest[..count]).await? {
+                return Ok(Some(missing));
+            }
+            self.save_if_short(index).await;
+            rest = &rest[count..];
+        }
+        Ok(None)
+    }
+
+    /// Ends a turn with a checkpoint if memory is short. Otherwise the unsaved writes of all replicas would add
+    /// up, until no room was left to save them.
+    async fn save_if_short(&self, index: &Arc<Index>) {
+        let memory = &self.node.env.memory;
+        // A replica can serve without this checkpoint, and the next regular one reports what is wrong.
+        if memory.is_half_full()
+            && index.unsaved_bytes() > turn_bytes(memory).max(LEAST_SAVED_BYTES)
+            && self.node.checkpoint(index).await.is_ok()
+        {
+            self.replica.update_memory();
+            self.replica.grown.notify_one();
+        }
+    }
+
+    async fn replay_these(
+        &mut self,
+        goal: &Goal,
+        index: &Arc<Index>,
+        writes: &[PendingWrite],
+    ) -> Result<Option<Missing>> {
         let this = &*self;
         let mut supplier = None;
         let find = |write| async move { (write, this.find(goal, write).await) };
         // Under a lowered limit, parts that wait would take the room of the checkpoints, which are never refused.
         let is_tight = self.node.lowered_limit.applies() && self.replica.serving_index().is_none();
-        let mut found = stream::iter(writes).map(find).buffered(if is_tight { 1 } else { READ_AHEAD });
+        let mut found =
+            stream::iter(writes.to_vec()).map(find).buffered(if is_tight { 1 } else { READ_AHEAD });
         let mut batch = ApplyBatch::default();
         let missing = loop {
             let Some((write, supply)) = found.next().await else { break None };
@@ -105,8 +145,7 @@ impl ReplicaDriver {
         let writes = batch.writes();
         let Some(last) = writes.last().map(|write| write.link.number) else { return Ok(()) };
         // Parts from the disk are never refused, so only this keeps a long replay within the memory limit.
-        let is_short = self.replica.serving_index().is_none()
-            && node.env.memory.used_bytes() > node.env.memory.limit_bytes() / 2;
+        let is_short = self.replica.serving_index().is_none() && node.env.memory.is_half_full();
         let most_checkpoints = if is_short { FEW_UNSAVED_CHECKPOINTS } else { MAX_UNSAVED_CHECKPOINTS };
         if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * most_checkpoints {
             node.checkpoint(index).await?;
@@ -145,10 +184,11 @@ impl ReplicaDriver {
             },
         };
         let source = if from.is_some() { Source::Peer } else { Source::Disk };
-        let decoded = self.node.decode_part(goal.schema.clone(), part.clone(), source, write.bytes).await?;
+        let fetched = (source == Source::Peer).then(|| part.clone());
+        let decoded = self.node.decode_part(goal.schema.clone(), part, source, write.bytes).await?;
         // Storing the part makes this node one of the write's copies again. If the disk is full, the replica
         // can still apply the write and serve, but a node that has lost its copy is not ready before a checkpoint has it.
-        if source == Source::Peer
+        if let Some(part) = fetched
             && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
         {
             self.replica.note_unstored(write.link.number, self.node.parts().has(write.part));

@@ -196,9 +196,7 @@ async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
     assert_eq!(cluster.copied_bytes(), 0, "every node has kept its files");
 }
 
-/// A known issue: see the README.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node has loaded more than its limit")]
 async fn a_node_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded() {
     let cluster = with_a_lowered_limit().await;
     let disk = cluster.kill(1);
@@ -231,8 +229,7 @@ async fn a_drop_makes_room_for_the_replicas_that_a_lowered_limit_left_closed() {
 }
 
 /// The limit is one that the node adopted while it was empty.
-#[tokio::test(start_paused = true)]
-async fn a_full_node_that_restarts_with_the_same_limit_opens_everything() {
+async fn full_of_deleted_documents() -> Cluster {
     let mut cluster = cluster().await;
     cluster.memory_limit_bytes = LIMIT_BYTES;
     (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
@@ -243,6 +240,12 @@ async fn a_full_node_that_restarts_with_the_same_limit_opens_everything() {
         sleep(Duration::from_secs(1)).await;
     }
     cluster.await_collection_of_parts().await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_node_that_restarts_with_the_same_limit_opens_everything() {
+    let cluster = full_of_deleted_documents().await;
     (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
     cluster.check().await;
 }
@@ -277,4 +280,114 @@ async fn many_small_unsaved_writes_are_replayed_within_a_lowered_limit() {
     assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
     cluster.node(1).env.memory.set_limit(u64::MAX);
     cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_replays_the_unsaved_writes_of_many_shards_within_its_limit() {
+    let mut settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
+    settings.fit_memory(LIMIT_BYTES);
+    let mut cluster = Cluster::with(settings, 3).await;
+    cluster.memory_limit_bytes = LIMIT_BYTES;
+    cluster.start(1, cluster.kill(1));
+    sleep(Duration::from_secs(5)).await;
+    cluster.create("other", 32, 3).await;
+    for number in 0..20 {
+        cluster.node(SPARE).replication.write("other", batch(number, upsert), None).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+    }
+    cluster.start(1, cluster.kill(1));
+    let memory = cluster.node(1).env.memory.clone();
+    // This stands for the saved documents of other collections, with which the node is about 70% full.
+    let _others = memory.charge(LIMIT_BYTES / 3);
+    for step in 0..200_000 {
+        assert!(memory.used_bytes() <= LIMIT_BYTES, "the start has passed the limit");
+        match step % 10 {
+            0 => sleep(Duration::from_millis(1)).await,
+            _ => tokio::task::yield_now().await,
+        }
+    }
+    assert_eq!(phases(&cluster, 1), vec![ReplicaPhase::Serving; 34]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_saved_nothing_yet_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded() {
+    let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    for number in 0..40 {
+        cluster.try_write(batch(number, upsert), None).await.unwrap();
+    }
+    cluster.check().await;
+    cluster.memory_limit_bytes = used_bytes(&cluster) / 2;
+    let disk = cluster.kill(1);
+    ["memory-limit", "shards"].into_iter().for_each(|path| disk.remove(path).unwrap());
+    cluster.start(1, disk);
+    sleep(Duration::from_secs(20)).await;
+    let loaded_bytes = cluster.node(1).env.memory.used_bytes();
+    assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
+}
+
+/// Without a record the first start is lenient, and may have been killed for that.
+#[tokio::test(start_paused = true)]
+async fn a_first_start_after_an_upgrade_that_opens_too_little_leaves_the_limit_lowered() {
+    let cluster = with_a_lowered_limit().await;
+    let disk = cluster.kill(1);
+    disk.remove("memory-limit").unwrap();
+    cluster.start(1, disk);
+    sleep(Duration::from_secs(5)).await;
+    cluster.start(1, cluster.kill(1));
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(phases(&cluster, 1), [ReplicaPhase::Rejoining, ReplicaPhase::Rejoining]);
+    assert!(cluster.node(1).env.memory.used_bytes() <= cluster.memory_limit_bytes / 10 * 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_node_that_is_upgraded_with_the_same_limit_opens_everything() {
+    let cluster = full_of_deleted_documents().await;
+    let disk = cluster.kill(1);
+    disk.remove("memory-limit").unwrap();
+    cluster.start(1, disk.clone());
+    cluster.check().await;
+    let recorded = || disk.read("memory-limit").unwrap().unwrap().to_vec();
+    until("the limit is recorded", || recorded() == format!("{LIMIT_BYTES}\n").as_bytes()).await;
+}
+
+/// Today's estimate for this text is far above the limit, although indexing it takes little.
+#[tokio::test(start_paused = true)]
+async fn an_upgraded_node_replays_a_write_that_only_an_earlier_program_would_have_taken() {
+    let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    let document = Document { id: "a".into(), text: "a ".repeat(600_000), ..Document::default() };
+    cluster.try_write(Write { changes: vec![Change::Upsert(document)] }, None).await.unwrap();
+    cluster.check().await;
+    cluster.memory_limit_bytes = LIMIT_BYTES;
+    let disk = cluster.kill(1);
+    disk.remove("memory-limit").unwrap();
+    cluster.start(1, disk);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn backups_and_lists_of_chains_reserve_the_memory_for_saved_patches() {
+    let cluster = cluster().await;
+    let spec = CollectionSpec { shards: Some(1), ..wide_collection() };
+    cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
+    let coordinator = &cluster.node(SPARE).replication;
+    coordinator.write("wide", Write { changes: vec![upsert("0".into())] }, None).await.unwrap();
+    for _ in 0..2 {
+        coordinator.write("wide", long_patches(1), None).await.unwrap();
+    }
+    cluster.await_collection_of_parts().await;
+    let collection = cluster.collection("wide");
+    let through = collection.shards_with_refs().map(|(_, shard)| shard.last_write()).max().unwrap();
+    for (free_bytes, refusal) in [(100 << 10, Some(ErrorCode::MemoryFull)), (4 << 20, None)] {
+        // Either way the nodes are too full for a merge.
+        let memories = [1, 2, 3].map(|node| cluster.node(node).env.memory.clone());
+        memories.iter().for_each(|memory| memory.set_limit(100 << 20));
+        let _full = memories.map(|memory| memory.charge((100 << 20) - free_bytes - memory.used_bytes()));
+        let page = coordinator.history("wide", Snapshot(0), through).await;
+        assert_eq!(page.err().map(|error| error.code), refusal);
+        let chains = coordinator.chains(&collection, through).await;
+        assert_eq!(chains.err().map(|error| error.code), refusal);
+        assert_eq!(phases(&cluster, 1), vec![ReplicaPhase::Serving; 3], "a refusal is no sign of damage");
+    }
 }

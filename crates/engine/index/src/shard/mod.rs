@@ -24,8 +24,8 @@ use crate::segment::{Rows, Segment, build_run, removals};
 use crate::view::Searchable;
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
 
-/// Makes sure that so many bytes of memory are reserved, or fails.
-type Reserve<'a> = &'a dyn Fn(u64) -> Result<()>;
+/// Reserves the bytes of memory that a shard holds so far, and the most that its next step adds, or fails.
+type Reserve<'a> = &'a dyn Fn([u64; 2]) -> Result<()>;
 
 /// The storage of one replica of one shard. It can be shared among threads.
 ///
@@ -103,7 +103,7 @@ impl ShardStore {
         Self::open_within(disk, folder, schema, settings, None)
     }
 
-    /// Like [`Self::open`]. Before each step it tells `reserve` how much memory the shard will then take in all,
+    /// Like [`Self::open`]. Before each step it tells `reserve` how much memory the shard will then take,
     /// and if that fails it gives up without having changed a file.
     pub fn open_within(
         disk: Arc<dyn Disk>,
@@ -299,7 +299,7 @@ fn load(
         let (path, listed) = (&paths[place], listing.files[place]);
         if let Some(reserve) = reserve {
             let held_bytes: u64 = opened.iter().map(|segment| segment.all_rows_bytes()).sum();
-            reserve(held_bytes + Segment::memory_to_open(&*folder.disk, path, listed)?)?;
+            reserve([held_bytes, Segment::memory_to_open(&*folder.disk, path, listed)?])?;
         }
         Ok(Segment::open(&*folder.disk, path, listed, true)?.shelved(settings))
     };
@@ -310,13 +310,16 @@ fn load(
     }
     removals::link(&segments);
     past_patches::fill_logs(&segments, listing.durable, settings)?;
+    let reserve_more = |bytes| match reserve {
+        Some(reserve) => reserve([segments.iter().map(|it| it.heap_bytes()).sum(), bytes]),
+        None => Ok(()),
+    };
     for (segment, path) in segments.iter().zip(&paths) {
-        if let Some(reserve) = reserve {
-            reserve(segments.iter().map(|it| it.heap_bytes()).sum::<u64>() + segment.memory_for_postings())?;
-        }
+        reserve_more(segment.memory_for_postings())?;
         segment.make_resident(&*folder.disk, path)?;
         segment.fold_patches(listing.durable)?;
     }
+    reserve_more(0)?;
     Ok(segments)
 }
 
