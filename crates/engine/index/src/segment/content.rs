@@ -10,6 +10,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Date, Document, Error, Result, Value};
 use zstd::bulk::{Compressor, Decompressor};
@@ -147,7 +148,10 @@ impl From<StoredValue<'_>> for Value {
 pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
     let attributes: Vec<(&String, StoredValue)> =
         document.attributes.iter().map(|(name, value)| (name, value.into())).collect();
-    let mut record = postcard::to_stdvec(&(attributes, document.text.len())).expect("plain data");
+    let head = (attributes, document.text.len());
+    // A buffer that grew would end up twice as large as a huge attribute.
+    let bytes = postcard::serialize_with_flavor(&head, Size::default()).expect("plain data");
+    let mut record = postcard::to_extend(&head, Vec::with_capacity(bytes)).expect("plain data");
     if !document.text.is_empty() {
         let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(document.text.as_bytes()));
         // The frame's buffer is as large as the text, so the rest goes into it, and what is spare is given back.
