@@ -19,8 +19,9 @@ use crate::{Replication, lowered_limit};
 
 /// Deletes and purges that need no more memory than this are taken by a full node too. See `removals`.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
-/// Programs before 0.4.0 accepted a part if they had room for about this many times its size.
-const EARLIER_COPIES_OF_A_PART: u64 = 4;
+/// Programs before 0.4.0 accepted a part if they had room for about this many times its size, besides its decoded
+/// changes. Those are in use already when the rest is reserved.
+const EARLIER_COPIES_OF_A_PART: u64 = 3;
 /// The memory for a small part's place in the cache of prepared parts, besides its changes.
 const BYTES_PER_CACHED_PART: u64 = 512;
 
@@ -157,8 +158,10 @@ impl Replication {
         };
         let decode_part = move || {
             let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.shares())?;
-            let memory = budget.reserve(&schema, &shares, part.size())?;
-            Ok(DecodedPart { schema, shares, part_bytes: part.size(), memory })
+            let part_bytes = part.size();
+            drop(part);
+            let memory = budget.reserve(&schema, &shares, part_bytes)?;
+            Ok(DecodedPart { schema, shares, part_bytes, memory })
         };
         self.transcode(all_bytes, decode_part).await
     }
