@@ -102,7 +102,8 @@ impl ReplicaDriver {
         let (env, goal, settings) = (self.node.env.clone(), goal.clone(), self.node.settings.index);
         let open = move || {
             Index::check_files(env.disk.clone(), &folder)?;
-            let fits = |bytes| env.memory.reserve(bytes, Purpose::Maintenance).map(drop);
+            let fits =
+                |[held, step]: [u64; 2]| env.memory.reserve(held + step, Purpose::Maintenance).map(drop);
             let index =
                 Index::open_within(env.disk.clone(), &folder, (*goal.schema).clone(), settings, Some(&fits))?;
             let _memory = env.memory.charge(index.heap_bytes());
