@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import tideline
-from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually, requests_that_must_not_fail
+from support import PROGRAM, ROOT, SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
 
 NO_HISTORY = 3
 
@@ -98,6 +98,31 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
 
         cluster.stop(0)
         assert [it.hits for it in searches(spread)] == [it.hits for it in answers]
+
+
+def test_the_archive_from_before_an_upgrade_is_a_way_back_for_a_collection_that_was_made_again(
+    previous, tmp_path
+):
+    def run_previous(cluster, *words):
+        subprocess.run([previous, *words], env=os.environ | cluster.env, check=True, timeout=TIMEOUT_S)
+
+    with Cluster(tmp_path / "upgraded", program=previous) as cluster:
+        cluster.client().create_collection("cases", **SCHEMA).upload(*corpus(10))
+        cluster.run("collection", "drop", "cases", "--yes")
+        cases = cluster.client().create_collection("cases", **SCHEMA)
+        cases.upload(*corpus(100))
+        before = cases.search(text="price")
+        run_previous(cluster, "backup", "--archive=before-the-upgrade")
+        for index in range(3):
+            install(cluster, index, PROGRAM)
+        eventually("the new version", lambda: status(cluster)["version"] >= 4)
+        cases.write([{"id": "late"}])
+        Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
+        cluster.run("backup", "--archive=archive")
+    with Cluster(tmp_path / "back", nodes=1, program=previous) as cluster:
+        run_previous(cluster, "restore", "--archive=before-the-upgrade")
+        assert cluster.client().rerun(before.receipt).hits == before.hits
+        cluster.run("verify", "receipt.json", "--archive=archive")
 
 
 def digests_of_files(node):

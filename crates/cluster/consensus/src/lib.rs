@@ -46,7 +46,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_model::{Lineage, NodeId, Snapshot};
+use tideline_model::{Error, ErrorCode, Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_state::{ClusterState, Command};
@@ -66,6 +66,9 @@ use voter::Voter;
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
 const JOIN_RETRY: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a force waits for a node that has just started to read its log, and how often it looks.
+const OPENING_LIMIT: Duration = Duration::from_secs(10);
+const OPENING_POLL: Duration = Duration::from_millis(20);
 
 /// One node's access to the replicated log.
 pub struct Log {
@@ -190,6 +193,23 @@ impl Log {
         if let Some(voter) = self.voter.get() {
             voter.force();
         }
+    }
+
+    /// Fails if this node is not ready, and [`Self::force_recovery`] would still do nothing for it.
+    pub async fn require_forcible(&self) -> Result<(), Error> {
+        let opened = async {
+            while self.voter.get().is_none() && self.context.impasse().is_none() {
+                sleep(OPENING_POLL).await;
+            }
+        };
+        _ = timeout(OPENING_LIMIT, opened).await;
+        let Some(waiting_for) = self.waiting_for() else { return Ok(()) };
+        let reason = match self.voter.get().filter(|voter| !voter.is_misplaced()) {
+            Some(voter) => voter.why_force_is_void().map(String::from),
+            None => Some(format!("it is waiting for {waiting_for}")),
+        };
+        let refusal = |reason| Error::new(ErrorCode::Conflict, format!("this node was not forced: {reason}"));
+        reason.map(refusal).map_or(Ok(()), Err)
     }
 
     /// Answers a call to `Service::Log`.

@@ -103,9 +103,11 @@ pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> Handle
 /// Force recovery without the voters that are gone
 ///
 /// Lets this voter resume from the best log among a bare majority of the voters. If one of those
-/// has an old disk, acknowledged writes may be lost.
+/// has an old disk, acknowledged writes may be lost. A node that is neither ready nor recovering
+/// refuses with `conflict`.
 #[utoipa::path(post, path = "/v1/cluster/force-recovery", responses((status = 200, body = Done)))]
 pub async fn force_recovery(State(app): Shared) -> HandlerResult {
+    app.node.log.require_forcible().await?;
     tracing::warn!("an operator forced the log's recovery");
     app.node.log.force_recovery();
     Ok(json(&Done {}))

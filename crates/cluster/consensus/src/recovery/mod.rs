@@ -164,6 +164,9 @@ pub struct Recovery {
     pub surveyed: Lineage,
     /// The latest lineage that the very first round found.
     pub first_surveyed: Option<Lineage>,
+    /// The voters that have answered a round. A force is no leave to go on without these: the operator may have
+    /// given it for another node, and one that has only paused may hold the last copy of an entry.
+    pub heard: BTreeSet<NodeId>,
 }
 
 impl Recovery {
@@ -183,7 +186,7 @@ impl Recovery {
             |forced| best.configs.iter().all(|voters| is_quorum(voters, request, reports, forced));
         let has_gone_back = self.has_gone_back(reports);
         let needs_force = has_gone_back || !has_quorum(false);
-        if needs_force && !(self.forced && has_quorum(true)) {
+        if needs_force && !(self.forced && has_quorum(true) && self.fallen_silent(reports).is_empty()) {
             return None;
         }
         // The voters are forced one after another. If this one has waited through the force of the others, it
@@ -207,10 +210,17 @@ impl Recovery {
     /// Keeps what the later rounds need to know of a round that has ended.
     pub fn remember(&mut self, request: RecoveryRequest, reports: &VoterReports) {
         self.witnessed = reports.values().map(|report| report.witnessed).fold(self.witnessed, Option::max);
+        let voters = best_log(reports).into_iter().flat_map(|best| best.configs.iter().flatten());
+        self.heard.extend(voters.filter(|voter| reports.contains_key(voter)));
         if request == RecoveryRequest::Survey {
             self.surveyed = self.latest_lineage(reports);
             self.first_surveyed.get_or_insert(self.surveyed);
         }
+    }
+
+    /// The voters that have answered an earlier round, but not this one.
+    pub fn fallen_silent(&self, reports: &VoterReports) -> Vec<NodeId> {
+        self.heard.iter().filter(|voter| !reports.contains_key(voter)).copied().collect()
     }
 
     /// Whether there is evidence that even the best log of a voter lacks an entry that may have been committed.

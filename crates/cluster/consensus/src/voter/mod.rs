@@ -17,6 +17,7 @@ mod recover;
 mod roll_call;
 mod timing;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +50,9 @@ const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 350..650;
 /// node recovers again. The wait doubles each time.
 const STALL: Duration = Duration::from_secs(4);
 const LONGEST_STALL: Duration = Duration::from_secs(60);
+const HAS_RECOVERED: &str = "it has recovered, and needs no force unless it comes to wait for more voters";
+const NOT_RECOVERING: &str =
+    "it is not recovering. If it is a voter, force the others, and then this one again";
 
 /// A node's store, and its instance of Raft while it runs one.
 pub struct Voter {
@@ -78,6 +82,8 @@ struct State {
     is_forced: bool,
     /// Whether a forced recovery has set a target since this process started.
     was_forced: bool,
+    /// The voters that have answered the last recovery. The next one inherits them, unless the target is reached first.
+    heard: BTreeSet<NodeId>,
     replayed_roll: Option<Arc<Roll>>,
     /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
     /// a name, since a node on an old disk may lead in it twice.
@@ -133,6 +139,16 @@ impl Voter {
         }
     }
 
+    /// Why [`Self::force`] would do nothing at this moment, if that is so.
+    pub fn why_force_is_void(&self) -> Option<&'static str> {
+        match (self.recovering(), self.raft()) {
+            (Some(_), _) => None,
+            (None, Some(_)) if self.context.tail.objection().is_some() => None,
+            (None, Some(_)) => Some(HAS_RECOVERED),
+            (None, None) => Some(NOT_RECOVERING),
+        }
+    }
+
     pub fn recovering(&self) -> Option<String> {
         self.state.lock().recovering.clone()
     }
@@ -179,7 +195,9 @@ impl Voter {
     pub async fn run(self: Arc<Self>) {
         let me = self.context.me;
         let is_member = self.store.read(|image| members(&image.membership()).contains(&me));
-        if is_member || self.context.config.seeds.contains_key(&me) {
+        // Only its marks tell a voter with an empty log that it votes, and it can't be forced until it recovers.
+        let is_marked = members(&self.latest_membership()).contains(&me);
+        if is_member || is_marked || self.context.config.seeds.contains_key(&me) {
             self.should_start.notify_one();
         }
         self.listen_if_alone().await;
@@ -322,6 +340,7 @@ impl Voter {
         let mut state = self.state.lock();
         state.target = None;
         state.is_verified = true;
+        state.heard.clear();
     }
 
     /// Recovers while Raft runs. It gives up if the log reaches the present target after all, since after a

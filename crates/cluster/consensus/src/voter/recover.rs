@@ -52,6 +52,7 @@ impl Voter {
         let [seeds, peers] = [&config.seeds, &config.peers].map(|nodes| nodes.keys().copied().collect());
         let mut recovery =
             Recovery { me: *me, seeds, peers, witnessed: self.witnessed(), ..Recovery::default() };
+        recovery.heard = std::mem::take(&mut self.state.lock().heard);
         let mut strangers = BTreeSet::new();
         let mut call = RollCall::default();
         let mut request = RecoveryRequest::Survey;
@@ -95,6 +96,7 @@ impl Voter {
                     self.record_founding().await;
                     self.state.lock().target = Some(target);
                     self.state.lock().was_forced |= recovery.forced;
+                    self.state.lock().heard = recovery.heard;
                     break self.best_candidate(&reports);
                 }
             }
@@ -141,7 +143,7 @@ impl Voter {
     }
 
     /// The latest members that this node knows of. A node that no longer votes has an outdated log.
-    fn latest_membership(&self) -> Membership {
+    pub(super) fn latest_membership(&self) -> Membership {
         let announced = self.context.liveness.announcement().map(|it| (*it.membership).clone());
         let marked = self.context.tail.witness.before.get().map(|mark| mark.membership.clone());
         let logged = self.store.read(|image| image.membership());
@@ -279,7 +281,13 @@ impl Voter {
         let answered: Vec<u32> = voters.map(|(node, _)| node.0).collect();
         let mut reason =
             format!("more voters: nodes {answered:?} answer, {empty} of them with an empty or damaged log");
-        if recovery.has_gone_back(reports) {
+        let silent: Vec<u32> = recovery.fallen_silent(reports).iter().map(|node| node.0).collect();
+        if recovery.forced && !silent.is_empty() {
+            reason += &format!(
+                "; voters {silent:?} have answered before, so the force waits for them. If they are gone for good, \
+                 see \"A lost majority\" in the runbook"
+            );
+        } else if recovery.has_gone_back(reports) {
             reason += "; none has all the changes that were seen before. Start the voter or put back the disk \
                        that has them, or see \"A log that has gone back\" in the runbook";
         } else if !recovery.peers.is_empty() && reports.values().all(|report| report.tip.is_none()) {

@@ -537,6 +537,89 @@ async fn a_forced_recovery_waits_for_a_distant_voter() {
     cluster.expect_collections(9).await;
 }
 
+/// Node 4 is missing, and voter 1 has the only copy of a commit that is left. It falls silent during the forces.
+#[tokio::test(start_paused = true)]
+async fn a_force_gives_up_no_voter_that_has_answered_and_then_pauses() {
+    for (is_second_empty, pause_after_ms) in [(true, 0), (false, 0), (true, 1_000), (true, 3_000)] {
+        let mut cluster = named(3, 4, 0).await;
+        cluster.crash_all(3..=4);
+        sleep(MARKING).await;
+        cluster.create(1, "late").await.unwrap();
+        cluster.crash_all(1..=2);
+        if is_second_empty {
+            cluster.replace(2);
+        }
+        cluster.start_all(1..=3);
+        cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+        cluster.log(3).force_recovery();
+        sleep(Duration::from_millis(pause_after_ms)).await;
+        cluster.cut_off(&[1]);
+        // The operator sees no leader, and tries again.
+        for _ in 0..2 {
+            cluster.logs().iter().for_each(|log| log.force_recovery());
+            sleep(A_WHILE).await;
+        }
+        cluster.cut_off(&[]);
+        cluster.expect_collections(2).await;
+        assert!(cluster.logs().iter().all(|log| log.lineage() == Lineage(0)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_has_answered_and_is_gone_is_named_and_a_restart_gives_it_up() {
+    let mut cluster = named(3, 4, 0).await;
+    cluster.crash_all(1..=4);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+    cluster.crash(3);
+    (1..=2).for_each(|node| cluster.log(node).force_recovery());
+    cluster.expect_refusal(1..=2, "voters [3] have answered before").await;
+    cluster.crash_all(1..=2);
+    cluster.start_all(1..=2);
+    cluster.expect_refusal(1..=2, "more voters").await;
+    (1..=2).for_each(|node| cluster.log(node).force_recovery());
+    cluster.expect_collections(1).await;
+}
+
+/// Nodes 4 to 6 vote in place of the seeds. They have just restarted, 4 and 5 without their logs.
+async fn with_emptied_voters_that_are_no_seeds(has_marks: bool) -> Cluster {
+    let mut cluster = named(3, 6, 0).await;
+    for seed in 1..=3 {
+        cluster.move_vote_off(seed, 4).await;
+        cluster.crash(seed);
+    }
+    cluster.remove_drained(1..=3, 4).await;
+    sleep(MARKING).await;
+    cluster.crash_all(4..=6);
+    for node in 4..=5 {
+        let marks = if has_marks { cluster.image(node).1 } else { MemoryDisk::default() };
+        cluster.put_back(node, (MemoryDisk::default(), marks));
+    }
+    cluster.start_all(4..=6);
+    cluster.expect_refusal([6], "2 of them with an empty").await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptied_voters_that_are_no_seeds_can_be_forced_before_the_survivor() {
+    let cluster = with_emptied_voters_that_are_no_seeds(true).await;
+    (4..=6).for_each(|node| cluster.log(node).force_recovery());
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_does_not_know_yet_that_it_votes_refuses_a_force_by_name() {
+    let cluster = with_emptied_voters_that_are_no_seeds(false).await;
+    let refusal = cluster.log(4).require_forcible().await.unwrap_err();
+    assert!(refusal.code == ErrorCode::Conflict && refusal.message.contains("force the others"), "{refusal}");
+    for node in [6, 4, 5] {
+        cluster.log(node).require_forcible().await.unwrap();
+        cluster.log(node).force_recovery();
+        sleep(A_WHILE).await;
+    }
+    cluster.expect_collections(1).await;
+}
+
 /// While there is no leader, the voters that were forced first begin to recover again.
 #[tokio::test(start_paused = true)]
 async fn voters_that_are_forced_long_before_the_others_need_no_second_force() {
