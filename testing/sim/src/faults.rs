@@ -8,6 +8,7 @@ use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, MemoryDisk};
 
 use crate::cluster::Cluster;
+use crate::drains::Drains;
 use crate::network::NetworkConditions;
 
 const MAX_MACHINES: usize = 7;
@@ -76,6 +77,7 @@ enum DataLoss {
 
 pub struct Faults {
     pub injected: u64,
+    pub drains: Drains,
     rng: SeededRng,
     /// Each run uses only some kinds of fault, so that those come often enough to overlap.
     kinds: Vec<(Fault, u32)>,
@@ -95,6 +97,7 @@ impl Faults {
         let mean_gap_ms = *rng.pick(&[500, 1_200, 1_200, 2_500]);
         Self {
             injected: 0,
+            drains: Drains::default(),
             rng,
             kinds,
             mean_gap_ms,
@@ -290,12 +293,10 @@ impl Faults {
 
     /// Begins or ends a drain as an operator would: through any node, and without waiting to hear whether it worked.
     fn drain(&mut self, id: NodeId, draining: bool, cluster: &Cluster) {
-        let name = cluster.machines[&id].spec.name.clone();
         if let Some(process) = &cluster.machines[self.rng.pick(&cluster.ids())].process {
-            let node = process.node.clone();
             // Draining before there is a collection could leave too few nodes to make it.
-            if node.log.cluster_state().collections().next().is_some() {
-                process.runtime.spawn(async move { node.drain_node(&name, draining).await });
+            if process.node.log.cluster_state().collections().next().is_some() {
+                self.drains.send(&cluster.machines[&id].spec.name, draining, process);
             }
         }
     }

@@ -6,6 +6,7 @@
 mod check;
 mod clients;
 mod cluster;
+mod drains;
 mod faults;
 mod holds;
 mod incidents;
@@ -140,6 +141,10 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     retention.iter_mut().for_each(RetentionClient::wind_down);
     loop {
         lost_disks.iter_mut().for_each(|lost_disks| lost_disks.operate(&mut cluster));
+        // A drain may have begun on the word of another collection, and would keep the clients from making theirs.
+        if !clients.created {
+            faults.drains.end_again(&cluster);
+        }
         clients.step(&cluster)?;
         retention.iter_mut().try_for_each(|retention| retention.step(&cluster))?;
         cluster.step();

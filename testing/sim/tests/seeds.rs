@@ -122,9 +122,8 @@ fn a_replica_that_is_ahead_of_its_own_log_serves_again_after_a_force() {
     run(8_080_621, Scenario::FoundDisks).unwrap();
 }
 
-/// The scenario's own fault, it seems: see `journal/bug-f-drain-outlasts-the-healing.md`.
+/// Both requests to end a drain fail in this run: see `journal/bug-f-drain-outlasts-the-healing.md`.
 #[test]
-#[should_panic(expected = "1 of 3 are draining")]
 fn a_dropped_collection_is_made_again_after_a_drain() {
     run(8_030_922, Scenario::RefusedDrops).unwrap();
 }

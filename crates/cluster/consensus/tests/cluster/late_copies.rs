@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tideline_model::{CollectionId, Error, ErrorCode, Version};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Version};
 use tideline_runtime::DiskFault;
 use tideline_state::Command;
 use tokio::time::sleep;
@@ -49,6 +49,30 @@ async fn a_refusal_is_final() {
 async fn before_version_4_a_refusal_that_a_copy_may_overturn_is_an_unknown_outcome() {
     for delay in DELAYS {
         assert_eq!(drop_under_a_hold(Version::V3, delay).await, (ErrorCode::OutcomeUnknown, false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_copy_of_an_acknowledged_drain_undoes_its_end() {
+    for delay in DELAYS {
+        let cluster = Cluster::ready(3, 3, 0).await;
+        let leader = cluster.log(cluster.leader());
+        cluster.raise_version(Version::V4).await;
+        let asked = cluster.leader() % 3 + 1;
+        let node = NodeId(asked);
+
+        cluster.record_calls();
+        cluster.delay(asked, delay);
+        let log = cluster.log(asked);
+        let draining =
+            tokio::spawn(async move { log.commit(Command::DrainNode { node, draining: true }).await });
+        sleep(Duration::from_micros(100)).await;
+        cluster.delay(asked, Duration::ZERO);
+        draining.await.unwrap().unwrap().unwrap();
+        leader.commit(Command::DrainNode { node, draining: false }).await.unwrap().unwrap();
+        cluster.repeat_calls_by(asked);
+        sleep(Duration::from_secs(5)).await;
+        assert!(!leader.read_index().await.unwrap().node(node).unwrap().draining);
     }
 }
 
