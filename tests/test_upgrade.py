@@ -169,6 +169,15 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         assert cases.ranking().count == 301
 
 
+def test_the_lab_upgrades_from_a_program_of_the_same_cluster_version(tmp_path):
+    twin = tmp_path / "tideline"
+    twin.write_text(f'#!/bin/sh\nexec "{PROGRAM}" "$@"\n')
+    twin.chmod(0o755)
+    command = [PROGRAM, "chaos", "run", "--upgrade-from", twin, "--seed=3", "--seconds=10", "--rate=40"]
+    run = subprocess.run(command, capture_output=True, text=True)
+    assert run.returncode == 0 and "all nodes are upgraded" in run.stdout, run.stdout + run.stderr
+
+
 def test_an_upgrade_amid_faults_keeps_the_promises(previous):
     command = [PROGRAM, "chaos", "run", "--upgrade-from", previous, "--seed=3", "--seconds=30", "--rate=40"]
     run = subprocess.run(command, capture_output=True, text=True)

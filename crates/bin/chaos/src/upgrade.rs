@@ -1,14 +1,15 @@
 //! A rolling upgrade of a local cluster, whose steps are taken between the faults.
 //!
 //! 1. The nodes get the new program one at a time. Halfway, one goes back to the old program for a while.
-//! 2. Before each of those steps, the cluster must still be at a version that the old program supports.
+//! 2. Before each of those steps, the cluster must still be at a version that the old program supports. That may be
+//!    the newest, since not every release has a version of its own.
 //! 3. Once every node is upgraded, the cluster must take the new version by itself.
 //! 4. The collections then get more replicas, and in the end every shard must have them.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tideline_launcher::LocalCluster;
 use tideline_model::VersionRange;
 use tokio::time::{Instant, sleep};
@@ -27,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Upgrade {
     old_program: PathBuf,
     new_program: PathBuf,
+    /// The newest version that the old program supports, by its own word.
+    old_version: u32,
     /// The collections that have yet to be given more replicas.
     to_raise: Vec<String>,
     collections: Vec<String>,
@@ -41,24 +44,28 @@ impl Upgrade {
     pub const MIN_NODES: u16 = RAISED_REPLICAS as u16 + 1;
 
     /// For a cluster that runs one program on all nodes, and a run that begins now and lasts for `duration`.
-    pub fn new(
+    pub async fn new(
         cluster: &LocalCluster,
         new_program: PathBuf,
         collections: Vec<String>,
         duration: Duration,
-    ) -> Self {
+    ) -> Result<Self> {
+        let status = cluster.client(0).cluster().await.context("asking the old program for its version")?;
+        let old_version =
+            status.nodes.iter().map(|node| node.supports_version).max().unwrap_or(status.version);
         // A step for each node, two for the rollback, and one for the replicas.
         let step_interval = duration.mul_f64(SHARE_OF_RUN) / (cluster.nodes().len() as u32 + 3);
-        Self {
+        Ok(Self {
             old_program: cluster.nodes()[0].program().to_owned(),
             new_program,
+            old_version,
             to_raise: collections.clone(),
             collections,
             step_interval,
             next_step_at: Instant::now() + step_interval,
             has_rolled_back: false,
             version_checks: 0,
-        }
+        })
     }
 
     /// How often the cluster was seen to keep its old version while the programs were mixed.
@@ -96,7 +103,7 @@ impl Upgrade {
             return Ok(None);
         };
         for &node in &upgraded {
-            if keeps_old_version(cluster, node).await? {
+            if keeps_old_version(cluster, node, self.old_version).await? {
                 self.version_checks += 1;
                 break;
             }
@@ -143,9 +150,9 @@ impl Upgrade {
 }
 
 /// Asks an upgraded node for the cluster's version. It is `false` if a fault kept the node from answering.
-async fn keeps_old_version(cluster: &LocalCluster, node: usize) -> Result<bool> {
+async fn keeps_old_version(cluster: &LocalCluster, node: usize, old_version: u32) -> Result<bool> {
     match cluster.client(node).with_timeout(REQUEST_TIMEOUT).cluster().await {
-        Ok(status) if status.version < NEW_VERSION => Ok(status.waiting_for.is_none()),
+        Ok(status) if status.version <= old_version => Ok(status.waiting_for.is_none()),
         Err(failure) if failure.is_retryable() => Ok(false),
         other => bail!("a request for the version, in the middle of the upgrade, got {other:?}"),
     }

@@ -21,7 +21,7 @@ pub enum Command {
         /// if the run fails]
         #[arg(long)]
         folder: Option<PathBuf>,
-        /// Start the nodes with this program of the previous version, and upgrade them during the faults
+        /// Start the nodes with this program of an earlier release, and upgrade them during the faults
         #[arg(long, value_name = "PROGRAM")]
         upgrade_from: Option<PathBuf>,
         #[command(flatten)]
@@ -116,8 +116,10 @@ async fn run_locally(
     let replicas = losses.replicas(nodes.into());
     let options = LoadOptions { root_key, replicas, outlasts_faults: extras.recover_under_load };
     let load = Load::prepare(&urls, seed, &record, options).await?;
-    let mut upgrade =
-        upgrade_from.map(|_| Upgrade::new(&cluster, program, load.collection_names(), duration));
+    let mut upgrade = match upgrade_from {
+        Some(_) => Some(Upgrade::new(&cluster, program, load.collection_names(), duration).await?),
+        None => None,
+    };
     let load = tokio::spawn(load.run(rate, async { _ = healed.await }));
     let finish = async {
         let injected = inject_faults(&mut cluster, seed, duration, losses, upgrade.as_mut()).await?;
