@@ -5,7 +5,7 @@ replaced, the nodes kept the acknowledged documents. No command read them, so fo
 
 **Cause.** Every way to read a replica began with the cluster state.
 
-**Fix.** `tideline salvage` reads data folders offline, and writes files for `import` (`replication/src/salvage.rs`).
+**Fix.** `tideline salvage` reads data folders offline, and writes files for `import` (`replication/src/salvage`).
 [The runbook](../docs/guides/runbook.md#salvaging-documents) has the steps. For each shard it takes the checkpoint that has got
 furthest, or after a force the one of the lost history. Files of parts also hold writes that are long saved, and replaying those could
 bring an old version back, so a part is matched to the checkpoint's writes by the digest of its changes. The rest are applied in

@@ -12,6 +12,7 @@
 //! shards/12-3/forced            a second mark, if a forced recovery came since: see `replica::rebuild`
 //! shards/12-3.4711.kept/        a marked replica that had to make way for another
 //! parts/0000000000000007.kept   a file of parts, from which only parts that the log names are read
+//! shards/12-3/elder             a mark on a replica that had saved writes before any file of parts was kept
 //! ```
 //!
 //! Only an operator deletes these. Nothing in them is served, and no purge reaches them.
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tideline_index::ShardStore as Index;
 use tideline_model::{Error, Lineage, NodeId, Result, Snapshot, Version};
 use tideline_runtime::Disk;
 use tideline_state::{ClusterState, Command, Incarnation, Reign, ShardRef};
@@ -30,6 +32,7 @@ use tokio::time::sleep;
 use crate::parts::{KEPT, Settled};
 use crate::{Replication, parts, replica, sealed, unclaimed};
 
+const ELDER: &str = "elder";
 const FOLLOWED: &str = "followed";
 const MARK: &str = "unexplained";
 /// Says that an operator has given up the writes which the log lacks. Without it they may have been acknowledged,
@@ -151,7 +154,13 @@ impl Replication {
 
     async fn mark(&self, shard: ShardRef, name: &'static str) -> Result<()> {
         let disk = self.env.disk.clone();
-        let mark = move || create_mark(&*disk, &replica::folder(shard), name);
+        let mark = move || {
+            let folder = replica::folder(shard);
+            if name == MARK {
+                mark_if_elder(&disk, &folder)?;
+            }
+            create_mark(&*disk, &folder, name)
+        };
         self.env.blocking(mark).await.map_err(|error| Error::disk("marking a replica", &error))
     }
 
@@ -268,6 +277,27 @@ fn folders(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>> 
 
 fn create_mark(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {
     disk.create(&format!("{folder}/{name}")).and_then(|_| disk.sync_folder(folder))
+}
+
+/// Notes that a replica is older than all kept parts, if it is. A part names only a collection's number, which a log
+/// that went back may give again. So nothing else tells a salvage that the parts are of the same collection.
+fn mark_if_elder(disk: &Arc<dyn Disk>, folder: &str) -> io::Result<()> {
+    let keeps_parts = disk.list(parts::FOLDER)?.iter().any(|name| name.ends_with(KEPT));
+    // A replica without writes would match any collection's hash chain.
+    if !keeps_parts && Index::has_saved_writes(disk.clone(), folder).unwrap_or(false) {
+        disk.create(&format!("{folder}/{ELDER}"))?;
+    }
+    Ok(())
+}
+
+/// Whether the replica in this folder had saved writes before its node kept any parts.
+pub(crate) fn is_elder(disk: &dyn Disk, folder: &str) -> bool {
+    disk.length(&format!("{folder}/{ELDER}")).is_ok()
+}
+
+/// The lineage of the log that the data folder last followed, if it says.
+pub(crate) fn lineage_of(disk: &dyn Disk) -> io::Result<Option<Lineage>> {
+    Ok(Followed::read(disk)?.map(|followed| followed.lineage))
 }
 
 fn mark_of(shard: ShardRef) -> String {

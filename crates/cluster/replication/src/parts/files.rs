@@ -504,6 +504,10 @@ impl Record {
         self.entry.shard
     }
 
+    pub fn is_kept(&self) -> bool {
+        self.path.ends_with(KEPT)
+    }
+
     /// The part may be damaged.
     pub fn read(&self, disk: &dyn Disk) -> Result<Part> {
         let bytes = disk.read_at(&self.path, self.entry.offset, self.entry.length);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Change, DocId, Document, Error, NodeId, Write};
+use tideline_model::{Change, CollectionId, DocId, Document, Error, NodeId, Write};
 use tideline_replication::{Salvage, Salvaged, Settings};
 use tideline_runtime::MemoryDisk;
 use tideline_state::{Backlog, Command};
@@ -84,12 +84,116 @@ async fn the_disks_give_the_acknowledged_documents_after_every_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_old_copy_of_a_disk_changes_nothing_wherever_it_is_given() {
+    let mut cluster = cluster().await;
+    let mut copies = Vec::new();
+    let mut dice = 2u64;
+    for step in 0..150 {
+        dice = dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        let id = format!("d{}", (dice >> 33) % 5);
+        let change = match (dice >> 43) % 20 {
+            0 => Change::Purge(id.into()),
+            1..6 => Change::Delete(id.into()),
+            _ => upsert(&id, &step.to_string()),
+        };
+        write(&mut cluster, [change]).await;
+        copies.push(cluster.node(1).disk.copy());
+        sleep(Duration::from_secs(1)).await;
+        for age in [3, 12, 30, 70].into_iter().filter(|&age| age <= step) {
+            for place in [0, 3] {
+                let mut disks = disks(&cluster);
+                disks.insert(place, copies[step - age].clone());
+                assert_eq!(
+                    salvage(&disks).0,
+                    acknowledged(&cluster),
+                    "step {step}, age {age}, place {place}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_parts_of_a_node_that_died_earlier_undo_no_later_write() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, ["x", "y", "z"].map(|id| upsert(id, "old"))).await;
+    cluster.hold(3, [VOTER, SPARE, 1, 2], Service::Log);
+    cluster.hold(VOTER, [3], Service::Log);
+    write(&mut cluster, [Change::Purge("x".into())]).await;
+    sleep(Duration::from_millis(100)).await;
+    let dead = cluster.node(3).disk.copy();
+    cluster.release(3, [VOTER, SPARE, 1, 2], Service::Log);
+    cluster.release(VOTER, [3], Service::Log);
+    sleep(5 * CHECKPOINT_AGE).await;
+    write(&mut cluster, [upsert("x", "new"), upsert("y", "new"), Change::Delete("z".into())]).await;
+    for place in 0..3 {
+        let mut disks = disks(&cluster)[..2].to_vec();
+        disks.insert(place, dead.clone());
+        assert_eq!(salvage(&disks).0, acknowledged(&cluster), "place {place}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_is_dropped_for_a_saved_purge_leaves_its_id_in_doubt() {
+    let mut cluster = cluster().await;
+    let secret = Write { changes: vec![upsert("a", "secret")] };
+    cluster.hold(SPARE, [1, 2], Service::Replication);
+    cluster.try_write(secret, None).await.unwrap_err();
+    cluster.release(SPARE, [1, 2], Service::Replication);
+    cluster.hold(3, [VOTER, SPARE, 1, 2], Service::Log);
+    cluster.hold(VOTER, [3], Service::Log);
+    write(&mut cluster, [Change::Purge("a".into())]).await;
+    sleep(Duration::from_secs(2)).await;
+    let mut salvage = Salvage::default();
+    disks(&cluster).into_iter().for_each(|disk| salvage.add("disk", Arc::new(disk)).unwrap());
+    let mut found = Vec::new();
+    for shard in salvage.shards() {
+        let take = |it| {
+            found.push(it);
+            Ok::<_, Error>(())
+        };
+        salvage.read(shard, take).unwrap();
+    }
+    assert!(
+        matches!(&found[..], [Salvaged::Unconfirmed { changes, latest: None, .. }] if changes.is_empty())
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_that_repeats_a_saved_one_exactly_counts() {
     let mut cluster = cluster().await;
     write(&mut cluster, [upsert("a", "one"), upsert("a", "two")]).await;
     cluster.await_collection_of_parts().await;
     write(&mut cluster, [upsert("a", "one")]).await;
     assert_eq!(salvage(&disks(&cluster)).0, acknowledged(&cluster));
+}
+
+/// Writes two versions of a document, which only node 1 saves, and then the first again, which only the others get.
+async fn repeat_on_lagging_nodes(cluster: &mut Cluster) -> [MemoryDisk; 3] {
+    write(cluster, [upsert("a", "privileged"), upsert("a", "")]).await;
+    sleep(Duration::from_secs(1)).await;
+    let before = [2, 3].map(|node| cluster.kill(node));
+    sleep(2 * CHECKPOINT_AGE).await;
+    let furthest = cluster.kill(1);
+    (2..).zip(before).for_each(|(node, disk)| cluster.start(node, disk));
+    sleep(Duration::from_secs(3)).await;
+    write(cluster, [upsert("a", "privileged")]).await;
+    [furthest, cluster.node(2).disk.copy(), cluster.node(3).disk.copy()]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_write_counts_although_only_a_node_that_lacks_it_has_saved_the_original() {
+    let mut cluster = cluster().await;
+    let disks = repeat_on_lagging_nodes(&mut cluster).await;
+    assert_eq!(salvage(&disks).0, acknowledged(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_may_be_a_repeat_leaves_its_id_in_doubt() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, [upsert("a", "privileged"), upsert("a", "")]).await;
+    sleep(5 * CHECKPOINT_AGE).await;
+    assert_eq!(certain(&repeat_on_lagging_nodes(&mut cluster).await), [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -215,6 +319,14 @@ async fn a_repeated_write_counts_although_the_last_saved_one_is_repeated_after_i
 /// Loses a collection of two shards from the log, and makes one of four that gets the same number. Unless
 /// `is_saved`, the lost one has had no checkpoint.
 async fn with_a_number_used_twice(is_saved: bool) -> Cluster {
+    let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
+    restart_on(&cluster, old_log).await;
+    use_number_again(&mut cluster, lost, 4).await;
+    cluster
+}
+
+/// Also returns the voter's disk from before the collection was made, and the collection's number.
+async fn with_a_young_collection(is_saved: bool) -> (Cluster, MemoryDisk, CollectionId) {
     let mut cluster = cluster().await;
     cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
     sleep(CHECKPOINT_AGE).await;
@@ -224,27 +336,37 @@ async fn with_a_number_used_twice(is_saved: bool) -> Cluster {
     }
     cluster.create("cases", 2, 3).await;
     let lost = cluster.collection("cases").id;
-    write(&mut cluster, (0..20).map(|number| upsert(&format!("lost{number}"), ""))).await;
+    write(&mut cluster, twenty("lost")).await;
     if is_saved {
         cluster.await_collection_of_parts().await;
     } else {
         sleep(Duration::from_secs(2)).await;
     }
+    (cluster, old_log, lost)
+}
+
+fn twenty(prefix: &str) -> impl Iterator<Item = Change> {
+    (0..20).map(move |number| upsert(&format!("{prefix}{number}"), ""))
+}
+
+async fn restart_on(cluster: &Cluster, old_log: MemoryDisk) {
     let disks = [1, 2, 3, SPARE].map(|node| cluster.kill(node));
     cluster.kill(VOTER);
     (1..).zip(disks.into_iter().chain([old_log])).for_each(|(node, disk)| cluster.start(node, disk));
     sleep(CHECKPOINT_AGE).await;
+}
+
+async fn use_number_again(cluster: &mut Cluster, lost: CollectionId, shards: u32) {
     let idle = Command::DrainNode { node: NodeId(SPARE), draining: true };
     let position = cluster.commit(Command::DrainNode { node: NodeId(SPARE), draining: false }).await.0;
     for _ in position + 1..lost.0 {
         cluster.commit(idle.clone()).await;
     }
-    cluster.create("cases", 4, 3).await;
+    cluster.create("cases", shards, 3).await;
     assert_eq!(cluster.collection("cases").id, lost);
     sleep(CHECKPOINT_AGE).await;
-    write(&mut cluster, (0..20).map(|number| upsert(&format!("new{number}"), ""))).await;
+    write(cluster, twenty("new")).await;
     sleep(3 * CHECKPOINT_AGE).await;
-    cluster
 }
 
 /// The ids that come out without any doubt.
@@ -271,11 +393,84 @@ async fn a_new_collection_with_the_number_of_a_lost_one_does_not_pass_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "new documents pass as certain")]
 async fn a_new_collection_does_not_pass_for_a_lost_one_of_which_only_parts_are_left() {
     let disks = disks(&with_a_number_used_twice(false).await);
     assert_eq!(salvage(&disks).0.keys().filter(|id| id.to_string().starts_with("lost")).count(), 20);
     assert!(certain(&disks).is_empty(), "new documents pass as certain");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_does_not_pass_for_a_lost_one_whose_writes_it_has_been_sent() {
+    let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
+    restart_on(&cluster, old_log).await;
+    use_number_again(&mut cluster, lost, 2).await;
+    write(&mut cluster, twenty("lost")).await;
+    sleep(3 * CHECKPOINT_AGE).await;
+    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_does_not_pass_for_a_lost_one_after_it_has_lost_a_write_too() {
+    let mut cluster = with_a_number_used_twice(false).await;
+    lose_a_write(&mut cluster).await;
+    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_does_not_pass_for_a_lost_one_on_a_node_that_returns_after_it_was_made() {
+    let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
+    let found = cluster.node(1).disk.copy();
+    (1..=VOTER).for_each(|node| _ = cluster.kill(node));
+    (1..VOTER).for_each(|node| cluster.start(node, MemoryDisk::default()));
+    cluster.start(VOTER, old_log);
+    sleep(CHECKPOINT_AGE).await;
+    use_number_again(&mut cluster, lost, 2).await;
+    cluster.replace_disk(1, found).await;
+    sleep(3 * CHECKPOINT_AGE).await;
+    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_does_not_pass_for_a_lost_one_on_disks_from_before_the_force() {
+    for is_saved in [false, true] {
+        let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
+        let found = disks(&cluster);
+        cluster.kill(VOTER);
+        cluster.start(VOTER, old_log);
+        sleep(CHECKPOINT_AGE).await;
+        cluster.node(VOTER).log.force_recovery();
+        sleep(CHECKPOINT_AGE).await;
+        // Every node that ran through a force must start again.
+        for node in 1..=VOTER {
+            let disk = cluster.kill(node);
+            cluster.start(node, if node == VOTER { disk } else { MemoryDisk::default() });
+        }
+        cluster.await_ready().await;
+        assert_eq!(cluster.node(1).log.lineage().0, 1);
+        use_number_again(&mut cluster, lost, 4).await;
+        let ids = certain(&[found, disks(&cluster)].concat());
+        assert!(ids.iter().all(|id| id.starts_with("lost")), "{ids:?}");
+        assert_eq!(ids.len(), if is_saved { 20 } else { 0 });
+    }
+}
+
+/// Has the log lose a write that no checkpoint holds.
+async fn lose_a_write(cluster: &mut Cluster) {
+    let old_log = cluster.node(VOTER).disk.copy();
+    write(cluster, [upsert("last", "")]).await;
+    sleep(Duration::from_secs(2)).await;
+    restart_on(cluster, old_log).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_that_goes_on_is_certain_beside_its_kept_parts() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, twenty("early")).await;
+    sleep(3 * CHECKPOINT_AGE).await;
+    lose_a_write(&mut cluster).await;
+    let disks = disks(&cluster);
+    assert!(disks[0].files().iter().any(|(path, _)| path.starts_with("parts/") && path.ends_with(".kept")));
+    assert_eq!((certain(&disks).len(), salvage(&disks).0.len()), (20, 21));
 }
 
 #[tokio::test(start_paused = true)]

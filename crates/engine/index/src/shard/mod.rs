@@ -136,6 +136,11 @@ impl ShardStore {
         })
     }
 
+    /// Whether the last checkpoint in `folder` holds any write. Only its manifest is read.
+    pub fn has_saved_writes(disk: Arc<dyn Disk>, folder: &str) -> Result<bool> {
+        Ok(!Folder::new(disk, folder).listing()?.files.is_empty())
+    }
+
     /// Checks the last checkpoint in `folder` and shows all of it, without changing a file. It is for
     /// when the schema is lost, so use the view only to read documents and history.
     pub fn view_of_files(disk: Arc<dyn Disk>, folder: &str) -> Result<View> {

@@ -4,15 +4,20 @@
 //! when. So the parts that no checkpoint holds are applied in the order in which they were stored, and each
 //! document that they touch is reported as *unconfirmed*.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod order;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use tideline_index::{ShardStore as Index, View};
-use tideline_model::{Change, CollectionId, Digest, DocId, Document, Error, ErrorCode, Result, Snapshot};
+use tideline_model::{
+    Change, CollectionId, Digest, DocId, Document, Error, ErrorCode, Lineage, Result, Snapshot,
+};
 use tideline_runtime::Disk;
 use tideline_state::{ClusterId, ShardRef};
 
+use self::order::{Order, merged};
 use crate::parts::{KEPT, Record, ShardChanges, records_on};
 use crate::{replica, unclaimed, unexplained};
 
@@ -36,6 +41,8 @@ pub struct Salvage {
     shards: BTreeMap<ShardRef, Vec<Holding>>,
     /// The cluster that the folders name, and the first of them that did.
     cluster: Option<(ClusterId, String)>,
+    /// The newest lineage that any folder has followed.
+    lineage: Lineage,
     /// For each collection that has been begun, whether its number may stand for two.
     is_ambiguous: BTreeMap<CollectionId, bool>,
     /// The unclaimed parts, each with the position after which all writes are newer than it.
@@ -51,6 +58,20 @@ struct Holding {
     /// The folders of replicas, each with whether it was kept because a log didn't explain it.
     replicas: Vec<(String, bool)>,
     parts: Vec<Record>,
+    /// The lineage that the folder last followed, if it says.
+    lineage: Option<Lineage>,
+    /// Whether it has kept parts that may be of another collection than the replicas in use.
+    has_stray_parts: bool,
+}
+
+impl Holding {
+    /// A folder that has not been started since a forced recovery has marked nothing, so this is made up for here.
+    fn keep_if_before(&mut self, newest: Lineage) {
+        if self.lineage.is_some_and(|own| own < newest) {
+            self.replicas.iter_mut().for_each(|(_, is_kept)| *is_kept = true);
+            self.has_stray_parts |= !self.parts.is_empty();
+        }
+    }
 }
 
 /// One replica's files, which have passed their checks.
@@ -71,11 +92,15 @@ struct Checkpoint {
 impl Salvage {
     /// Adds a data folder, unless it is of another cluster. `name` stands for it in [`Self::damage`].
     pub fn add(&mut self, name: &str, disk: Arc<dyn Disk>) -> io::Result<()> {
-        let mut found = BTreeMap::<ShardRef, (Vec<_>, Vec<_>)>::new();
+        let mut found = BTreeMap::<ShardRef, (Vec<_>, Vec<Record>)>::new();
+        // The collections that have gone on since the parts were kept.
+        let mut continued = BTreeSet::new();
         for folder in disk.list(replica::FOLDER)? {
             let Some(shard) = folder.split('.').next().and_then(replica::shard_of) else { continue };
             let is_kept = folder.ends_with(KEPT) || !unexplained::marked(&*disk, [shard])?.is_empty();
-            found.entry(shard).or_default().0.push((format!("{}/{folder}", replica::FOLDER), is_kept));
+            let path = format!("{}/{folder}", replica::FOLDER);
+            continued.extend((!is_kept && unexplained::is_elder(&*disk, &path)).then_some(shard.collection));
+            found.entry(shard).or_default().0.push((path, is_kept));
         }
         let (records, damaged) = records_on(&*disk)?;
         self.damage.extend(damaged.iter().map(|path| format!("{name}: {path} is torn or damaged")));
@@ -84,10 +109,15 @@ impl Salvage {
             self.require_same_cluster(name, &*disk)?;
             self.unclaimed.extend(unclaimed::read(&*disk)?.iter().map(|(&name, part)| (name, part.found_at)));
         }
+        let lineage = unexplained::lineage_of(&*disk)?;
         for (shard, (replicas, parts)) in found {
-            let holding = Holding { name: name.into(), disk: disk.clone(), replicas, parts };
+            let has_stray_parts = !continued.contains(&shard.collection) && parts.iter().any(Record::is_kept);
+            let (name, disk) = (name.into(), disk.clone());
+            let holding = Holding { name, disk, replicas, parts, lineage, has_stray_parts };
             self.shards.entry(shard).or_default().push(holding);
         }
+        self.lineage = self.lineage.max(lineage.unwrap_or_default());
+        self.shards.values_mut().flatten().for_each(|holding| holding.keep_if_before(self.lineage));
         Ok(())
     }
 
@@ -157,41 +187,15 @@ impl Salvage {
     ) -> Unsaved {
         let writes = best.iter().flat_map(|best| &best.writes);
         let numbers: BTreeMap<Digest, Snapshot> = writes.map(|(&number, &digest)| (digest, number)).collect();
-        let mut parts = BTreeMap::new();
-        let mut in_parts = BTreeSet::<Snapshot>::new();
-        let mut orders = Vec::new();
+        let mut verdicts = Verdicts::default();
         for (place, holding) in holdings.iter().enumerate() {
-            let stored = self.read_parts(holding, &numbers);
             let own = checkpoints
                 .iter()
                 .filter(|it| it.holding == place && best.is_some_and(|best| it.leads_to(best)));
             let own = own.map(Checkpoint::last_write).max().unwrap_or_default();
-            let saved: BTreeSet<Digest> = saved_among(&stored, own).collect();
-            orders.push(stored.iter().map(|part| part.name).collect());
-            for part in stored {
-                in_parts.extend(part.numbers.iter().flatten());
-                // A node that is behind takes a repeat for the write itself, so the furthest one decides.
-                let verdict = (own, saved.contains(&part.name));
-                let (_, furthest) = parts.entry(part.name).or_insert((part, verdict));
-                *furthest = verdict.max(*furthest);
-            }
+            verdicts.add(self.read_parts(holding, &numbers), own, best);
         }
-        let mut unsaved = Unsaved::default();
-        for (part, (own, is_saved)) in merged(orders).iter().filter_map(|name| parts.remove(name)) {
-            let is_saved = is_saved && best.is_some_and(|best| !best.is_repeated_by(&part, own, &in_parts));
-            // An unclaimed part may be weeks old, and must not undo what has been saved since.
-            let found_at = self.unclaimed.get(&part.name).filter(|_| !is_saved);
-            let no_later_than = found_at.map(|&at| part.number().map_or(at, |number| number.min(at)));
-            for change in part.changes {
-                if best.zip(no_later_than).is_some_and(|(best, at)| best.ids.get(change.id()) > Some(&at)) {
-                    unsaved.changes.entry(change.id().clone()).or_default();
-                    continue;
-                }
-                let is_purged = best.is_some_and(|best| best.may_have_purged(&change, own));
-                unsaved.add(change, is_saved, is_purged);
-            }
-        }
-        unsaved
+        verdicts.into_unsaved(best, &self.unclaimed)
     }
 
     /// Decodes a folder's parts of a shard, each at the first place where it is stored intact.
@@ -260,6 +264,43 @@ impl Checkpoint {
         !part.has_patch() && part.changes.iter().filter_map(|change| self.ids.get(change.id())).any(is_freed)
     }
 
+    /// The names of those of a node's parts that look like saved writes, but were stored after the last saved write to
+    /// one of their ids. That shows a repeat even on a node that has saved neither. Each part is taken for the earliest
+    /// write that it can be.
+    fn late_among(&self, parts: &[StoredPart]) -> Vec<Digest> {
+        let writes: BTreeSet<_> = self.writes.iter().map(|(&number, &digest)| (digest, number)).collect();
+        let mut reached = BTreeMap::<&DocId, Snapshot>::new();
+        let mut late = Vec::new();
+        for part in parts {
+            let Some(digest) = part.number().map(|number| self.writes[&number]) else { continue };
+            let ids = || part.changes.iter().map(Change::id);
+            let after = ids().filter_map(|id| reached.get(id)).max().map_or(0, |number| number.0 + 1);
+            let is_at_last = |id| self.ids.get(id).is_some_and(|last| reached.get(id) >= Some(last));
+            match writes.range((digest, Snapshot(after))..=(digest, Snapshot(u64::MAX))).next() {
+                Some(&(_, number)) => reached.extend(ids().map(|id| (id, number))),
+                None if !part.has_patch() && ids().any(is_at_last) => late.push(part.name),
+                None => {}
+            }
+        }
+        late
+    }
+
+    /// Like [`Self::late_among`], but each part is taken for the last write that it can be.
+    fn maybe_late_among(&self, parts: &[StoredPart]) -> Vec<Digest> {
+        let mut at_last = BTreeSet::new();
+        let mut late = Vec::new();
+        for part in parts {
+            for id in part.changes.iter().map(Change::id) {
+                if self.ids.get(id).is_some_and(|&last| part.number() >= Some(last)) {
+                    at_last.insert(id);
+                } else if at_last.contains(id) {
+                    late.push(part.name);
+                }
+            }
+        }
+        late
+    }
+
     /// Whether `other` is of the same history, and has got at least as far.
     fn leads_to(&self, other: &Self) -> bool {
         self.writes.last_key_value().is_none_or(|(number, digest)| other.writes.get(number) == Some(digest))
@@ -281,12 +322,13 @@ fn open_checkpoints(holdings: &[Holding], damage: &mut Vec<String>) -> Vec<Check
     checkpoints
 }
 
-/// Whether the kept replicas of this number may be of another collection than the others. A number is a position
-/// of the log, so a log that went back can give it again. A write that both sides have shows that it has not.
+/// Whether what is kept under this number may be of another collection than the replicas in use. A number is a position
+/// of the log, so a log that went back can give it again. A write that both sides have saved shows that it has not.
+/// A part with the same changes as a saved write does not, since a client may have sent its lost writes again.
 fn may_be_two(shards: &BTreeMap<ShardRef, Vec<Holding>>, collection: CollectionId) -> bool {
     let has_kept = |holding: &Holding| holding.replicas.iter().any(|(_, is_kept)| *is_kept);
     let own = shards.iter().filter(|(shard, _)| shard.collection == collection).map(|(_, holdings)| holdings);
-    let mut has_kept_write = false;
+    let mut has_kept_write = own.clone().flatten().any(|holding| holding.has_stray_parts);
     for holdings in own.filter(|holdings| holdings.iter().any(has_kept)) {
         let checkpoints = open_checkpoints(holdings, &mut Vec::new());
         let first_writes = |is_kept| -> BTreeSet<_> {
@@ -339,11 +381,75 @@ fn saved_among(parts: &[StoredPart], own: Snapshot) -> impl Iterator<Item = Dige
     parts.iter().enumerate().filter(is_saved).map(|(_, part)| part.name)
 }
 
+/// What the nodes' parts of a shard say about which of them the best checkpoint holds.
+#[derive(Default)]
+struct Verdicts {
+    /// Each part, with the last write of the furthest node that has it, and whether that node takes it for saved.
+    parts: BTreeMap<Digest, (StoredPart, (Snapshot, bool))>,
+    in_parts: BTreeSet<Snapshot>,
+    orders: Vec<(Snapshot, Vec<Digest>)>,
+    late: BTreeSet<Digest>,
+    maybe_late: BTreeSet<Digest>,
+}
+
+impl Verdicts {
+    /// Adds the parts of a node whose own checkpoint ends at `own`.
+    fn add(&mut self, stored: Vec<StoredPart>, own: Snapshot, best: Option<&Checkpoint>) {
+        let saved: BTreeSet<Digest> = saved_among(&stored, own).collect();
+        self.late.extend(best.iter().flat_map(|best| best.late_among(&stored)));
+        self.maybe_late.extend(best.iter().flat_map(|best| best.maybe_late_among(&stored)));
+        self.orders.push((own, stored.iter().map(|part| part.name).collect()));
+        for part in stored {
+            self.in_parts.extend(part.numbers.iter().flatten());
+            // A node that is behind takes a repeat for the write itself, so the furthest one decides.
+            let verdict = (own, saved.contains(&part.name));
+            let (_, furthest) = self.parts.entry(part.name).or_insert((part, verdict));
+            *furthest = verdict.max(*furthest);
+        }
+    }
+
+    /// The parts that `best` holds, each with its write's number.
+    fn saved_in(&self, best: &Checkpoint) -> BTreeMap<Digest, Snapshot> {
+        let saved = self.parts.values().filter(|(part, (own, is_saved))| {
+            let is_late = self.late.contains(&part.name) && part.number() > Some(*own);
+            *is_saved && !is_late && !best.is_repeated_by(part, *own, &self.in_parts)
+        });
+        saved.filter_map(|(part, _)| Some((part.name, part.number()?))).collect()
+    }
+
+    fn into_unsaved(mut self, best: Option<&Checkpoint>, unclaimed: &BTreeMap<Digest, Snapshot>) -> Unsaved {
+        let saved = best.map(|best| self.saved_in(best)).unwrap_or_default();
+        let orders = self.orders.into_iter().map(|(own, names)| Order::new(own, names, &saved)).collect();
+        let mut unsaved = Unsaved::default();
+        for (part, (own, _)) in merged(orders).iter().filter_map(|name| self.parts.remove(name)) {
+            if self.maybe_late.contains(&part.name) && part.number() > Some(own) {
+                unsaved.doubted.extend(part.changes.iter().map(|change| change.id().clone()));
+            }
+            let is_saved = saved.contains_key(&part.name);
+            // An unclaimed part may be weeks old, and must not undo what has been saved since.
+            let found_at = unclaimed.get(&part.name).filter(|_| !is_saved);
+            let no_later_than = found_at.map(|&at| part.number().map_or(at, |number| number.min(at)));
+            for change in part.changes {
+                if best.zip(no_later_than).is_some_and(|(best, at)| best.ids.get(change.id()) > Some(&at)) {
+                    unsaved.changes.entry(change.id().clone()).or_default();
+                    continue;
+                }
+                let is_purged = best.is_some_and(|best| best.may_have_purged(&change, own));
+                unsaved.add(change, is_saved, is_purged);
+            }
+        }
+        unsaved.doubted.iter().for_each(|id| _ = unsaved.changes.entry(id.clone()).or_default());
+        unsaved
+    }
+}
+
 /// The changes that come after the best checkpoint.
 #[derive(Default)]
 struct Unsaved {
     changes: BTreeMap<DocId, Vec<Change>>,
     purged: BTreeSet<DocId>,
+    /// The ids that are unconfirmed even without `changes`, since a part was left out on a guess about its order.
+    doubted: BTreeSet<DocId>,
 }
 
 impl Unsaved {
@@ -351,7 +457,7 @@ impl Unsaved {
     /// One that `is_purged` only makes its id unconfirmed.
     fn add(&mut self, change: Change, is_saved: bool, is_purged: bool) {
         match change {
-            Change::Purge(id) if is_saved => _ = self.changes.remove(&id),
+            Change::Purge(id) if is_saved => self.doubted.extend(self.changes.remove(&id).map(|_| id)),
             Change::Purge(id) => _ = self.purged.insert(id),
             _ if is_saved && !self.changes.contains_key(change.id()) => {}
             _ => self.changes.entry(change.id().clone()).or_default().extend((!is_purged).then_some(change)),
@@ -372,25 +478,4 @@ fn changed(document: Option<Document>, change: &Change) -> Option<Document> {
 
 fn digest_of(changes: &[Change]) -> Digest {
     Digest::of_set(changes.iter().map(Change::digest))
-}
-
-/// Merges the orders in which several nodes stored their parts. Each may have missed some. Where they
-/// disagree, the first node's order wins.
-fn merged(mut orders: Vec<VecDeque<Digest>>) -> Vec<Digest> {
-    let mut left: Vec<BTreeSet<Digest>> =
-        orders.iter().map(|order| order.iter().copied().collect()).collect();
-    let mut all = Vec::new();
-    loop {
-        let mut heads = orders.iter().filter_map(|order| order.front().copied());
-        let Some(first) = heads.clone().next() else { return all };
-        let waits = |name: &Digest| {
-            orders.iter().zip(&left).any(|(order, left)| left.contains(name) && order.front() != Some(name))
-        };
-        let next = heads.find(|name| !waits(name)).unwrap_or(first);
-        all.push(next);
-        for (order, left) in orders.iter_mut().zip(&mut left) {
-            left.remove(&next);
-            while order.pop_front_if(|name| !left.contains(name)).is_some() {}
-        }
-    }
 }
