@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::liveness::Announcement;
+use crate::room::{Refusals, Target, targets_of_moves};
 use crate::state_machine::Raft;
 use crate::store::Store;
 use crate::types::{LogId, Proposal, members};
@@ -29,14 +30,27 @@ struct Controller<'a> {
     raft: &'a Raft,
     /// The cluster state's count of ticks, and when this leader first saw that count.
     ticked: (u64, Instant),
-    /// The position and the missing nodes with which the last plan needed no move. Planning reads every
-    /// shard, so it is skipped until one of them changes.
-    settled: Option<(Snapshot, BTreeMap<NodeId, Health>)>,
+    /// The facts with which the last plan needed no move. Planning reads every shard, so it is skipped until
+    /// one of them changes.
+    settled: Option<Facts>,
+    /// The targets of the moves under way, and the `placed_at` of the cluster state that they were read from.
+    moving: (Snapshot, BTreeSet<Target>),
+    refusals: Refusals,
 }
+
+/// The cluster state's position, the missing nodes, and the targets without room.
+type Facts = (Snapshot, BTreeMap<NodeId, Health>, BTreeSet<Target>);
 
 /// `opening` gives the command that must come before any other, if there is one.
 pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn() -> Option<Command>) {
-    let mut controller = Controller { context, raft, ticked: (0, Instant::now()), settled: None };
+    let mut controller = Controller {
+        context,
+        raft,
+        ticked: (0, Instant::now()),
+        settled: None,
+        moving: Default::default(),
+        refusals: Refusals::default(),
+    };
     loop {
         sleep(ROUND).await;
         if let Some(announcement) =
@@ -52,7 +66,7 @@ impl Controller<'_> {
     async fn round(&mut self, announcement: &Announcement, opening: Option<Command>) {
         let cluster_state = self.context.tail.cluster_state();
         let tick = self.tick(&cluster_state);
-        let moves = self.moves(&cluster_state, announcement);
+        let moves = self.moves(&cluster_state, announcement).await;
         // The first reign names the cluster, so it doesn't wait for another command.
         let is_needed = tick.is_some() || !moves.is_empty() || cluster_state.cluster_id().is_none();
         for command in opening.filter(|_| is_needed).into_iter().chain(tick).chain(moves) {
@@ -73,17 +87,23 @@ impl Controller<'_> {
         self.context.env.failures.report("controller", &Error::new(ErrorCode::NoQuorum, error.to_string()));
     }
 
-    fn moves(&mut self, cluster_state: &ClusterState, announcement: &Announcement) -> Vec<Command> {
-        let facts = (cluster_state.position(), announcement.missing.clone());
+    async fn moves(&mut self, cluster_state: &ClusterState, announcement: &Announcement) -> Vec<Command> {
+        if self.moving.0 != cluster_state.placed_at() {
+            self.moving = (cluster_state.placed_at(), targets_of_moves(cluster_state));
+        }
+        self.refusals.refresh(self.context, &self.moving.1).await;
+        let facts = (cluster_state.position(), announcement.missing.clone(), self.refusals.targets());
         if self.settled.as_ref() == Some(&facts) {
             return Vec::new();
         }
-        let moves = plan_moves(
+        let mut moves = plan_moves(
             cluster_state,
             |node| announcement.health(node),
+            &facts.2,
             self.context.config.settings.concurrent_moves,
         );
         self.settled = moves.is_empty().then_some(facts);
+        self.refusals.confirm(self.context, &mut moves).await;
         moves
     }
 

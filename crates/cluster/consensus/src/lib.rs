@@ -11,7 +11,8 @@
 //! - `leader_requests` and `routes` take commits and reads to the leader.
 //! - `witness` is what every node remembers of the log, so that it notices if the log goes back.
 //! - `kinship` tells another cluster's log from this one's while they have no names.
-//! - `controller` is the leader's loop that moves votes and replicas off failed nodes.
+//! - `controller` is the leader's loop that moves votes and replicas off failed nodes, and `room` is what
+//!   it knows about full disks.
 //!
 //! `docs/explanation/safety/voters.md` argues why no committed command is lost.
 
@@ -29,6 +30,7 @@ pub mod message;
 
 mod controller;
 pub mod recovery;
+mod room;
 mod routes;
 mod state_machine;
 mod store;
@@ -55,6 +57,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
+pub use room::RoomCheck;
 pub use store::marks::cluster_of;
 
 use context::Context;
@@ -79,6 +82,7 @@ pub struct Log {
     readers: mpsc::Sender<leader_requests::ReadWaiter>,
     routes: routes::LeaderRoutes,
     tickets: tickets::Tickets,
+    room_check: OnceLock<RoomCheck>,
 }
 
 /// What a node has heard about the cluster. It may be out of date, so nothing but reports and routing may depend on it.
@@ -103,6 +107,7 @@ impl Log {
             readers,
             routes: Default::default(),
             tickets: Default::default(),
+            room_check: OnceLock::new(),
         });
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
@@ -146,6 +151,11 @@ impl Log {
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
         self.context.liveness.seems_alive(node)
+    }
+
+    /// Says how to answer a leader that asks whether this node has room for a replica.
+    pub fn check_room_with(&self, check: RoomCheck) {
+        _ = self.room_check.set(check);
     }
 
     /// The latest leader that this node has heard of.
@@ -251,6 +261,7 @@ impl Log {
                     self.voter.get()?.hear_claim(from);
                     Some(encode(&()))
                 }
+                LogRequest::HasRoom(shard) => Some(encode(&self.room_check.get()?(shard).await)),
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
                 LogRequest::Outline(process, indexes) => {
                     Some(encode(&self.voter.get()?.outline(process, &indexes)?))

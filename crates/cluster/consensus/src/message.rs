@@ -11,7 +11,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Error, NodeId, Snapshot};
 use tideline_routing::ForwardedCall;
-use tideline_state::{ClusterId, Command, IdempotencyHash, Outcome, Ticket};
+use tideline_state::{ClusterId, Command, IdempotencyHash, Outcome, ShardRef, Ticket};
 
 use crate::liveness::{Announcement, Edition, ProcessId};
 use crate::recovery::{RecoveryRequest, VoterReport};
@@ -64,6 +64,9 @@ pub enum LogRequest {
     /// Asks what the receiver's log holds at these indexes. The reply is an `Outline`. Only the named process gives
     /// it, since a later one may have another disk.
     Outline(ProcessId, BTreeSet<u64>),
+    /// Asks whether the receiver's disk can take a replica of this shard. The reply is a `bool`. Programs up to
+    /// 0.4.0 drop this.
+    HasRoom(ShardRef),
 }
 
 /// Makes a leader's refusal final. The leader remembers which tickets it has turned away until it restarts, and

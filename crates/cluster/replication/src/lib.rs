@@ -181,6 +181,7 @@ impl Replication {
             merges: AtomicU64::new(0),
             settings,
         });
+        node.answer_about_room();
         tokio::spawn(node.clone().supervise());
         tokio::spawn(node.clone().keep_grouping(waiting_writes));
         node

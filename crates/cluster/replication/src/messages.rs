@@ -36,6 +36,9 @@ pub(crate) enum Request {
     Purges(PurgeQuestion),
     /// The reply is a `Result<Vec<(Snapshot, Digest)>>`. Programs up to 0.3.0 drop this.
     Chains(ChainRange),
+    /// Asks for which of these shards the node has no use for the parts up to the last purge. The reply is a
+    /// `Vec<ShardRef>`. Programs up to 0.4.0 drop this.
+    PastPurges(Vec<ShardRef>),
 }
 
 /// Asks one shard for the collection's hash chain after each of its first `count` writes in a range.
@@ -99,7 +102,11 @@ pub(crate) struct HistoryRange {
 impl Request {
     pub fn service(&self) -> Service {
         match self {
-            Request::Store(_) | Request::Part(_) | Request::Status | Request::Usage => Service::Replication,
+            Request::Store(_)
+            | Request::Part(_)
+            | Request::Status
+            | Request::Usage
+            | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
             | Request::Chunk { .. }
             | Request::History(_)

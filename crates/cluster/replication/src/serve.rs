@@ -4,6 +4,7 @@
 //! of a cluster whose nodes had all restarted would wait for each other for ever.
 
 use std::ops::RangeBounds;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ impl Replication {
                 self.transcode(bytes, move || encode(&supply)).await
             }
             Request::Status => encode(&self.status().replicas),
+            Request::PastPurges(shards) => encode(&self.past_purges(shards)),
             Request::Usage => encode(&self.usage()),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {
@@ -126,6 +128,33 @@ impl Replication {
             return Ok(());
         }
         require_bytes(free_bytes, self.space.room_to_keep(any_bytes + bytes))
+    }
+
+    pub(crate) fn answer_about_room(self: &Arc<Self>) {
+        let node = Arc::downgrade(self);
+        self.log.check_room_with(Box::new(move |shard_ref| {
+            let node = node.upgrade();
+            Box::pin(async move {
+                let Some(node) = node else { return true };
+                node.has_room_for(shard_ref).await
+            })
+        }));
+    }
+
+    /// Whether the disk would take writes, and is not known to be too small for a copy of this shard.
+    async fn has_room_for(&self, shard_ref: ShardRef) -> bool {
+        let disk = self.env.disk.clone();
+        let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await.unwrap_or(u64::MAX);
+        let takes_writes = free_bytes >= self.space.room_to_keep(AMPLE_BYTES)
+            || free_bytes >= self.space.room_to_keep(self.bytes_to_rewrite(..));
+        takes_writes && !self.replica(shard_ref).is_some_and(|replica| replica.lacks_room())
+    }
+
+    /// Of these shards, those whose replicas here would gain nothing if the parts up to their last purge were kept.
+    fn past_purges(&self, mut shards: Vec<ShardRef>) -> Vec<ShardRef> {
+        shards
+            .retain(|&it| self.replica(it).is_some_and(|it| it.has_applied_last_purge() || it.lacks_room()));
+        shards
     }
 
     /// The size of the largest file of these replicas, and of all that they have yet to save.

@@ -6,10 +6,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{CollectionId, Error, ErrorCode, Result, ShardId, Snapshot, Version};
+use futures::future::join_all;
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, ShardId, Snapshot, Version};
 use tideline_state::{CheckpointProgress, ClusterState, Command, Incarnation, ShardRef, ShardState};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::messages::Request;
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
 use crate::space::free_bytes;
@@ -20,6 +22,8 @@ const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The most replicas in one report. After a start every replica has something to report, and one entry of the
 /// log must stay small enough for any link.
 const REPLICAS_PER_REPORT: usize = 2048;
+/// A straggler that has kept purged parts from being deleted for this long is asked whether it needs them.
+const ASK_STRAGGLERS_AFTER: Duration = Duration::from_secs(5);
 const VERSION_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Garbage is collected at least this often, even if the cluster state doesn't change.
@@ -237,7 +241,7 @@ impl Replication {
     }
 
     /// The log keeps the parts before a purge while a straggler may need them. This ends that wait if the
-    /// straggler is down, or takes too long.
+    /// straggler is down, has no use for them, or takes too long.
     async fn keep_trimming_purges(self: Arc<Self>) {
         let mut changes = self.log.changes();
         let mut kept_since = BTreeMap::<ShardRef, Instant>::new();
@@ -248,10 +252,13 @@ impl Replication {
                 held.filter(|&it| cluster_state.shard(it).is_some_and(|it| it.keeps_purged_parts()));
             kept_since =
                 keeping.map(|it| (it, kept_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
+            let overdue = kept_since.iter().filter(|(_, since)| since.elapsed() > ASK_STRAGGLERS_AFTER);
+            let excused =
+                self.stragglers_past_purges(&cluster_state, overdue.map(|it| *it.0).collect()).await;
             let is_due = |&(&shard, since): &(&ShardRef, &Instant)| {
                 let mut stragglers = cluster_state.shard(shard).into_iter().flat_map(|it| it.stragglers());
                 since.elapsed() > self.settings.keep_purged_for_copies
-                    || !stragglers.any(|it| self.log.seems_alive(it))
+                    || !stragglers.any(|it| self.log.seems_alive(it) && !excused.contains(&(it, shard)))
             };
             let due: Vec<_> =
                 kept_since.iter().filter(is_due).map(|it| *it.0).take(REPLICAS_PER_REPORT).collect();
@@ -265,6 +272,28 @@ impl Replication {
                 return;
             }
         }
+    }
+
+    /// Asks the live stragglers of these shards. One whose disk is full may have applied the purge without being
+    /// able to save or erase it, or may be unable to catch up at all.
+    async fn stragglers_past_purges(
+        &self,
+        cluster_state: &ClusterState,
+        shards: Vec<ShardRef>,
+    ) -> BTreeSet<(NodeId, ShardRef)> {
+        let mut questions = BTreeMap::<NodeId, Vec<ShardRef>>::new();
+        for shard in shards {
+            let stragglers = cluster_state.shard(shard).into_iter().flat_map(|it| it.stragglers());
+            for node in stragglers.filter(|&it| self.log.seems_alive(it)) {
+                questions.entry(node).or_default().push(shard);
+            }
+        }
+        let ask = |(node, shards)| async move {
+            let reply = self.ask::<Vec<ShardRef>>(node, Request::PastPurges(shards), 0);
+            let shards = timeout(self.settings.readiness_timeout, reply).await.ok().flatten();
+            shards.into_iter().flatten().map(move |shard| (node, shard))
+        };
+        join_all(questions.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn keep_expiring_parts(self: Arc<Self>) {

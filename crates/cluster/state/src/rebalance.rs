@@ -72,20 +72,28 @@ fn without_a_leaver(
     (2 * alive > rest.len()).then_some(rest)
 }
 
-/// Returns the commands that cancel hopeless moves and start new ones, so that at most `limit` are under way.
+/// Returns the commands that cancel or redirect hopeless moves and start new ones, so that at most `limit` are under
+/// way. `without_room` has the nodes that have said that their disks can't take a shard, each with that shard.
 ///
 /// Moves off dead nodes come first, then moves off draining nodes, then new replicas for shards that have too
 /// few, and last moves from full nodes to emptier ones.
-pub fn plan_moves(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit: usize) -> Vec<Command> {
-    let mut planner = Planner::new(state, health);
+pub fn plan_moves(
+    state: &ClusterState,
+    health: impl Fn(NodeId) -> Health,
+    without_room: &BTreeSet<(NodeId, ShardRef)>,
+    limit: usize,
+) -> Vec<Command> {
+    let mut planner = Planner::new(state, health, without_room);
     let mut commands = Vec::new();
     let mut under_way = 0;
     for (shard_ref, shard) in state.shards() {
         let Some(moving) = shard.moving else { continue };
-        if planner.should_cancel(shard, moving) {
+        let is_refused = without_room.contains(&(moving.to.node, shard_ref));
+        if planner.should_cancel(shard, moving, is_refused) {
             commands.push(Command::CancelMove { shard: shard_ref, placed_at: shard.placed_at });
-        } else if planner.has_source(shard) {
-            under_way += 1;
+        } else {
+            commands.extend(planner.redirect(shard_ref, shard, moving, is_refused));
+            under_way += usize::from(planner.has_source(shard));
         }
     }
     let mut planned = BTreeSet::new();
@@ -118,6 +126,8 @@ struct Planner<'a> {
     state: &'a ClusterState,
     placer: Placer<'a>,
     health: BTreeMap<NodeId, Health>,
+    /// The nodes that have no room for some shard. They are given none, except in place of a replica that is gone.
+    cramped: BTreeSet<NodeId>,
     /// How many replicas each node will hold when all moves have ended.
     load: BTreeMap<NodeId, usize>,
     /// The lowest load, when planning began, among the nodes that could be given more.
@@ -125,7 +135,11 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(state: &'a ClusterState, health: impl Fn(NodeId) -> Health) -> Self {
+    fn new(
+        state: &'a ClusterState,
+        health: impl Fn(NodeId) -> Health,
+        without_room: &BTreeSet<(NodeId, ShardRef)>,
+    ) -> Self {
         let ids = || state.nodes().map(|node| node.spec.id);
         let health: BTreeMap<_, _> = ids().map(|id| (id, health(id))).collect();
         let mut load: BTreeMap<_, _> = ids().map(|id| (id, 0)).collect();
@@ -140,11 +154,21 @@ impl<'a> Planner<'a> {
         let takers = state.nodes().filter(|node| node.takes_replicas()).map(|node| node.spec.id);
         let takers = takers.filter(|&id| health[&id] == Health::Alive && !is_leaving(state, id));
         let lightest = takers.map(|id| load[&id]).min().unwrap_or(usize::MAX);
-        Self { state, placer: Placer::new(state), health, load, lightest }
+        let cramped = without_room.iter().map(|&(node, _)| node).collect();
+        Self { state, placer: Placer::new(state), health, cramped, load, lightest }
     }
 
     fn health(&self, node: NodeId) -> Health {
         self.health.get(&node).copied().unwrap_or(Health::Dead)
+    }
+
+    /// Whether the node is dead, or is silent and has been drained, as an operator does with one that won't return.
+    fn is_gone(&self, node: NodeId) -> bool {
+        match self.health(node) {
+            Health::Alive => false,
+            Health::Silent => is_leaving(self.state, node),
+            Health::Dead => true,
+        }
     }
 
     /// Whether a live replica exists that a new one could copy.
@@ -157,12 +181,51 @@ impl<'a> Planner<'a> {
     }
 
     /// Adding a replica is put off while a dead one needs replacing, since a majority of the larger set might
-    /// be out of reach.
-    fn should_cancel(&self, shard: &ShardState, moving: Move) -> bool {
+    /// be out of reach. A target without room counts against the majority of every write, so it is let go,
+    /// unless the replica that it replaces is gone and so counts against them too.
+    fn should_cancel(&self, shard: &ShardState, moving: Move, is_refused: bool) -> bool {
         let is_dead = |replica: &ReplicaAssignment| self.health(replica.node) == Health::Dead;
         is_dead(&moving.to)
             || is_leaving(self.state, moving.to.node)
             || moving.from.is_none() && shard.replicas.iter().any(is_dead)
+            || is_refused && !self.replaces_a_gone_replica(moving) && self.can_spare_target(shard)
+    }
+
+    fn replaces_a_gone_replica(&self, moving: Move) -> bool {
+        moving.from.is_some_and(|from| self.is_gone(from))
+    }
+
+    /// Whether live replicas have every write. Otherwise the target of the move may have the last copy of one.
+    fn can_spare_target(&self, shard: &ShardState) -> bool {
+        let live = shard.replicas.iter().filter(|replica| self.health(replica.node) == Health::Alive);
+        let saved: Vec<_> = live.filter_map(|replica| replica.durable).collect();
+        2 * saved.len() > shard.replicas.len() || saved.iter().any(|&durable| durable >= shard.last_write())
+    }
+
+    /// A move can't end while replicas that are gone leave the new set without a majority. It is then made to
+    /// replace one of those instead. It keeps its target, and so the target's copy, unless there is a better node.
+    fn redirect(
+        &mut self,
+        shard_ref: ShardRef,
+        shard: &ShardState,
+        moving: Move,
+        is_refused: bool,
+    ) -> Option<Command> {
+        let from = match moving.from {
+            Some(from) if self.is_gone(from) => is_refused.then_some(from)?,
+            _ if shard.has_majority_after(&moving, |replica| !self.is_gone(replica.node)) => return None,
+            _ => shard.replicas.iter().map(|replica| replica.node).find(|&node| self.is_gone(node))?,
+        };
+        let others = replicas_besides(shard, from);
+        let can_spare_target = self.can_spare_target(shard);
+        let Self { state, placer, health, cramped, .. } = self;
+        let is_better =
+            |to| is_refused || crowding(state, to, &others) < crowding(state, moving.to.node, &others);
+        let is_usable =
+            |to| can_spare_target && health[&to] == Health::Alive && !cramped.contains(&to) && is_better(to);
+        let to = placer.place(&others, is_usable).unwrap_or(moving.to.node);
+        let is_change = moving.from != Some(from) || moving.to.node != to;
+        is_change.then_some(Command::MoveReplica { shard: shard_ref, placed_at: shard.placed_at, from, to })
     }
 
     fn plan(&mut self, shard_ref: ShardRef, shard: &ShardState, reason: Reason) -> Option<Command> {
@@ -171,7 +234,7 @@ impl<'a> Planner<'a> {
         }
         let nodes = shard.replicas.iter().map(|replica| replica.node);
         let mut leavers: Vec<_> = nodes.filter(|&id| self.should_leave(id, shard, reason)).collect();
-        leavers.sort_by_key(|id| Reverse(self.load[id]));
+        leavers.sort_by_key(|id| Reverse((self.is_gone(*id), self.load[id])));
         let (from, to) =
             leavers.into_iter().find_map(|from| Some((from, self.place(shard, from, reason)?)))?;
         Some(Command::MoveReplica { shard: shard_ref, placed_at: shard.placed_at, from, to })
@@ -182,15 +245,16 @@ impl<'a> Planner<'a> {
             return None;
         }
         let nodes: Vec<_> = shard.replicas.iter().map(|replica| replica.node).collect();
-        let to = self.placer.place(&nodes, |node| self.health[&node] == Health::Alive)?;
+        let is_usable = |node| self.health[&node] == Health::Alive && !self.cramped.contains(&node);
+        let to = self.placer.place(&nodes, is_usable)?;
         *self.load.entry(to).or_default() += 1;
         Some(Command::AddReplica { shard: shard_ref, placed_at: shard.placed_at, to })
     }
 
     fn place(&mut self, shard: &ShardState, from: NodeId, reason: Reason) -> Option<NodeId> {
-        let others: Vec<_> =
-            shard.replicas.iter().map(|replica| replica.node).filter(|&id| id != from).collect();
-        let Self { state, placer, health, load, .. } = self;
+        let others = replicas_besides(shard, from);
+        let is_urgent = self.is_gone(from);
+        let Self { state, placer, health, cramped, load, .. } = self;
         // A move that only evens out the load must narrow the gap between the two nodes, and must not put
         // more replicas on one machine or in one zone. Otherwise replicas could move back and forth for ever.
         let evens_out = |to| {
@@ -198,7 +262,8 @@ impl<'a> Planner<'a> {
         };
         let is_usable =
             |to| to != from && health[&to] == Health::Alive && (reason != Reason::Full || evens_out(to));
-        let to = placer.place(&others, is_usable)?;
+        let roomy = placer.place(&others, |to| is_usable(to) && !cramped.contains(&to));
+        let to = roomy.or_else(|| placer.place(&others, |to| is_urgent && is_usable(to)))?;
         *load.entry(from).or_default() -= 1;
         *load.entry(to).or_default() += 1;
         Some(to)
@@ -212,6 +277,10 @@ impl<'a> Planner<'a> {
             Reason::Full => self.is_healthy(shard) && self.load[&node].saturating_sub(self.lightest) > 1,
         }
     }
+}
+
+fn replicas_besides(shard: &ShardState, node: NodeId) -> Vec<NodeId> {
+    shard.replicas.iter().map(|replica| replica.node).filter(|&id| id != node).collect()
 }
 
 fn is_leaving(state: &ClusterState, id: NodeId) -> bool {
@@ -258,11 +327,15 @@ mod tests {
         move |id| if nodes.contains(&id.0) { health } else { Health::Alive }
     }
 
+    fn plan(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit: usize) -> Vec<Command> {
+        plan_moves(state, health, &BTreeSet::new(), limit)
+    }
+
     /// Plans and ends moves until none is wanted, and returns each node's count of replicas.
     fn settle(state: &mut ClusterState, health: impl Fn(NodeId) -> Health) -> Vec<usize> {
         let ids: Vec<_> = state.nodes().map(|node| node.spec.id).collect();
         for _ in 0..100 {
-            let commands = plan_moves(state, &health, 2);
+            let commands = plan(state, &health, 2);
             if commands.is_empty() {
                 return ids.iter().map(|&id| state.shards_on(id).count()).collect();
             }
@@ -298,7 +371,7 @@ mod tests {
         let spec = CollectionSpec { name: "cases".into(), shards: Some(12), ..CollectionSpec::default() };
         apply(&mut state, Command::CreateCollection { spec, seen: Snapshot(0) });
         assert_eq!(state.replicas_by_node().get(&NodeId(9)).unwrap_or(&0), &0);
-        assert!(plan_moves(&state, with(Health::Dead, &[1]), 12).is_empty());
+        assert!(plan(&state, with(Health::Dead, &[1]), 12).is_empty());
     }
 
     #[test]
@@ -313,16 +386,69 @@ mod tests {
     fn nothing_moves_without_a_live_source() {
         let mut state = cluster(3);
         add_nodes(&mut state, 4..=6);
-        assert_eq!(plan_moves(&state, with(Health::Dead, &[1, 2, 3]), 2), []);
+        assert_eq!(plan(&state, with(Health::Dead, &[1, 2, 3]), 2), []);
     }
 
     #[test]
     fn a_move_to_a_dead_node_is_cancelled() {
         let mut state = cluster(3);
         add_nodes(&mut state, 4..=4);
-        let command = plan_moves(&state, |_| Health::Alive, 1).remove(0);
+        let command = plan(&state, |_| Health::Alive, 1).remove(0);
         apply(&mut state, command);
-        assert!(matches!(plan_moves(&state, with(Health::Dead, &[4]), 1)[..], [Command::CancelMove { .. }]));
+        assert!(matches!(plan(&state, with(Health::Dead, &[4]), 1)[..], [Command::CancelMove { .. }]));
+    }
+
+    /// One shard of two replicas, on nodes 1 and 2, of which the first is moving to node 4 on the same machine.
+    fn with_a_move(has_saved: bool) -> (ClusterState, ShardRef) {
+        let mut state = ClusterState::default();
+        add_nodes(&mut state, 1..=2);
+        let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
+        apply(&mut state, Command::CreateCollection { spec, seen: Snapshot(0) });
+        add_nodes(&mut state, 3..=4);
+        let (shard, since) = state.shards().map(|(shard_ref, it)| (shard_ref, it.placed_at)).next().unwrap();
+        if has_saved {
+            let progress = vec![CheckpointProgress { shard, since, durable: Snapshot(0) }];
+            let (node, incarnation) = (NodeId(1), state.incarnation(NodeId(1)).unwrap());
+            apply(&mut state, Command::Report { node, incarnation, progress, keep: Default::default() });
+        }
+        apply(&mut state, Command::MoveReplica { shard, placed_at: since, from: NodeId(1), to: NodeId(4) });
+        (state, shard)
+    }
+
+    #[test]
+    fn a_redirected_move_leaves_a_crowded_target_only_if_its_copy_can_be_spared() {
+        for (has_saved, target) in [(true, 3), (false, 4)] {
+            let (mut state, shard) = with_a_move(has_saved);
+            assert_eq!(plan(&state, with(Health::Silent, &[2]), 1), []);
+            let placed_at = state.placed_at();
+            let expected = Command::MoveReplica { shard, placed_at, from: NodeId(2), to: NodeId(target) };
+            assert_eq!(plan(&state, with(Health::Dead, &[2]), 1), std::slice::from_ref(&expected));
+            apply(&mut state, expected);
+            assert_eq!(plan(&state, with(Health::Dead, &[2]), 1), []);
+        }
+    }
+
+    #[test]
+    fn a_full_target_is_kept_while_it_may_have_the_last_copy_of_a_write() {
+        for has_saved in [true, false] {
+            let (state, shard) = with_a_move(has_saved);
+            let commands = plan_moves(&state, with(Health::Silent, &[2]), &[(NodeId(4), shard)].into(), 1);
+            assert_eq!(matches!(commands[..], [Command::CancelMove { .. }]), has_saved);
+        }
+    }
+
+    #[test]
+    fn of_two_drained_replicas_the_silent_one_moves_first_and_even_to_a_full_node() {
+        let (mut state, shard) = with_a_move(true);
+        let placed_at = state.placed_at();
+        apply(&mut state, Command::CancelMove { shard, placed_at });
+        for node in [1, 2, 4] {
+            apply(&mut state, Command::DrainNode { node: NodeId(node), draining: true });
+        }
+        let full = [(NodeId(3), shard)].into();
+        assert_eq!(plan_moves(&state, |_| Health::Alive, &full, 1), []);
+        let commands = plan_moves(&state, with(Health::Silent, &[2]), &full, 1);
+        assert!(matches!(commands[..], [Command::MoveReplica { from: NodeId(2), to: NodeId(3), .. }]));
     }
 
     fn raise_replicas(state: &mut ClusterState, replicas: u32) {
@@ -335,7 +461,7 @@ mod tests {
         let mut state = cluster(1);
         add_nodes(&mut state, 2..=3);
         raise_replicas(&mut state, 3);
-        assert_eq!(plan_moves(&state, with(Health::Silent, &[1]), 2), []);
+        assert_eq!(plan(&state, with(Health::Silent, &[1]), 2), []);
         assert_eq!(settle(&mut state, with(Health::Silent, &[3])), [12, 12, 0]);
         assert_eq!(settle(&mut state, |_| Health::Alive), [12; 3]);
         add_nodes(&mut state, 4..=6);
@@ -348,11 +474,11 @@ mod tests {
         let mut state = cluster(3);
         add_nodes(&mut state, 4..=6);
         raise_replicas(&mut state, 4);
-        let addition = plan_moves(&state, |_| Health::Alive, 1).remove(0);
+        let addition = plan(&state, |_| Health::Alive, 1).remove(0);
         assert!(matches!(addition, Command::AddReplica { .. }));
         apply(&mut state, addition);
-        assert_eq!(plan_moves(&state, with(Health::Silent, &[1]), 1), []);
-        let cancellation = plan_moves(&state, with(Health::Dead, &[1, 2]), 0).remove(0);
+        assert_eq!(plan(&state, with(Health::Silent, &[1]), 1), []);
+        let cancellation = plan(&state, with(Health::Dead, &[1, 2]), 0).remove(0);
         assert!(matches!(cancellation, Command::CancelMove { .. }));
         apply(&mut state, cancellation);
         assert_eq!(settle(&mut state, with(Health::Dead, &[1, 2])), [0, 0, 12, 12, 12, 12]);

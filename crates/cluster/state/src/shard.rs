@@ -193,7 +193,11 @@ impl ShardState {
         after_move && is_majority(self.replicas.iter(), counts)
     }
 
-    fn has_majority_after(&self, moving: &Move, counts: impl Fn(&ReplicaAssignment) -> bool) -> bool {
+    pub(crate) fn has_majority_after(
+        &self,
+        moving: &Move,
+        counts: impl Fn(&ReplicaAssignment) -> bool,
+    ) -> bool {
         is_majority(self.holders().filter(|replica| Some(replica.node) != moving.from), counts)
     }
 

@@ -22,7 +22,7 @@ use crate::space::require_free_space;
 const CHUNK_ATTEMPTS: usize = 3;
 /// How many attempts must fail for lack of space before outdated files are deleted. With the pauses between
 /// them, that takes about five seconds.
-const FAILURES_BEFORE_DISCARDING: u32 = 8;
+pub(super) const FAILURES_BEFORE_DISCARDING: u32 = 8;
 /// This many chunks are requested at once, so that the peer's disk, the network and this disk all work at the
 /// same time.
 const CHUNKS_AHEAD: usize = 3;
@@ -63,7 +63,7 @@ impl ReplicaDriver {
             .map_err(|error| error.within("waiting to copy"))?;
         tracing::info!(shard = %self.replica.shard_ref, %peer, write = %listing.durable, "copying");
         self.close().await;
-        self.replica.state.send_modify(|state| state.loss = None);
+        self.replica.state.send_modify(|state| (state.loss, state.lacks_room) = (None, false));
         let held_up = |error: Error| {
             let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
             let code = if is_shortage { error.code } else { ErrorCode::ShardRejoining };

@@ -18,6 +18,7 @@ use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
 use tokio::time::{Instant, sleep};
 
+use super::copy::FAILURES_BEFORE_DISCARDING;
 use super::{Goal, Replica, ReplicaPhase};
 use crate::Replication;
 use crate::lowered_limit::OpeningRoom;
@@ -116,6 +117,7 @@ impl ReplicaDriver {
                 Ok(()) if goal.is_none() => return,
                 Ok(()) => {
                     self.failures = 0;
+                    self.replica.set_lacks_room(false);
                     let _ = goals.changed().await;
                     self.replica.wait_for_batch(&self.node.settings).await;
                 }
@@ -336,6 +338,9 @@ impl ReplicaDriver {
             }
             ReplicaPhase::Rejoining | ReplicaPhase::Serving => {}
         }
+        // A job that is running, or the deletion of outdated files, may yet make room.
+        let has_waited = self.failures > FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
+        self.replica.set_lacks_room(error.code == ErrorCode::DiskFull && has_waited);
         // A part often reaches a peer a moment late, so the first few misses are not reported as failures.
         let is_routine = error.code == ErrorCode::ShardUnavailable && self.failures < FAILURES_BEFORE_COPY;
         if is_routine {

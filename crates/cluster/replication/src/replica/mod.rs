@@ -80,6 +80,8 @@ struct State {
     since: Option<Snapshot>,
     /// Why the last checkpoint failed, if it did.
     disk_error: Option<Error>,
+    /// For some seconds the replica has been unable to copy or replay, because the disk is too full.
+    lacks_room: bool,
     /// The writes whose parts the replica has asked its peers for, and has not received yet.
     sought: BTreeSet<Snapshot>,
     /// The last write that the replica took without having its part on the disk, and that may count on this node.
@@ -110,6 +112,7 @@ impl Replica {
             is_rebuilding: false,
             since: None,
             disk_error: None,
+            lacks_room: false,
             sought: BTreeSet::new(),
             unstored: Snapshot(0),
         };
@@ -269,6 +272,16 @@ impl Replica {
         unstored > Snapshot(0) && self.index().is_none_or(|index| index.durable() < unstored)
     }
 
+    pub fn lacks_room(&self) -> bool {
+        self.state.borrow().lacks_room
+    }
+
+    pub fn has_applied_last_purge(&self) -> bool {
+        self.serving_index()
+            .zip(self.goal())
+            .is_some_and(|(index, goal)| index.applied() >= goal.shard.last_purge)
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.index().map_or(0, |index| index.stored_bytes())
     }
@@ -302,6 +315,14 @@ impl Replica {
 
     fn set_phase(&self, phase: ReplicaPhase) {
         self.state.send_modify(|state| state.phase = phase);
+    }
+
+    /// Nothing waits for this to change, so nobody is woken.
+    fn set_lacks_room(&self, lacks_room: bool) {
+        self.state.send_if_modified(|state| {
+            state.lacks_room = lacks_room;
+            false
+        });
     }
 
     fn folder(&self) -> String {

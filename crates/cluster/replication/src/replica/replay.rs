@@ -162,7 +162,10 @@ impl ReplicaDriver {
         for write in writes {
             node.parts().note_commit(write.part, write.link.number);
         }
-        self.replica.state.send_modify(|state| state.sought.retain(|&sought| sought > last));
+        self.replica.state.send_modify(|state| {
+            state.sought.retain(|&sought| sought > last);
+            state.lacks_room = false;
+        });
         Ok(())
     }
 

@@ -5,9 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tideline_model::{Change, Digest, Document, Error, NodeId, Snapshot, Write};
+use tideline_model::{Change, Digest, DocId, Document, Error, NodeId, Snapshot, Write};
 use tideline_replication::Settings;
+use tideline_runtime::MemoryDisk;
 use tideline_state::Command;
+use tideline_transport::Service;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER, until};
@@ -98,6 +100,58 @@ async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_nee
         sleep(Duration::from_secs(5)).await;
     }
     cluster.try_write(purge(0), None).await.unwrap();
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_do_not_keep_purged_parts_for_a_replica_that_is_too_full_to_save_them() {
+    let mut cluster = patient_with_copies(3).await;
+    cluster.node(3).disk.set_capacity(Some(0));
+    purge_from_all_but(&mut cluster, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_do_not_keep_purged_parts_for_a_replica_that_is_too_full_to_copy() {
+    let mut cluster = patient_with_copies(3).await;
+    cluster.kill(3);
+    let disk = MemoryDisk::default();
+    disk.set_capacity(Some(50_000));
+    cluster.start(3, disk);
+    purge_from_all_but(&mut cluster, 3).await;
+}
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "waited in vain until the others have erased")]
+async fn one_of_two_replicas_erases_a_purge_although_the_other_is_full() {
+    let mut cluster = patient_with_copies(2).await;
+    let shard = DocId::from("d0".to_string()).shard(2);
+    let full = cluster.collection("cases").shards[shard.0 as usize].replicas[0].node.0;
+    let disk = cluster.node(full).disk.clone();
+    cluster.hold(full, 1..=VOTER, Service::Log);
+    sleep(Duration::from_secs(1)).await;
+    cluster.try_write(purge(0), None).await.unwrap();
+    disk.set_capacity(Some(0));
+    cluster.release(full, 1..=VOTER, Service::Log);
+    until("the others have erased", || cluster.collection("cases").erasing() == [NodeId(full)].into()).await;
+}
+
+async fn patient_with_copies(replicas: u32) -> Cluster {
+    let keep_purged_for_copies = Settings::default().keep_purged_for_copies;
+    let settings = Settings { keep_purged_for_copies, reserve_bytes: 100_000, ..Settings::small() };
+    let mut cluster = Cluster::with(settings, replicas).await;
+    cluster.try_write(upsert(0), None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    cluster
+}
+
+/// The full node must also catch up once it has room.
+async fn purge_from_all_but(cluster: &mut Cluster, full: u32) {
+    cluster.try_write(upsert(0), None).await.unwrap();
+    cluster.try_write(purge(0), None).await.unwrap();
+    until("the others have erased", || cluster.collection("cases").erasing() == [NodeId(full)].into()).await;
+    until("the parts are gone", || cluster.node(1).replication.status().part_bytes == 0).await;
+    cluster.node(full).disk.set_capacity(None);
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
 }
 

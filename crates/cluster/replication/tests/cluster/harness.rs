@@ -121,6 +121,7 @@ pub struct Cluster {
     network_state: Arc<NetworkState>,
     settings: Settings,
     versions: VersionRange,
+    concurrent_moves: usize,
     starts: AtomicU64,
     /// For the nodes that start from now on.
     pub memory_limit_bytes: u64,
@@ -141,10 +142,25 @@ impl Cluster {
     }
 
     pub async fn of_versions(versions: VersionRange, settings: Settings, replicas: u32) -> Self {
+        Self::found(versions, 0, settings, replicas).await
+    }
+
+    /// Unlike the others, this cluster's leader begins moves by itself.
+    pub async fn rebalancing(settings: Settings, replicas: u32) -> Self {
+        Self::found(VersionRange::SUPPORTED, 2, settings, replicas).await
+    }
+
+    async fn found(
+        versions: VersionRange,
+        concurrent_moves: usize,
+        settings: Settings,
+        replicas: u32,
+    ) -> Self {
         let cluster = Self {
             network_state: Arc::default(),
             settings,
             versions,
+            concurrent_moves,
             starts: 0.into(),
             memory_limit_bytes: u64::MAX,
             scheduler: None,
@@ -174,7 +190,7 @@ impl Cluster {
             is_dead: is_dead.clone(),
         });
         let settings = tideline_consensus::Settings {
-            concurrent_moves: 0,
+            concurrent_moves: self.concurrent_moves,
             versions: self.versions,
             ..Default::default()
         };

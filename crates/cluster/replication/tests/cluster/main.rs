@@ -8,6 +8,7 @@ mod full_rejoin;
 mod groups;
 mod harness;
 mod memory;
+mod moves;
 mod rejoining;
 mod salvage;
 mod storing;

@@ -1,0 +1,78 @@
+//! What the leader knows about nodes whose disks can't take a replica.
+//!
+//! It asks only the targets of moves. A node that doesn't answer, as an earlier program doesn't, is taken to have room.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use tideline_model::NodeId;
+use tideline_state::{ClusterState, Command, ShardRef};
+use tokio::time::Instant;
+
+use crate::context::Context;
+use crate::message::LogRequest;
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// A node that ran out of room during a move is left alone for longer. Deleting the half-made replica may give it
+/// room again, which the next try would only use up in the same way.
+const ASK_AGAIN_AFTER_A_MOVE: Duration = Duration::from_secs(30);
+
+/// Says whether this node's disk can take a replica of the shard.
+pub type RoomCheck = Box<dyn Fn(ShardRef) -> BoxFuture<'static, bool> + Send + Sync>;
+
+/// A node, and a shard that it is or may be given.
+pub type Target = (NodeId, ShardRef);
+
+/// The targets that had no room when they were last asked, each with the time to ask again.
+#[derive(Default)]
+pub struct Refusals(BTreeMap<Target, Instant>);
+
+impl Refusals {
+    pub fn targets(&self) -> BTreeSet<Target> {
+        self.0.keys().copied().collect()
+    }
+
+    /// Asks the targets of the moves under way, and those that are due to be asked again.
+    pub async fn refresh(&mut self, context: &Context, moving: &BTreeSet<Target>) {
+        let is_due = |target: &Target| self.0[target] <= Instant::now() && !moving.contains(target);
+        let due = self.0.keys().copied().filter(is_due).collect();
+        self.ask(context, due, ASK_AGAIN_AFTER).await;
+        self.ask(context, Vec::from_iter(moving.iter().copied()), ASK_AGAIN_AFTER_A_MOVE).await;
+    }
+
+    /// Asks the targets of planned moves, and takes out the moves to those that turn out to have no room.
+    pub async fn confirm(&mut self, context: &Context, commands: &mut Vec<Command>) {
+        let is_unknown = |&(node, _): &Target| self.0.keys().all(|known| known.0 != node);
+        let unknown: Vec<_> = commands.iter().filter_map(target_of).filter(is_unknown).collect();
+        self.ask(context, unknown.clone(), ASK_AGAIN_AFTER).await;
+        let has_refused = |target| unknown.contains(&target) && self.0.contains_key(&target);
+        commands.retain(|command| !target_of(command).is_some_and(has_refused));
+    }
+
+    async fn ask(&mut self, context: &Context, targets: Vec<Target>, again_after: Duration) {
+        let has_room = |&(node, shard): &Target| async move {
+            !context.liveness.seems_alive(node)
+                || context.ask(node, LogRequest::HasRoom(shard), ASK_TIMEOUT).await.unwrap_or(true)
+        };
+        for (&(node, shard), has_room) in targets.iter().zip(join_all(targets.iter().map(has_room)).await) {
+            if has_room {
+                self.0.remove(&(node, shard));
+            } else if self.0.insert((node, shard), Instant::now() + again_after).is_none() {
+                tracing::warn!(%node, %shard, "the node's disk has no room for a replica");
+            }
+        }
+    }
+}
+
+pub fn targets_of_moves(cluster_state: &ClusterState) -> BTreeSet<Target> {
+    cluster_state.shards().filter_map(|(shard_ref, shard)| Some((shard.moving?.to.node, shard_ref))).collect()
+}
+
+fn target_of(command: &Command) -> Option<Target> {
+    match *command {
+        Command::MoveReplica { shard, to, .. } | Command::AddReplica { shard, to, .. } => Some((to, shard)),
+        _ => None,
+    }
+}
