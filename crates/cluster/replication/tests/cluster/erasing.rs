@@ -122,18 +122,20 @@ async fn peers_do_not_keep_purged_parts_for_a_replica_that_is_too_full_to_copy()
 
 /// A known issue: see the README.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waited in vain until the others have erased")]
+#[should_panic(expected = "waited in vain until the parts are gone")]
 async fn one_of_two_replicas_erases_a_purge_although_the_other_is_full() {
     let mut cluster = patient_with_copies(2).await;
     let shard = DocId::from("d0".to_string()).shard(2);
-    let full = cluster.collection("cases").shards[shard.0 as usize].replicas[0].node.0;
+    let replicas = cluster.collection("cases").shards[shard.0 as usize].replicas.clone();
+    let (full, other) = (replicas[0].node.0, replicas[1].node.0);
     let disk = cluster.node(full).disk.clone();
     cluster.hold(full, 1..=VOTER, Service::Log);
     sleep(Duration::from_secs(1)).await;
+    cluster.try_write(upsert(0), None).await.unwrap();
     cluster.try_write(purge(0), None).await.unwrap();
     disk.set_capacity(Some(0));
     cluster.release(full, 1..=VOTER, Service::Log);
-    until("the others have erased", || cluster.collection("cases").erasing() == [NodeId(full)].into()).await;
+    until("the parts are gone", || cluster.node(other).replication.status().part_bytes == 0).await;
 }
 
 async fn patient_with_copies(replicas: u32) -> Cluster {
