@@ -11,7 +11,7 @@ use tideline_runtime::{Charge, Purpose};
 use tideline_state::ShardRef;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::driver::{Files, ReplicaDriver};
+use super::driver::{FAILURES_BEFORE_DISCARDING, Files, ReplicaDriver};
 use super::{Goal, ReplicaPhase};
 use crate::Replication;
 use crate::messages::{Request, Supply};
@@ -20,9 +20,6 @@ use crate::space::require_free_space;
 
 /// How often a chunk is asked for before the copy fails. The next attempt keeps the bytes that were already fetched.
 const CHUNK_ATTEMPTS: usize = 3;
-/// How many attempts must fail for lack of space before outdated files are deleted. With the pauses between
-/// them, that takes about five seconds.
-pub(super) const FAILURES_BEFORE_DISCARDING: u32 = 8;
 /// This many chunks are requested at once, so that the peer's disk, the network and this disk all work at the
 /// same time.
 const CHUNKS_AHEAD: usize = 3;

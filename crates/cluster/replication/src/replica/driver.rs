@@ -18,7 +18,6 @@ use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
 use tokio::time::{Instant, sleep};
 
-use super::copy::FAILURES_BEFORE_DISCARDING;
 use super::{Goal, Replica, ReplicaPhase};
 use crate::Replication;
 use crate::lowered_limit::OpeningRoom;
@@ -27,6 +26,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a missing part is searched for, while some peer doesn't answer, before a whole copy is tried instead.
 const FAILURES_BEFORE_COPY: u32 = 5;
+/// How many attempts must fail for lack of space before outdated files are deleted. With the pauses between
+/// them, that takes about five seconds.
+pub(super) const FAILURES_BEFORE_DISCARDING: u32 = 8;
 /// Files that have failed their check are read again after this long, and after ten times as long as the
 /// check took. A cable or a controller may have been at fault.
 const RECHECK_AFTER: Duration = Duration::from_secs(10);
