@@ -53,8 +53,8 @@ impl KeyTrust {
             }
             Self::PerhapsRetired => {
                 "Both keys are in the list of the cluster's keys that was supplied for this check, but the receipt's
-  key may have been retired before this snapshot. The result is right, but a thief of that key could have
-  made up who asked and when. A list that the key's own cluster gave out at the time can rule that out."
+  key may have been retired before this snapshot. A thief of that key could have made up who asked and when,
+  and what rests on the receipt alone. A list that the key's own cluster gave out at the time can rule that out."
             }
         }
     }
@@ -73,6 +73,12 @@ impl Display for Verdict {
             )?,
             0 => writeln!(f, "VERIFIED: this search, of these documents, has exactly the result below.")?,
             _ => writeln!(f, "VERIFIED, apart from documents that have since been purged (see 4).")?,
+        }
+        if self.counts.purged > 0 && matches!(self.keys, KeyTrust::Unconfirmed | KeyTrust::PerhapsRetired) {
+            writeln!(
+                f,
+                "Even then, it is verified apart from documents that have since been purged (see 4)."
+            )?;
         }
         self.facts(f)?;
         self.findings(f)?;

@@ -98,7 +98,12 @@ impl Node {
         key_ends: Arc<KeyEnds>,
     ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
-        let cluster_state = self.log.read_index().await?;
+        let mut cluster_state = self.log.read_index().await?;
+        // The key may have been retired because it was stolen, and must not sign for the archive's snapshots.
+        if cluster_state.collection(&spec.name).is_err() && cluster_state.has_lost_a_rotation(&key_ends) {
+            self.rotate_signers().await?;
+            cluster_state = self.log.read_index().await?;
+        }
         let seen = cluster_state.position();
         self.commit_creation(&cluster_state, spec, |spec| Command::BeginRestore {
             spec,

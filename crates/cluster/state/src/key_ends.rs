@@ -40,7 +40,11 @@ impl ClusterState {
                 false => self.doubted_after(signer).or(retired_at).unwrap_or(through),
             };
             let end = match ends.get(key).filter(|end| self.is_of_lost_log(collection, signer, end)) {
-                Some(end) => KeyEnd { in_use_through: in_use_through.max(end.in_use_through), ..*end },
+                Some(end) => KeyEnd {
+                    in_use_through: in_use_through.max(end.in_use_through),
+                    retired_at: end.retired_at.and(end.retired_at.max(retired_at)),
+                    ..*end
+                },
                 None => {
                     let &Collection { last_write, chain, .. } = collection;
                     KeyEnd { last_write, chain, in_use_through, retired_at }
@@ -51,14 +55,29 @@ impl ClusterState {
         ends
     }
 
-    /// Whether a retired key of this cluster may have signed for later snapshots of a restored collection,
-    /// because the cluster kept the key when it lost the log that the archive is from.
+    /// Whether an archive says of a key in use here that it was retired, by a rotation that this log has lost.
+    pub fn has_lost_a_rotation(&self, ends: &KeyEnds) -> bool {
+        let retired = ends.iter().filter(|(_, end)| end.retired_at.is_some());
+        retired.filter_map(|(key, _)| self.signer(key)).any(|signer| !self.is_retired(signer))
+    }
+
+    /// Whether a retired key of this cluster has another end in a restored collection, because the cluster
+    /// kept the key when it lost the log that the archive is from.
     pub fn is_of_lost_log(&self, collection: &Collection, signer: &SignerRecord, end: &KeyEnd) -> bool {
         let (Some(retired_at), Some(origin)) = (self.retired_at(signer), &collection.origin) else {
             return false;
         };
-        if end.in_use_through > Snapshot(0) {
-            return end.in_use_through > retired_at;
+        // A key that was still in use at the restore has outlasted the archive.
+        if retired_at > Snapshot(collection.id.0) {
+            return false;
+        }
+        let is_stated = end.in_use_through > Snapshot(0);
+        if let Some(ends_at) = end.retired_at {
+            return ends_at != retired_at || (is_stated && end.in_use_through != retired_at);
+        }
+        // This log would have given the key an end if it had been retired by then.
+        if is_stated {
+            return end.in_use_through.max(end.last_write) >= retired_at;
         }
         // An archive that this log made after the rotation would name the newer key that sealed it.
         let mut known = origin.signers.iter().filter_map(|key| self.signer(key));
@@ -66,12 +85,12 @@ impl ClusterState {
         origin.through > retired_at && (is_ahead || !known.any(|it| it.since > retired_at))
     }
 
-    /// Whether a key of this cluster was retired before the collection came from elsewhere. The collection's
+    /// Whether a key of this cluster was retired before the collection came from another log. The collection's
     /// old snapshots then have another log's numbers, which can't be compared with the key's rotation.
     pub fn was_retired_before(&self, collection: &Collection, key: &PublicKey) -> bool {
         let retired_at = self.signer(key).and_then(|signer| self.retired_at(signer));
         let (Some(retired_at), Some(origin)) = (retired_at, &collection.origin) else { return false };
-        let is_disowned = |end: &KeyEnd| end.in_use_through == Snapshot(0) && end.retired_at.is_some();
+        let is_disowned = |end: &KeyEnd| end.in_use_through < retired_at && end.retired_at.is_some();
         retired_at < Snapshot(collection.id.0)
             && (!origin.signers.contains(key) || collection.key_ends.get(key).is_some_and(is_disowned))
     }

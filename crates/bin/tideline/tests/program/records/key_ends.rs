@@ -157,6 +157,89 @@ async fn a_key_that_outlived_its_log_gains_nothing_from_a_second_rotation() {
     assert_says(verdict(&before, &newer, &firm).await, "VERIFIED: this");
 }
 
+/// A cluster with a new log, whose node still has the signing key in `folder`.
+async fn with_key_of(folder: &Path) -> (tempfile::TempDir, Serve) {
+    let kept = tempfile::tempdir().unwrap();
+    std::fs::copy(folder.join("signing-key"), kept.path().join("signing-key")).unwrap();
+    let serve = Serve::spawn(kept.path(), &[]);
+    with_retries(|| serve.client.ready()).await.unwrap();
+    fill(&serve, "other", "tea").await;
+    (kept, serve)
+}
+
+/// The new log is behind the archive when it is restored, or else ahead of it.
+#[tokio::test]
+async fn a_restore_retires_a_key_again_whose_rotation_was_lost_with_the_log() {
+    for other_writes in [0, 40] {
+        let (folder, lost) = Serve::in_new_folder().await;
+        let mut archive = folder.path().join("archive");
+        for _ in 0..10 {
+            fill(&lost, "cases", "breakfast").await;
+        }
+        let (_kept, firm) = with_key_of(folder.path()).await;
+        let (before, stolen, after) = rotate_between_answers(&lost, folder.path()).await;
+        back_up(&lost, &archive).await;
+        for _ in 0..other_writes {
+            fill(&firm, "other", "tea").await;
+        }
+        for place in 0..2 {
+            restore(&firm, &archive).await;
+            let later = fill(&firm, "cases", "dinner").await;
+            archive.set_extension(place.to_string());
+            back_up(&firm, &archive).await;
+            assert_says(verdict(&forged(&later, &stolen), &archive, &firm).await, "was retired");
+            // This log had the key in use up to its own rotation, so that it can't refuse those snapshots.
+            let doubt = if other_writes == 0 { "was retired" } else { "VERIFIED ONLY IF" };
+            assert_says(verdict(&forged(&after, &stolen), &archive, &firm).await, doubt);
+            for honest in [&before, &after, &later] {
+                assert_says(verdict(honest, &archive, &firm).await, "VERIFIED: this");
+            }
+            firm.ok("DELETE /v1/collections/cases", json!({})).await;
+        }
+        assert_eq!(signers(&firm).await["signers"].as_array().unwrap().len(), 2, "one rotation is enough");
+    }
+}
+
+#[tokio::test]
+async fn a_second_restore_refuses_no_receipt_from_a_lost_log_whose_archive_has_no_ends() {
+    let (folder, lost) = Serve::in_new_folder().await;
+    let mut archive = folder.path().join("archive");
+    fill(&lost, "cases", "breakfast").await;
+    for _ in 0..30 {
+        fill(&lost, "merger", "tea").await;
+    }
+    let search = json!({"text": "breakfast", "snapshot": fill(&lost, "merger", "tea").await["snapshot"]});
+    let honest = lost.ok("POST /v1/collections/cases/search", search).await;
+    let (_kept, firm) = with_key_of(folder.path()).await;
+    lost.client.rotate_signers().await.unwrap();
+    back_up(&lost, &archive).await;
+    strip_ends(&archive);
+    firm.client.rotate_signers().await.unwrap();
+    for place in 0..3 {
+        restore(&firm, &archive).await;
+        archive.set_extension(place.to_string());
+        back_up(&firm, &archive).await;
+        assert_says(verdict(&honest, &archive, &firm).await, "VERIFIED ONLY IF");
+        firm.ok("DELETE /v1/collections/cases", json!({})).await;
+    }
+}
+
+#[tokio::test]
+async fn a_verdict_on_a_condition_still_says_that_documents_have_been_purged() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let archive = folder.path().join("archive");
+    fill(&firm, "cases", "breakfast").await;
+    firm.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": "b", "text": "tea"}]})).await;
+    let (before, ..) = rotate_between_answers(&firm, folder.path()).await;
+    firm.ok("POST /v1/collections/cases/purge", json!({"ids": ["b"]})).await;
+    back_up(&firm, &archive).await;
+    strip_ends(&archive);
+    restore(&other, &archive).await;
+    let verdict = verdict(&before, &archive, &other).await;
+    assert_says(verdict.clone(), "VERIFIED ONLY IF");
+    assert_says(verdict, "apart from documents that have since been purged");
+}
+
 #[tokio::test]
 async fn a_key_is_not_taken_to_be_in_use_for_a_collection_that_came_after_its_retirement() {
     let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
