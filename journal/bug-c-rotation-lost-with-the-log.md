@@ -12,3 +12,4 @@ lists it among the things to repeat.
 **Test.** `a_restore_retires_a_key_again_whose_rotation_was_lost_with_the_log`.
 
 **Cost.** Any archive can claim this and so cause one rotation. Only an admin of all collections can restore, who could rotate anyway.
+As after any rotation that follows a forced recovery, a new list refuses the receipts of the lost stretch for collections that are not restored. They need a list from before.
