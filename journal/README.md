@@ -133,6 +133,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A5: Two old disks rolled the log back in silence](bug-a5-two-old-disks.md)
 - [A6: A replaced lone voter founded an empty cluster](bug-a6-lone-voter.md)
 - [A7: A log that had lost its end passed for a torn write](bug-a7-log-cut-short.md)
+- [A8: A command that was refused before the log could still take effect](bug-a8-refusal-before-the-log.md)
 - [A8: A refused purge or drop could still be carried out](bug-a8-refusal-is-final.md)
 - [A8: A write that was refused for lack of room could take effect after the leader's restart](bug-a8-refusal-outlasts-a-restart.md)
 - [A9: Writes to a lost shard were acknowledged](bug-a9-writes-to-a-lost-shard.md)
@@ -140,7 +141,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A11: A forced recovery discarded the best log](bug-a11-distant-survivor.md)
 - [A12: Removed nodes kept their votes](bug-a12-removed-voters.md)
 - [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
-- [A: A cluster below version 4 takes the log of a foreign disk (open)](bug-a-a-foreign-disk-before-the-name.md)
+- [A: A cluster below version 4 took the log of a foreign disk](bug-a-a-foreign-disk-before-the-name.md)
 - [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
 - [A: A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md)
 - [A: A cluster of two stopped for good when its voter's disk was lost](bug-a-cluster-of-two.md)
@@ -148,40 +149,52 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A disk from more than 64 starts ago kept purged content](bug-a-disk-of-many-starts-ago.md)
 - [A: Documents that only the replicas still had could not be got out](bug-a-documents-only-in-replicas.md)
 - [A: Voters that went back whole served without writes that a draining node had seen](bug-a-draining-witness.md)
+- [A: Below version 4, earlier programs and lone voters still take a foreign log (open)](bug-a-earlier-programs-take-a-foreign-log.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
+- [A: a force that was meant for a missing node gave up a paused voter](bug-a-force-gives-up-a-paused-voter.md)
 - [A: A force excused later roll calls, although the log that it had accepted was gone](bug-a-force-outlives-its-log.md)
 - [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
 - [A: Forcing the last voter could end the others](bug-a-forced-twice.md)
 - [A: A foreign log without a name was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md)
 - [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
 - [A: A foreign log without a name was elected if no node's mark named a commit](bug-a-foreign-log-without-a-witness.md)
+- [A: a force was accepted and forgotten](bug-a-forgotten-force.md)
+- [A: A voter that went back after another's survey spared both the roll call](bug-a-gone-back-after-the-survey.md)
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
-- [A: The parts of the last writes are deleted if the log and the marks lose nothing else](bug-a-last-second-of-the-log.md)
+- [A: The parts of the last writes were deleted if the log and the marks lost nothing else](bug-a-last-second-of-the-log.md)
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
+- [A: A learner hid two old disks](bug-a-learner-hides-old-disks.md)
 - [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
 - [A: A lone voter that knew of a former node didn't listen for later ones](bug-a-lone-voter-with-former-nodes.md)
+- [A: A voter behind a slow link never got commands with long descriptions of nodes](bug-a-long-descriptions-on-a-slow-link.md)
 - [A: A young cluster that had lost every log named no way out](bug-a-lost-logs-name-no-way-out.md)
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
+- [A: A move ended while the new replica had a write only in memory](bug-a-move-ends-without-a-copy.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A node that had moved never answered the roll call](bug-a-moved-node.md)
 - [A: A voter got one snapshot after another from a leader with a tight disk](bug-a-one-snapshot-after-another.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
+- [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
-- [A: After a force, the last replica is of no use if it was ahead of its own log](bug-a-replica-ahead-of-its-log.md)
+- [A: After a force, the last replica was of no use if it was ahead of its own log](bug-a-replica-ahead-of-its-log.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
+- [A: Salvage missed a repeated write that only nodes with older checkpoints had](bug-a-salvage-misses-a-repeat-on-lagging-nodes.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
+- [A: Salvage took a disk from before a forced recovery for one in use](bug-a-salvage-of-a-disk-from-before-the-force.md)
+- [A: Salvage let an old folder's parts undo later writes](bug-a-salvage-of-a-lagging-disk.md)
 - [A: Salvage passed a new collection's documents as those of a lost one](bug-a-salvage-of-a-number-used-twice.md)
-- [A: Salvage passes a new collection's documents for those of a lost one that had no checkpoint](bug-a-salvage-of-parts-alone.md)
+- [A: Salvage passed a new collection's documents for those of a lost one that had no checkpoint](bug-a-salvage-of-parts-alone.md)
 - [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
 - [A: A second recovery called no roll, although the voter had never caught up](bug-a-second-recovery.md)
+- [A: A seed that went on alone aborted when the other voters reached it](bug-a-seed-that-went-on-alone.md)
 - [A: A voter whose old log named no other voter elected itself](bug-a-self-election.md)
 - [A: Nodes that started before the voters took half a minute to find them](bug-a-slow-to-find-the-voters.md)
 - [A: The spare file got writes refused for good](bug-a-spare-file-gets-writes-refused.md)
@@ -213,19 +226,22 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: `--bring-back` failed for a key with a filter](bug-b-bring-back-from-a-closed-snapshot.md)
 - [B: a byte order mark hid the first header](bug-b-byte-order-mark.md)
 - [B: files whose lines end in CR alone were one line](bug-b-carriage-returns.md)
+- [B: A deleted mailbox came back if its custodian had been corrected](bug-b-corrected-custodian-hides-a-deletion.md)
 - [B: a tag with countless attributes stalled the import](bug-b-countless-attributes.md)
 - [B: a header with countless parameters stalled the import](bug-b-countless-parameters.md)
 - [B: A marked document that was deleted during the check was exported](bug-b-deleted-during-the-check.md)
 - [B: A key that is no admin's added deleted mail again](bug-b-deleted-mail-and-write-keys.md)
 - [B: A mailbox that was deleted as one document comes back once it has changed](bug-b-deleted-mailbox-has-changed.md)
+- [B: A removed mailbox came back if an earlier copy of it was left](bug-b-earlier-copy-hides-a-removal.md)
 - [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
+- [B: A mailbox's last line was lost if it began with `From `](bug-b-last-line-taken-for-an-envelope.md)
 - [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
 - [B: A mailbox that ended in a colon took in the next one's first message](bug-b-mailbox-ends-in-a-colon.md)
-- [B: A mailbox that ends in a quoting mark takes in the next message](bug-b-mailbox-ends-in-a-quoting-mark.md)
+- [B: A mailbox that ended in a quoting mark took in the next message](bug-b-mailbox-ends-in-a-quoting-mark.md)
 - [B: An export missed a mark between two deletions](bug-b-mark-between-two-deletions.md)
 - [B: An export missed a mark that was made in another scope](bug-b-mark-beyond-the-scope.md)
 - [B: An export missed the mark of a document that looked unchanged](bug-b-mark-on-a-version-in-between.md)
@@ -253,6 +269,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: a resume forgot the mail that had been set aside](bug-b-resume-forgets-rejects.md)
 - [B: a resume mistook which records were in](bug-b-resume-of-moved-records.md)
 - [B: a resume from an older progress file, or with another key, wrote records again](bug-b-resume-without-its-keys.md)
+- [B: A later message with the same boundary was taken for a part of the first](bug-b-same-boundary-joins-messages.md)
+- [B: An unusual envelope after a colon was taken for text](bug-b-short-envelope-after-a-colon.md)
 - [B: a message with an unusual envelope joined the one before it](bug-b-unusual-envelope.md)
 - [B: a uuencoded file was neither read nor marked](bug-b-uuencoded-files.md)
 - [C1: a backup that could not be restored](bug-c1-run-too-long.md)
@@ -271,14 +289,20 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C14: a stolen key got false hits VERIFIED, even after a rotation](bug-c14-stolen-key.md)
 - [C15: a search near 64 MiB got a receipt that could not be rerun](bug-c15-receipt-too-large.md)
 - [C: an archive's idempotency keys could stop all writes for a day](bug-c-archive-keys-stop-writes.md)
+- [C: a restored archive moved a retired key's end for every collection](bug-c-archive-revives-a-key.md)
 - [C: a basis outlasted the purge of vectors that it was fitted on](bug-c-basis-after-a-purge.md)
+- [C: a verdict on a condition didn't mention a purge at its head](bug-c-condition-hides-a-purge.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: Purged content stays on a disk that has no room to erase it](bug-c-erasure-without-room.md)
+- [C: a retired key signed for later snapshots if its rotation had been forgotten](bug-c-forgotten-rotation.md)
 - [C: one seal could make all later backups unrestorable](bug-c-highest-seal.md)
 - [C: an honest backup of a dropped collection was refused as if it were forged](bug-c-honest-backup-after-a-drop.md)
+- [C: a second restore let an inherited key sign for writes after the first](bug-c-inherited-key-after-a-second-restore.md)
 - [C: an honest receipt was called untrusted after an earlier archive had replaced its own](bug-c-inherited-key-after-an-earlier-restore.md)
 - [C: a key that came with an archive could sign for later writes](bug-c-inherited-key-signs-later.md)
+- [C: a key that had outlived its log gained from every later rotation](bug-c-kept-key-and-a-second-rotation.md)
+- [C: a retired key signed for a collection that came after its retirement](bug-c-key-retired-before-a-restore.md)
 - [C: an honest receipt was refused if its key had outlived its log](bug-c-key-that-outlived-its-log.md)
 - [C: the keys of an archive could take a leader past its memory limit](bug-c-keys-of-an-archive-fill-a-leader.md)
 - [C: a large patch was refused for as long as purges went on](bug-c-large-patch-beside-purges.md)
@@ -290,13 +314,20 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
-- [C: a retired key signs for later snapshots if the list doesn't know its rotation (open)](bug-c-rotations-that-a-list-lacks.md)
+- [C: a retired key was in use again after its rotation was lost with the log](bug-c-rotation-lost-with-the-log.md)
+- [C: a retired key signed for later snapshots in a cluster that had restored the archive](bug-c-rotations-that-a-list-lacks.md)
+- [C: a backup that raced a rotation was sealed by a retired key](bug-c-seal-races-a-rotation.md)
+- [C: an honest receipt from a lost log was refused after a second restore](bug-c-second-restore-forgets-a-lost-log.md)
 - [C: a second rotation let a stolen key sign for more snapshots](bug-c-second-rotation.md)
+- [C: a disk of 150 MB took no write](bug-c-small-disk-took-no-write.md)
 - [C: a purge took the room of its own erasure](bug-c-small-erasure.md)
+- [C: writes to another collection took the room that an erasure needs](bug-c-smaller-files-take-the-room.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
 - [C: purged content stayed in a resent part](bug-c-traces-of-a-purge.md)
 - [C: two backups into one archive had no lock](bug-c-two-backups.md)
+- [C: a later backup closed the runbook's way back from an upgrade](bug-c-way-back-overwritten.md)
 - [C: forged content could still be hidden in a saved answer](bug-c-ways-round-verify.md)
+- [C: a slow write was expired by its own parts](bug-c-write-expired-by-its-own-parts.md)
 - [D1: Any web page could use a node without keys](bug-d1-web-pages.md)
 - [D2: A key read hidden documents at an earlier snapshot](bug-d2-hidden-at-old-snapshots.md)
 - [D3: a client with no key took a node past its memory limit](bug-d3-strangers-take-memory.md)
@@ -311,18 +342,25 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: audit files got the umask's mode](bug-d-audit-file-mode.md)
 - [D: the bodies of writes that wait on HTTP/2 are not reserved](bug-d-bodies-read-ahead.md)
 - [D: the read buffers of connections with a key were not reserved](bug-d-buffers-of-connections.md)
+- [D: honest clients of a burst were cut off](bug-d-burst-cut-off-in-the-lobby.md)
 - [D: The question about deletions told of an id's hidden past](bug-d-deletions-of-a-hidden-past.md)
 - [D: Questions about deletions took a node past its memory limit](bug-d-deletions-past-the-memory-limit.md)
 - [D: a flood of connections from many addresses keeps new clients out](bug-d-flood-locks-the-porch.md)
+- [D: a flood of silent connections kept new clients out](bug-d-flood-of-silent-connections.md)
 - [D: the HTTP/2 requests of a client with a key took a node past its memory limit](bug-d-headers-with-a-key.md)
+- [D: health checks lost their HTTP/2 connection](bug-d-health-checks-cut-off.md)
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
 - [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
 - [D: idle connections with a key made a node hang up on uploads](bug-d-idle-clients-evict-uploads.md)
 - [D: idle connections without a key delayed new clients](bug-d-idle-connections.md)
+- [D: idle HTTP/2 connections kept all the room](bug-d-idle-http2-keeps-the-room.md)
+- [D: idle connections made a node hang up on HTTP/2 uploads](bug-d-large-frames-close-connections.md)
 - [D: HTTP/2 requests with few headers were counted too low](bug-d-requests-with-few-headers.md)
 - [D: single bytes of an HTTP/2 body kept whole buffers alive](bug-d-scattered-bodies.md)
 - [D: several full budgets passed the memory limit together](bug-d-separate-budgets.md)
+- [D: connections that had sent nothing took seats in the lobby](bug-d-silent-connections-take-seats.md)
 - [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
+- [D: a large upload with a wrong key was reset](bug-d-upload-with-a-wrong-key-reset.md)
 - [D: A key learned an id's hidden past by writing it](bug-d-versions-of-a-hidden-past.md)
 - [E1: deletes put every node into a crash loop](bug-e1-deletes-fill-memory.md)
 - [E2: the Raft log ignores the memory limit](bug-e2-log-outgrows-memory.md)
@@ -347,27 +385,35 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E21: a hang-up went unnoticed if a byte followed the body](bug-e21-unnoticed-hang-up.md)
 - [E22: a pool of clients starved its own searches](bug-e22-pool-starves-its-searches.md)
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
+- [E: the amendments of a nearly full list stay in memory](bug-e-amendments-of-a-full-list.md)
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
+- [E: the test of who may cancel a search failed after a slow sync](bug-e-cancellation-test-and-slow-syncs.md)
 - [E: the list of signers lacks the writes of shelved patches](bug-e-chains-of-shelved-patches.md)
 - [E: A list of versions had no bound](bug-e-countless-versions.md)
+- [E: a duplicate of a node took its address for good](bug-e-duplicate-takes-an-address.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
 - [E: many large searches at once passed the memory limit](bug-e-frames-without-room.md)
 - [E: A healthy replica copied its whole shard after a purge](bug-e-healthy-replica-copies.md)
 - [E: one user's deep searches got other users refused](bug-e-heavy-user-gets-others-refused.md)
 - [E: purges of absent ids stayed in memory](bug-e-idle-purges-fill-memory.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
+- [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
 - [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
+- [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
 - [E: a start ignores a lowered memory limit](bug-e-lowered-limit.md)
+- [E: moving the parts of a file passes a lowered memory limit](bug-e-moved-parts-fill-memory.md)
 - [E: building a patched column could not pause](bug-e-patched-column-cannot-pause.md)
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
 - [E: News of a leader threw away reads that were nearly done](bug-e-reads-start-again-after-an-election.md)
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
 - [E: the replay for an old snapshot can't pause, and reserves nothing](bug-e-replay-of-old-patches.md)
+- [E: a start that replays many unsaved writes passes the memory limit](bug-e-replay-passes-the-limit.md)
 - [E: patches stay in memory for good](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
+- [E: backups, erasures and lists of signers read saved patches without reserving memory](bug-e-shelves-read-without-room.md)
 - [E: A node that answered no peer after an early restart, not reproduced](bug-e-silent-after-an-early-restart.md)
 - [E: A write with a slow check is refused beside frequent purges](bug-e-slow-check-beside-purges.md)
 - [E: small unsaved writes pass a lowered limit](bug-e-small-writes-under-a-lowered-limit.md)
@@ -375,13 +421,19 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: A voter could not start on a full disk](bug-e-start-on-a-full-disk.md)
 - [E: one broken connection gets a write refused](bug-e-store-after-a-broken-connection.md)
 - [E: Writes were refused for seconds after a cut had healed](bug-e-store-after-a-healed-cut.md)
+- [E: a text of distinct words takes nine times its size](bug-e-text-of-distinct-words.md)
 - [E: a huge text takes more memory than is reserved](bug-e-tokens-of-a-huge-text.md)
 - [E: 143 writes that failed as `shard_unavailable`, not reproduced](bug-e-unexplained-shard-unavailable.md)
 - [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
 - [E: Requests for versions took a node past its memory limit](bug-e-versions-fill-memory.md)
 - [F: One dead node stops a cluster whose voters have restarted together](bug-f-dead-node-stops-a-restart.md)
 - [F: A search with a short deadline didn't say that its node had no quorum](bug-f-deadline-hides-no-quorum.md)
-- [F: A drain outlasts the healing in one simulated run](bug-f-drain-outlasts-the-healing.md)
+- [F: A drain outlasted the healing in one simulated run](bug-f-drain-outlasts-the-healing.md)
+- [F: The lab could not upgrade from 0.3.0 or 0.4.0](bug-f-lab-upgrades-only-across-versions.md)
+- [F: A move to a full disk was never planned anew](bug-f-move-to-a-full-disk.md)
+- [F: A move never ended once its new set had lost its majority](bug-f-move-without-a-majority.md)
+- [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
+- [F: With two replicas, a full one keeps purged text on the other](bug-f-purge-beside-a-full-fellow.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
