@@ -2,7 +2,8 @@
 //!
 //! Such a node sends its address with its polls. So does a duplicate of a node that has not moved, such as an old
 //! machine that is switched on again. So an address that is not in the log is used only while it is repeated,
-//! and while nothing polls from the one that is.
+//! and while nothing polls from the one that is. If all have moved, no poll arrives at all, so a node that doesn't
+//! answer is also looked for where this one's configuration has it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +33,14 @@ struct State {
     claimed: BTreeMap<NodeId, Instant>,
     /// When each node last polled from its address in the log.
     at_home: BTreeMap<NodeId, Instant>,
+    /// The nodes that are called at their configured addresses for a while, and since when.
+    sought: BTreeMap<NodeId, Instant>,
+}
+
+impl State {
+    fn polls_from_home(&self, node: NodeId) -> bool {
+        self.at_home.get(&node).is_some_and(|at| at.elapsed() < POLLS_AGAIN_WITHIN)
+    }
 }
 
 impl Callers {
@@ -50,22 +59,45 @@ impl Callers {
         let (mut state, now) = (self.state.lock(), Instant::now());
         if is_at_home {
             state.at_home.insert(from, now);
-            if state.claimed.contains_key(&from) && self.go_by_the_log(from) {
+            let is_elsewhere = state.claimed.contains_key(&from) || state.sought.contains_key(&from);
+            if is_elsewhere && self.go_by_the_log(from) {
                 state.claimed.remove(&from);
+                state.sought.remove(&from);
             }
             return;
         }
-        let is_duplicate = state.at_home.get(&from).is_some_and(|&at| now - at < POLLS_AGAIN_WITHIN);
-        if let Some(address) = follow.address.as_ref().filter(|_| is_cut_off && !is_duplicate) {
+        // A node that was found at its configured address may have helped to elect a leader before its first poll.
+        let is_taken = (is_cut_off || state.sought.contains_key(&from)) && !state.polls_from_home(from);
+        if let Some(address) = follow.address.as_ref().filter(|_| is_taken) {
             self.router.network().introduce(from, address);
+            state.sought.remove(&from);
             state.claimed.insert(from, now);
         }
         state.claimed.entry(from).and_modify(|at| *at = now);
     }
 
+    /// Turns to the `configured` address of a node that has not answered. Returns whether that is worth a try.
+    pub fn seek(&self, node: NodeId, configured: &str) -> bool {
+        let mut state = self.state.lock();
+        let is_other = self.tail.cluster_state().node(node).is_some_and(|it| it.spec.address != configured);
+        let is_due = is_other && !state.claimed.contains_key(&node) && !state.polls_from_home(node);
+        if is_due {
+            self.router.network().introduce(node, configured);
+            state.sought.insert(node, Instant::now());
+        }
+        is_due
+    }
+
+    /// The configuration may be the one that is out of date.
+    pub fn stop_seeking(&self, node: NodeId) {
+        self.state.lock().sought.retain(|&it, _| it != node || !self.go_by_the_log(node));
+    }
+
     pub fn drop_lapsed_claims(&self) {
-        let claimed = &mut self.state.lock().claimed;
-        claimed.retain(|&node, at| at.elapsed() < POLLS_AGAIN_WITHIN || !self.go_by_the_log(node));
+        let State { claimed, sought, .. } = &mut *self.state.lock();
+        for nodes in [claimed, sought] {
+            nodes.retain(|&node, at| at.elapsed() < POLLS_AGAIN_WITHIN || !self.go_by_the_log(node));
+        }
     }
 
     /// Goes back to the node's address in the log. Returns whether this node has it.

@@ -125,7 +125,7 @@ impl Follower {
         };
         let began = Instant::now();
         while began.elapsed() < DETOUR {
-            let answered = self.poll(source).await;
+            let answered = self.poll(source).await || self.poll_as_configured(source).await;
             let has_announcement = self.context.liveness.recent_announcement(SOURCE_TIMEOUT).is_some();
             if !answered || !has_announcement && began.elapsed() > SOURCE_TIMEOUT {
                 self.failures += 1;
@@ -136,6 +136,19 @@ impl Follower {
         // node's announcement would be nearly stale.
         let is_back = source == sources[0] || pull(&self.context, sources[0]).await;
         self.failures = usize::from(!is_back);
+    }
+
+    /// The log has only the old addresses of nodes that were all moved while they were stopped.
+    async fn poll_as_configured(&mut self, source: NodeId) -> bool {
+        let Context { config, liveness, callers, .. } = &*self.context;
+        let is_cut_off = liveness.recent_announcement(CUT_OFF_AFTER).is_none();
+        let configured = config.seeds.get(&source).or(config.peers.get(&source)).filter(|_| is_cut_off);
+        let is_due = configured.is_some_and(|address| callers.seek(source, address));
+        let answered = is_due && self.poll(source).await;
+        if !answered {
+            self.context.callers.stop_seeking(source);
+        }
+        answered
     }
 
     /// The nodes to poll, best first. The list is empty for the leader itself.
