@@ -5,7 +5,7 @@
 **The cause.** [The last quarter of the room](bug-d-idle-clients-evict-uploads.md) was kept free only of HTTP/1.1 connections, and only at the moment of their answers. Idle HTTP/2
 connections held it for 100 s, so new ones stayed in the lobby and evicted each other.
 
-**The fix.** While over three quarters of the room are taken, any connection with a key is closed in good order once it has been idle for 5 to 10 s. All those requests were then answered.
+**The fix.** While over three quarters of the room are taken, any connection with a key is closed in good order once it has been idle for 7 to 14 s. All those requests were then answered.
 
 **The test.** `test_idle_http2_connections_give_up_their_room_when_it_is_short`.
 

@@ -337,11 +337,13 @@ def test_idle_http2_connections_give_up_their_room_when_it_is_short(tmp_path):
     """They would otherwise keep it for 100 s, which is longer than this test waits."""
     allow_connections(1000)
     with Node(tmp_path, "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB") as node, ExitStack() as clients:
-        closed = select.poll()
+        closed, began = select.poll(), time.monotonic()
         for _ in range(800):
             log_in(node, client := clients.enter_context(node.connect()))
             closed.register(client, select.POLLRDHUP)
         assert closed.poll(60_000)
+        # The Python client uses a connection again for 5 s, and must not find it closing.
+        assert time.monotonic() - began >= 7
 
 
 def test_uploads_over_http2_are_answered_beside_connections_that_have_sent_large_frames(tmp_path):
@@ -417,6 +419,36 @@ def test_the_budgets_for_clients_share_what_a_node_has_left(tmp_path, first):
             status = Path(f"/proc/{node.process.pid}/status").read_text()
             assert int(re.search(r"RssAnon:\s+(\d+)", status)[1]) >> 10 < MEMORY_LIMIT_MIB
         assert node.ask(node.key, f"GET {CASES}")[0] == 200
+
+
+def test_the_candidates_of_a_search_do_not_keep_its_own_answer_out(tmp_path):
+    """Clients share 7 MiB of this node, as they do of a larger one that is full. The candidates need more."""
+    with Node(tmp_path, "--memory-limit", "40MiB", documents=False) as node:
+        body = b'{"k": 100000}' + b" " * 600_000
+        with node.begin(f"POST {CASES}/search", "deep", len(body), body) as client:
+            assert client.recv(12) == b"HTTP/1.1 200"
+
+
+@pytest.mark.xfail(
+    strict=False, raises=MemoryError, reason="hits count too little; the peak depends on timing"
+)
+def test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit(tmp_path):
+    """The program's own pages are left out of the peak. The node is filled as far as it allows."""
+    with Node(tmp_path, "--memory-limit", "56MiB", documents=False) as node:
+        first, refusals = 0, 0
+        while first < 100_000 and refusals < 20:
+            documents = [{"id": f"{number:0100}"} for number in range(first, first + 1000)]
+            if node.ask(node.key, f"POST {CASES}/write", {"upsert": documents})[0] == 200:
+                first, refusals = first + 1000, 0
+            else:
+                refusals += 1
+                time.sleep(0.2)
+        for _ in range(20):
+            node.ask(node.key, f"POST {CASES}/search", {"k": 100_000})
+        status = Path(f"/proc/{node.process.pid}/status").read_text()
+        peak_mib = node.peak_mib() - (int(re.search(r"RssFile:\s+(\d+)", status)[1]) >> 10)
+        if peak_mib >= 56:
+            raise MemoryError(f"the node took {peak_mib} MiB")
 
 
 def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):

@@ -5,15 +5,16 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream, Bytes};
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{Error, ErrorCode, Held, Result};
-use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined, spawn_sized};
+use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Memory, Purpose, joined, spawn_sized};
 use tideline_scheduler::{Lane, Phase, Scheduler, charged, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::budget::ORDINARY_BYTES;
 use crate::weighing::reserve_for_parsing;
 
 /// The time allowed for a whole body, so that a sender that stalls can't keep its memory for ever.
@@ -39,6 +40,8 @@ const BUDGET_BYTES: usize = 1 << 30;
 const SMALL_SHARE_BYTES: usize = 4 << 20;
 /// The largest share of a search that is not weighed again before it is parsed.
 const MOST_INLINE_SHARE_BYTES: usize = 40 * INLINE_BYTES;
+/// A large search is copied as it grows, and the allocator keeps the old copies for a while.
+const COPIES: usize = 3;
 
 /// The memory that is set aside for bodies and for what is parsed from them, which can be 40 times
 /// as large as the JSON.
@@ -46,6 +49,8 @@ const MOST_INLINE_SHARE_BYTES: usize = 40 * INLINE_BYTES;
 pub struct BodyMemory {
     free: Arc<Semaphore>,
     all_bytes: usize,
+    /// The shares that are still of an ordinary size.
+    ordinary: ByteAccount,
     /// No body is charged more than this. An estimate can exceed the whole limit, yet every legal
     /// body must be accepted. Two bodies this large don't fit at once, and one leaves room for
     /// ordinary requests.
@@ -65,6 +70,7 @@ pub struct BodyMemory {
 /// The memory reserved for one body. Keep it for as long as anything parsed from the body lives.
 pub struct BodyReservation {
     permits: OwnedSemaphorePermit,
+    ordinary: Charge,
     memory: Charge,
     parsed: Held,
 }
@@ -95,6 +101,7 @@ impl BodyMemory {
         Self {
             free,
             all_bytes: bytes,
+            ordinary: ByteAccount::default(),
             max_share_bytes: bytes / 4 * 3,
             memory: memory.clone(),
             is_charged: false,
@@ -136,19 +143,31 @@ impl BodyMemory {
     /// Memory is reserved as the bytes arrive, so a client can't take it from others merely by
     /// announcing a large body.
     async fn receive(&self, body: Body) -> Result<(Vec<u8>, BodyReservation)> {
+        let announced_bytes = body.size_hint().lower();
         let mut chunks = body.into_data_stream();
         let late = |_| Error::invalid(format!("body: not all here after {} s", RECEIVE_WITHIN.as_secs()));
         let received = timeout(RECEIVE_WITHIN, self.collect(&mut chunks)).await.map_err(late)?;
         if received.is_err() {
             discard_rest(&mut chunks).await;
         }
-        received
+        received.map_err(|error| self.final_if_hopeless(error, announced_bytes))
+    }
+
+    /// A search that not even an empty node could hold must not be told to try again.
+    fn final_if_hopeless(&self, error: Error, length: u64) -> Error {
+        let is_hopeless =
+            length > (SMALL_SHARE_BYTES as u64).max(self.memory.most_for_clients() / COPIES as u64);
+        if self.is_charged || error.code != ErrorCode::Overloaded || !is_hopeless {
+            return error;
+        }
+        Error::new(ErrorCode::TooLarge, "body: it would take more memory than this node has for searches")
     }
 
     async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, BodyReservation)> {
         let mut received = Received::default();
         let memory = if self.is_charged { self.memory.charge(0) } else { self.memory.nothing_for_clients() };
-        let mut share = BodyReservation { permits: self.take(0)?, memory, parsed: Held::default() };
+        let ordinary = self.ordinary.charge(0);
+        let mut share = BodyReservation { permits: self.take(0)?, ordinary, memory, parsed: Held::default() };
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(unreadable)?;
             if received.length + chunk.len() > self.max_body_bytes {
@@ -165,6 +184,8 @@ impl BodyMemory {
     fn grow(&self, share: &mut BodyReservation, chunk: &[u8], length: usize) -> Result<()> {
         let bytes = (self.weigh)(chunk);
         share.permits.merge(self.take(bytes.min(self.max_share_bytes - share.permits.num_permits()))?);
+        let share_bytes = share.permits.num_permits() as u64;
+        share.ordinary.resize(if share_bytes <= ORDINARY_BYTES { share_bytes } else { 0 });
         let more = if self.is_charged { self.charge(share, bytes)? } else { self.hold(share, length)? };
         share.memory.merge(more);
         Ok(())
@@ -179,16 +200,19 @@ impl BodyMemory {
         Ok(self.memory.charge(bytes as u64))
     }
 
-    /// A small body counts as what may be parsed from it, and a large one as three times its bytes. It is
-    /// copied as it grows, and the allocator keeps the old copies for a while.
+    /// A small body counts as what may be parsed from it, and a large one as its copies.
     fn hold(&self, share: &BodyReservation, length: usize) -> Result<Charge> {
-        let bytes = share.permits.num_permits().min(MOST_INLINE_SHARE_BYTES).max(3 * length) as u64;
+        let bytes = share.permits.num_permits().min(MOST_INLINE_SHARE_BYTES).max(COPIES * length) as u64;
         let held_bytes = self.held_beside(share) + length.saturating_sub(SMALL_SHARE_BYTES) as u64;
         self.memory.reserve_for_clients(bytes - share.memory.bytes(), held_bytes).ok_or_else(spent)
     }
 
     /// What the other bodies hold. A small one that is alone is thus taken however full the node is.
+    /// An ordinary one is not held up by large ones either.
     fn held_beside(&self, share: &BodyReservation) -> u64 {
+        if share.ordinary.bytes() > 0 {
+            return self.ordinary.bytes() - share.ordinary.bytes();
+        }
         (self.all_bytes - self.free.available_permits() - share.permits.num_permits()) as u64
     }
 
@@ -322,6 +346,29 @@ mod tests {
             }
             let held_mib = shares.iter().map(|share| share.permits.num_permits()).sum::<usize>() >> 20;
             assert_eq!(held_mib, 16);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_long_body_keeps_no_ordinary_ones_out_of_a_full_node() {
+        let memory = Memory::new(128 << 20);
+        let _full = memory.charge(96 << 20);
+        for kind in [BodyMemory::for_writes, BodyMemory::for_searches_and_settings] {
+            let bodies = kind(&memory, Scheduler::new(1));
+            let receive = |bytes| bodies.receive(Body::from(vec![b' '; bytes]));
+            let _long = receive(1_500_000).await.unwrap();
+            assert_eq!(receive(600_000).await.err().unwrap().code, ErrorCode::Overloaded);
+            assert!(receive(100).await.is_ok());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_search_that_an_empty_node_could_not_hold_is_too_large() {
+        let memory = Memory::new(128 << 20);
+        let _documents = memory.charge(50 << 20);
+        let bodies = BodyMemory::for_searches_and_settings(&memory, Scheduler::new(1));
+        for (mib, code) in [(20, ErrorCode::Overloaded), (30, ErrorCode::TooLarge)] {
+            assert_eq!(bodies.receive(Body::from(vec![b' '; mib << 20])).await.err().unwrap().code, code);
         }
     }
 

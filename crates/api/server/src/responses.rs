@@ -113,4 +113,13 @@ mod tests {
         drop(unsent);
         send().await.unwrap();
     }
+
+    #[tokio::test]
+    async fn a_large_answer_keeps_no_ordinary_ones_out_of_a_full_node() {
+        let memory = Memory::new(128 << 20);
+        let (_full, responses) = (memory.charge(96 << 20), ResponseMemory::new(&memory, Scheduler::new(1)));
+        let _large = responses.charge(8 << 20).unwrap();
+        assert!(responses.charge(8 << 20).is_err());
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| responses.charge(100_000).ok())).len(), 21);
+    }
 }

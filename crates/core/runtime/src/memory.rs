@@ -141,15 +141,27 @@ impl Memory {
     /// Reserves for one of the budgets for clients, which has `held_bytes` already. They share what the node
     /// has left. One that holds little is never refused, so that neither documents nor the others lock it.
     pub fn reserve_for_clients(&self, bytes: u64, held_bytes: u64) -> Option<Charge> {
-        let limit_bytes = self.limit_bytes();
-        if held_bytes <= LEAST_FOR_A_BUDGET.max(limit_bytes / 64) {
+        if held_bytes <= self.least_for_a_budget() {
             return Some(self.clients.charge(bytes));
         }
-        if self.used_bytes() + bytes > limit_bytes / 20 * 19 {
+        if self.used_bytes() + bytes > self.limit_bytes() / 20 * 19 {
             return None;
         }
-        let room_bytes = (limit_bytes / 8 * 7).saturating_sub(KEPT_FROM_CLIENTS + self.charged.bytes());
-        self.clients.charge_within(bytes, room_bytes)
+        self.clients.charge_within(bytes, self.room_for_clients())
+    }
+
+    pub fn least_for_a_budget(&self) -> u64 {
+        LEAST_FOR_A_BUDGET.max(self.limit_bytes() / 64)
+    }
+
+    /// What the budgets for clients share on an empty node.
+    pub fn most_for_clients(&self) -> u64 {
+        (self.limit_bytes() / 8 * 7).saturating_sub(KEPT_FROM_CLIENTS)
+    }
+
+    /// What they share now, including what they hold.
+    pub fn room_for_clients(&self) -> u64 {
+        self.most_for_clients().saturating_sub(self.charged.bytes())
     }
 
     /// An empty charge, into which those of [`Self::reserve_for_clients`] can be merged.

@@ -72,16 +72,19 @@ impl Buffers {
         self.connections.reserve(self.connection_bytes(), self.room_for_connections())
     }
 
-    /// Idle connections must leave the last quarter of the room to new ones and to running requests.
+    /// Idle connections must leave the last quarter of the room to new ones and to running requests. Documents can
+    /// make the room of all clients the smaller one, and of that they must also leave the quarter for large frames.
     pub fn has_room_for_idle(&self) -> bool {
-        self.connections.bytes() <= self.room_for_connections() / 4 * 3
+        let share_bytes = (self.memory.room_for_clients() / 8 * 5).max(self.memory.least_for_a_budget() / 2);
+        self.connections.bytes() <= share_bytes.min(self.room_for_connections() / 4 * 3)
     }
 
     /// Reserves for the read buffer of a connection that may send large HTTP/2 frames. That is done before it is
     /// told so, since a frame can't be refused by itself.
     pub fn reserve_large_frames(&self) -> Option<Portion> {
         let bytes = 2 * (u64::from(STREAM_WINDOW_BYTES) - LEAST_BUFFER_BYTES as u64);
-        self.large_frames.reserve(bytes, self.memory.limit_bytes() / LARGE_FRAMES_DIVISOR)
+        let most_bytes = self.memory.limit_bytes() / LARGE_FRAMES_DIVISOR;
+        self.large_frames.reserve(bytes, most_bytes.min(self.memory.room_for_clients() / 4))
     }
 
     /// Connections may take an eighth of the memory limit, and up to half while a quarter of it is free.
@@ -145,6 +148,19 @@ mod tests {
     use http_body_util::BodyExt;
 
     use super::*;
+
+    #[test]
+    fn idle_connections_leave_room_for_new_ones_however_full_the_node_is() {
+        for (limit_mib, documents_mib) in [(128, 0), (128, 50), (128, 70), (128, 90), (256, 150), (1024, 700)]
+        {
+            let memory = Memory::new(limit_mib << 20);
+            let (_documents, buffers) = (memory.charge(documents_mib << 20), Buffers::new(memory));
+            let mut held = Vec::from_iter(from_fn(|| buffers.reserve_large_frames()));
+            held.extend(from_fn(|| buffers.reserve_connection().filter(|_| buffers.has_room_for_idle())));
+            let new = Vec::from_iter(from_fn(|| buffers.reserve_connection())).len();
+            assert!(new >= 10, "{new} fit beside {documents_mib} MiB of documents");
+        }
+    }
 
     #[tokio::test]
     async fn large_bodies_that_wait_leave_room_for_small_ones_and_give_theirs_back_when_read() {

@@ -23,8 +23,9 @@ use crate::budget::Portion;
 pub(super) const MAX_ANONYMOUS_STREAMS: usize = 16;
 /// How many times a connection is checked during one timeout.
 const CHECKS_PER_TIMEOUT: u32 = 10;
-/// How long a connection may be idle while the room for connections is short.
-const IDLE_WHILE_CROWDED: Duration = Duration::from_secs(5);
+/// How long a connection may be idle while the room for connections is short. The Python client keeps one
+/// for 5 s, so it never sends a request just as the node hangs up.
+const IDLE_WHILE_CROWDED: Duration = Duration::from_secs(7);
 
 /// The open requests of one connection. Each request carries this as an extension, so that the
 /// `auth` middleware can mark the connection as authenticated.

@@ -95,10 +95,12 @@ fn check_confinement(caller: &Caller, asked: &OriginalRequest) -> Result<()> {
 
 async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Options) -> HandlerResult {
     let include = search.include;
-    let _candidates = app.responses.reserve(&search)?;
+    let candidates = app.responses.reserve(&search)?;
     let answer = answer_again(&app.node, &receipt, search, options).await?;
     let name = receipt.collection.clone();
     let snapshot = receipt.snapshot;
+    // The answer's own share takes over. On a full node, both would not fit.
+    drop(candidates);
     let bytes = answer_bytes(&answer, receipt.request.len());
     Ok(with_audited_snapshot(
         name,

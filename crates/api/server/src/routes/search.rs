@@ -86,7 +86,7 @@ pub async fn search(
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let include = search.include;
     let options = Options { timeout, request_id, is_watched, grant: caller.confinement(), is_rerun: false };
-    let _candidates = app.responses.reserve(&search)?;
+    let candidates = app.responses.reserve(&search)?;
     let mut answer = app.node.searcher.search(&name, search, options).await?;
     if asked.profile {
         answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
@@ -94,6 +94,8 @@ pub async fn search(
     let key = deadline.cover(app.node.signer.key()).await?;
     let collection = name.clone();
     let snapshot = answer.snapshot;
+    // The answer's own share takes over. On a full node, both would not fit.
+    drop(candidates);
     let bytes = answer_bytes(&answer, request_bytes);
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
