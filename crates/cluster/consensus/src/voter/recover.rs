@@ -166,6 +166,8 @@ impl Voter {
         let limit = if is_survey && !recovery.forced { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
         asked.insert(self.context.me);
+        // A force waits for these, and an old log may name voters that are no contacts.
+        asked.extend(recovery.heard.iter().filter(|_| recovery.forced));
         if is_survey {
             asked.extend(self.context.bystanders().into_iter().chain(self.next_to_call(call)));
             strangers.clear();

@@ -615,8 +615,31 @@ async fn a_node_that_does_not_know_yet_that_it_votes_refuses_a_force_by_name() {
     for node in [6, 4, 5] {
         cluster.log(node).require_forcible().await.unwrap();
         cluster.log(node).force_recovery();
+        // Each of a forced recovery's three rounds waits three seconds for the dead seeds. Only then does it call the others.
         sleep(A_WHILE).await;
     }
+    cluster.expect_collections(1).await;
+}
+
+/// The only log that is left is old, and names node 4 as a voter. The marks of voter 2 don't, so only its survey asks that node.
+#[tokio::test(start_paused = true)]
+async fn a_force_waits_for_no_former_voter_that_it_does_not_ask() {
+    let mut cluster = named(3, 5, 0).await;
+    cluster.move_vote_off(3, 1).await;
+    let former = *cluster.log(1).status().voters.last().unwrap();
+    sleep(MARKING).await;
+    let old = cluster.image(1).0;
+    cluster.move_vote_off(former.0, 1).await;
+    sleep(MARKING).await;
+    cluster.crash_all(1..=5);
+    for (node, data) in [(1, old), (2, MemoryDisk::default()), (former.0, MemoryDisk::default())] {
+        cluster.restart_on(node, data);
+    }
+    cluster.expect_refusal(1..=2, "none has all the changes").await;
+    (1..=2).for_each(|node| cluster.log(node).force_recovery());
+    sleep(A_WHILE).await;
+    let waiting_for = cluster.log(2).waiting_for();
+    assert!(cluster.log(2).status().leader.is_some(), "{waiting_for:?}");
     cluster.expect_collections(1).await;
 }
 
