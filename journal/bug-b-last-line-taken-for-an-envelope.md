@@ -8,4 +8,4 @@
 
 **Test.** `test_a_last_line_that_begins_with_from_keeps_its_words`.
 
-**Cost.** None.
+**Cost.** If a space comes before that `From `, the first message is [set aside](bug-b-senders-name-joins-a-message.md).

@@ -110,3 +110,28 @@ def test_a_last_line_that_begins_with_from_keeps_its_words(cluster, cases):
     cluster.run("import", cases.name, "in.mbox", "--create")
     [first] = texts(cases, text="shred").values()
     assert "Privileged" not in first and len(texts(cases)) == 2
+
+
+def test_a_message_gets_no_words_of_the_next_senders_name(cluster, cases):
+    Path("in.mbox").write_bytes(ENVELOPE + HEADERS + b"\nLunch?\n\nFrom Raptor News " + ENVELOPE + SECOND)
+    cluster.run("import", cases.name, "in.mbox", "--create", "--rejects=rejects.jsonl")
+    assert not texts(cases, text="raptor") and texts(cases, text="privileged")
+    assert [reject["place"] for reject in rejects()] == ["message in.mbox#1"]
+
+
+#: Each pair is two mailboxes. Put together, they are byte for byte one well-formed message.
+UNMARKED_JOINTS = {
+    "two names": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From Ken Lay\n" + SECOND),
+    "one name": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From root\n" + SECOND),
+    "headers": (b"Cc: lunch@x.com\nX-Mailbox-Line: ", ENVELOPE + SECOND),
+    "footer": (HEADERS + LIST + b"\nLunch?\n>", ENVELOPE + SECOND + FOOTER),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+@pytest.mark.parametrize("joint", UNMARKED_JOINTS)
+def test_a_joint_that_reads_as_ordinary_mail_mixes_no_messages(cluster, cases, joint):
+    Path("in.mbox").write_bytes(ENVELOPE + b"".join(UNMARKED_JOINTS[joint]))
+    cluster.run("import", cases.name, "in.mbox", "--create", "--rejects=rejects.jsonl")
+    mixed = [it for it in texts(cases).values() if "lunch" in it.lower() and "Privileged" in it]
+    assert not mixed, "one document has words of both messages"

@@ -121,6 +121,10 @@ impl Mailbox {
             match (verdict, self.judge_end(text, is_in_body, &own_headers)?) {
                 // The last line of a mailbox may itself begin with "From ", and its words must not be lost.
                 (FromLine::Envelope, (_, start)) if start > ENVELOPE_START.len() => {
+                    // After a space, they may as well be the start of the next sender's name.
+                    if text[..start].ends_with(b" ") {
+                        doubtful_line.get_or_insert_with(|| excerpt(&text[start..]));
+                    }
                     bytes.extend(&text[..start]);
                     break;
                 }
