@@ -16,7 +16,7 @@ To save no write before the node's own log has it would not have helped a node t
 `test_the_last_replica_is_rebuilt_if_it_has_saved_writes_that_the_forced_log_lacks` does it with real processes.
 
 With this fix alone, the seed rebuilt both shards, and then failed for another reason. Its scenario took it for granted that a ready voter's log has every write after 2.5 seconds, so it
-demanded two writes that no log had. It now asks the survivor where its log ends, and demands exactly the writes up to there. Other fixes have since shifted the random draws, so
+demanded two writes that no log had. It now asks the survivor where its log ends, and demands exactly the writes up to there, and that most voters' logs have them all. Other fixes have since shifted the random draws, so
 `a_replica_that_is_ahead_of_its_own_log_serves_again_after_a_force` passes without reaching a rebuild.
 
 **Cost.** A rebuild indexes the shard again, and needs disk and memory for two copies of it. It also begins if the peers are only out of reach, when waiting might have been quicker.

@@ -2,7 +2,7 @@
 //! never be seen again.
 
 use tideline_corpus::SeededRng;
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Snapshot};
 use tideline_runtime::MemoryDisk;
 
 use super::disks::{put_all, with_a_witness};
@@ -18,13 +18,14 @@ pub fn found_disks(seed: u64) -> Outcome<Summary> {
     let kept = last_writes_to_keep(&mut run)?;
     let voters = run.shuffled(run.voters());
     let (&survivor, victims) = voters.split_first().ok_or("no node is ready")?;
-    let log_end = run.cluster.machines[&survivor].inspect(|node| node.log.last_entry()).flatten();
+    let log_end = log_end_of(&run, survivor).ok_or("the survivor has no log")?;
+    require_majority_with_all_writes(&run, &voters)?;
     run.take_away(survivor);
     write_in_vain(&mut run)?;
     let found = run.all_folders();
     give_up_writes(&mut run, kept)?;
     // A voter that is ready may have applied writes that its own log lacks, as while a lost call times out.
-    run.clients.record.writes.retain(|write| Some(write.number) <= log_end);
+    run.clients.record.writes.retain(|write| write.number <= log_end);
     for &id in victims {
         let marks = if run.rng.percent(50) { found[&id].marks.copy() } else { MemoryDisk::default() };
         run.put(id, &MemoryDisk::default(), &marks);
@@ -82,6 +83,17 @@ fn last_writes_to_keep(run: &mut Run) -> Outcome<usize> {
     run.audit()?;
     run.pass(MARKING_MS)?;
     Ok(run.clients.record.writes.len())
+}
+
+fn log_end_of(run: &Run, voter: NodeId) -> Option<Snapshot> {
+    run.cluster.machines[&voter].inspect(|node| node.log.last_entry()).flatten()
+}
+
+/// Only a minority of the voters may excuse a write by saying that their logs lack it.
+fn require_majority_with_all_writes(run: &Run, voters: &[NodeId]) -> Outcome {
+    let last_write = run.clients.record.writes.iter().map(|write| write.number).max();
+    let whole = voters.iter().filter(|&&voter| log_end_of(run, voter) >= last_write).count();
+    if 2 * whole > voters.len() { Ok(()) } else { Err(format!("only {whole} logs have every write")) }
 }
 
 /// The clients would go on using any attributes that were added now, so they add none.
