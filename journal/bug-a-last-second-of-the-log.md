@@ -20,4 +20,4 @@ because a replica doesn't remember a purge that found nothing.
 **Tests.** `a_write_that_the_log_has_lost_is_kept_however_new_it_was` fails without the fix. `replication/tests/cluster/unclaimed.rs` has the salvage, and each reason to let go.
 
 **Cost.** After a crash under load, up to 1 GiB of disk for 30 days, and usually a second's writes. The first start after an upgrade keeps all parts that the log no longer names, since the
-old `followed` doesn't say which were settled. `ReplicationStatus::part_bytes`, which tests expect to fall to zero, leaves these parts out. The metric includes them.
+old `followed` doesn't say which were settled. The simulation, which expects all parts to be freed, leaves these out.

@@ -91,7 +91,8 @@ impl Shortages {
     pub fn unsettled(cluster: &Cluster) -> Option<String> {
         cluster.machines.iter().find_map(|(id, machine)| {
             let node = &machine.process.as_ref()?.node;
-            if let bytes @ 1.. = node.replication.status().part_bytes {
+            let status = node.replication.status();
+            if let bytes @ 1.. = status.part_bytes.saturating_sub(status.unclaimed_bytes) {
                 return Some(format!("node {id} still has {bytes} bytes of parts"));
             }
             let cluster_state = node.log.cluster_state();

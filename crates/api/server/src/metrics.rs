@@ -248,7 +248,6 @@ impl Scrape {
             node.log.router().calls_relayed(),
             "Calls passed on for other nodes",
         );
-        let part_bytes = status.part_bytes + status.unclaimed_bytes;
-        self.put("tideline_part_log_bytes", part_bytes, "The size of the write-ahead log");
+        self.put("tideline_part_log_bytes", status.part_bytes, "The size of the write-ahead log");
     }
 }

@@ -9,9 +9,9 @@ pub struct ReplicationStatus {
     /// `None` until this start of the node is registered.
     pub incarnation: Option<Incarnation>,
     pub replicas: Vec<ReplicaStatus>,
-    /// The size of the log of parts, without the unclaimed ones.
+    /// The size of the log of parts.
     pub part_bytes: u64,
-    /// The size of the parts that are kept only in case the log has lost their writes.
+    /// How much of that is kept only in case the log has lost its writes.
     pub unclaimed_bytes: u64,
     /// How many merges of segment files have ended since the node started.
     pub merges: u64,

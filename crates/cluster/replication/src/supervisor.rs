@@ -332,6 +332,9 @@ impl Replication {
             if let Err(error) = self.parts().collect(cluster_state).await {
                 self.env.failures.report("collect_parts", &Error::disk("collecting parts", &error));
             }
+            for (shard, write) in self.parts().damaged_writes() {
+                self.replica(shard).inspect(|replica| replica.note_unstored(write, true));
+            }
             self.prepared.drop_stale();
             self.exports.drop_stale();
             sleep(self.settings.maintenance_interval).await;

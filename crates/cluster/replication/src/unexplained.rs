@@ -109,11 +109,11 @@ impl Replication {
         for shard in unmarked {
             self.mark_unexplained(shard).await?;
         }
-        if followed.map(|followed| followed.lineage).unwrap_or_default() < self.log.lineage() {
-            let disk = self.env.disk.clone();
-            let mark_all = move || folders(&*disk)?.try_for_each(|it| create_mark(&*disk, &it, FORCED));
-            self.env.blocking(mark_all).await.map_err(|error| Error::disk("marking a replica", &error))?;
-        }
+        // An earlier force says nothing about the writes that the log has lost since.
+        let was_forced = followed.is_some_and(|followed| followed.lineage < self.log.lineage());
+        let (disk, change) = (self.env.disk.clone(), if was_forced { create_mark } else { remove_mark });
+        let change_all = move || folders(&*disk)?.try_for_each(|it| change(&*disk, &it, FORCED));
+        self.env.blocking(change_all).await.map_err(|error| Error::disk("marking a replica", &error))?;
         self.parts().keep_all().await.map_err(|error| Error::disk("setting parts aside", &error))
     }
 
@@ -133,7 +133,15 @@ impl Replication {
     }
 
     pub(crate) async fn mark_unexplained(&self, shard: ShardRef) -> Result<()> {
-        self.mark(shard, MARK).await?;
+        // A crash or an earlier program may have left the second mark on a replica that has served since.
+        if !self.is_unexplained(shard) {
+            self.change_mark(shard, remove_mark, FORCED).await?;
+        }
+        self.add_first_mark(shard).await
+    }
+
+    async fn add_first_mark(&self, shard: ShardRef) -> Result<()> {
+        self.change_mark(shard, create_mark, MARK).await?;
         self.unexplained.send_modify(|marked| _ = marked.insert(shard));
         Ok(())
     }
@@ -147,19 +155,24 @@ impl Replication {
 
     /// Moves the folder of a closed replica out of the way of a rebuild, and keeps it.
     pub(crate) async fn give_up(&self, shard: ShardRef) -> Result<()> {
-        self.mark(shard, FORCED).await?;
-        self.mark_unexplained(shard).await?;
+        self.change_mark(shard, create_mark, FORCED).await?;
+        self.add_first_mark(shard).await?;
         self.set_aside(shard).await
     }
 
-    async fn mark(&self, shard: ShardRef, name: &'static str) -> Result<()> {
+    async fn change_mark(
+        &self,
+        shard: ShardRef,
+        change: fn(&dyn Disk, &str, &str) -> io::Result<()>,
+        name: &'static str,
+    ) -> Result<()> {
         let disk = self.env.disk.clone();
         let mark = move || {
             let folder = replica::folder(shard);
             if name == MARK {
                 mark_if_elder(&disk, &folder)?;
             }
-            create_mark(&*disk, &folder, name)
+            change(&*disk, &folder, name)
         };
         self.env.blocking(mark).await.map_err(|error| Error::disk("marking a replica", &error))
     }
@@ -298,6 +311,13 @@ pub(crate) fn is_elder(disk: &dyn Disk, folder: &str) -> bool {
 /// The lineage of the log that the data folder last followed, if it says.
 pub(crate) fn lineage_of(disk: &dyn Disk) -> io::Result<Option<Lineage>> {
     Ok(Followed::read(disk)?.map(|followed| followed.lineage))
+}
+
+fn remove_mark(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {
+    if !disk.list(folder)?.iter().any(|it| it == name) {
+        return Ok(());
+    }
+    disk.remove(&format!("{folder}/{name}")).and_then(|()| disk.sync_folder(folder))
 }
 
 fn mark_of(shard: ShardRef) -> String {

@@ -304,6 +304,16 @@ impl Disk for MemoryDisk {
         Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
     }
 
+    fn read_uncached(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut bytes = self.read_at(path, offset, length)?.to_vec();
+        for dropped in &self.inode(path)?.lock().dropped {
+            let within = |at: usize| at.saturating_sub(offset as usize).min(bytes.len());
+            let range = within(dropped.start)..within(dropped.end);
+            bytes[range].fill(0);
+        }
+        Ok(bytes.into())
+    }
+
     fn length(&self, path: &str) -> io::Result<u64> {
         Ok(self.inode(path)?.lock().bytes.len() as u64)
     }

@@ -79,7 +79,7 @@ struct Catalog {
 }
 
 /// Where one part is stored, and for how long.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 struct Entry {
     shard: ShardRef,
     file: u64,
@@ -90,6 +90,16 @@ struct Entry {
     overdue_at: Instant,
     /// See [`Uncommitted::stored_after`].
     stored_after: Snapshot,
+    condition: Condition,
+}
+
+/// Whether the device has a record intact.
+#[derive(Clone, Copy, PartialEq)]
+enum Condition {
+    /// An earlier start wrote it. If its sync failed, it may be only in the page cache.
+    Unknown,
+    Synced,
+    Damaged,
 }
 
 impl PartFiles {
@@ -108,6 +118,8 @@ impl PartFiles {
                 disk.rename(&path, &kept_path_of(number))?;
                 add_records(&*disk, &kept_path_of(number), records, &mut catalog.kept)?;
             } else {
+                // A process that was killed may not have synced. If this fails, reading a part shows the damage.
+                _ = disk.reopen(&path, content.length as u64).and_then(|mut file| file.sync());
                 add_records(&*disk, &path, records, &mut catalog.entries)?;
                 catalog.file_lengths.insert(number, disk.length(&path)?);
             }
@@ -119,11 +131,10 @@ impl PartFiles {
     }
 
     pub fn bytes(&self) -> u64 {
-        let catalog = self.catalog.lock();
-        catalog.file_lengths.values().sum::<u64>().saturating_sub(catalog.unclaimed_bytes().values().sum())
+        self.catalog.lock().file_lengths.values().sum()
     }
 
-    /// What the unclaimed parts take, which [`Self::bytes`] leaves out.
+    /// How much of [`Self::bytes`] the unclaimed parts take.
     pub fn unclaimed_bytes(&self) -> u64 {
         self.catalog.lock().unclaimed_bytes().values().sum()
     }
@@ -227,7 +238,9 @@ impl PartFiles {
             return Ok(Some(part));
         }
         // A garbage collection may have moved the part to another file while it was being read.
-        entry().filter(|now| *now != first).map_or(Ok(None), |moved| self.read_entry(name, moved))
+        entry()
+            .filter(|now| now.file != first.file || now.offset != first.offset)
+            .map_or(Ok(None), |moved| self.read_entry(name, moved))
     }
 
     pub fn extend(&self, name: Digest, lease: Lease) {
@@ -238,6 +251,20 @@ impl PartFiles {
 
     pub fn has(&self, name: Digest) -> bool {
         self.catalog.lock().entries.contains_key(&name)
+    }
+
+    /// Whether a read has found that the device lacks the part, and it has not been stored again since.
+    pub fn is_damaged(&self, name: Digest) -> bool {
+        self.catalog.lock().entries.get(&name).is_some_and(|entry| entry.condition == Condition::Damaged)
+    }
+
+    /// The writes whose parts are [damaged](Self::is_damaged).
+    pub fn damaged_writes(&self) -> Vec<(ShardRef, Snapshot)> {
+        let write_of = |entry: &Entry| match (entry.condition, entry.lease) {
+            (Condition::Damaged, Lease::Committed(number)) => Some((entry.shard, number)),
+            _ => None,
+        };
+        self.catalog.lock().entries.values().filter_map(write_of).collect()
     }
 
     /// Garbage collection: forgets the parts whose leases are over, and frees their files.
@@ -315,8 +342,8 @@ impl PartFiles {
         let mut outcome = Ok(());
         for &file in files {
             let moved = self.vacate(tail, file);
-            // Unclaimed parts must not keep an erasure waiting for room.
-            if moved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            // Unclaimed parts must not keep an erasure waiting for room, or for a block that can't be read.
+            if moved.as_ref().is_err_and(|error| !is_shortage(error)) {
                 let Catalog { entries, unclaimed, .. } = &mut *self.catalog.lock();
                 unclaimed.retain(|name, _| entries.get(name).is_some_and(|entry| entry.file != file));
             }
@@ -384,6 +411,7 @@ impl PartFiles {
                     lease: *lease,
                     overdue_at,
                     stored_after,
+                    condition: Condition::Synced,
                 },
             ));
             records.extend_from_slice(&part.bytes);
@@ -415,8 +443,23 @@ impl PartFiles {
         Ok(file)
     }
 
+    /// Notes damage, whoever the reader is, since a write may count on this record.
     fn read_entry(&self, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
-        self.read_from(&path_of(entry.file), name, entry)
+        let path = path_of(entry.file);
+        let read = self.read_from(&path, name, entry);
+        let is_intact = match &read {
+            Err(error) if is_shortage(error) => return read,
+            Ok(Some(_)) => {
+                entry.condition == Condition::Synced || is_intact_on_device(&*self.disk, &path, name, entry)?
+            }
+            _ => false,
+        };
+        if let Some(now) = self.catalog.lock().entries.get_mut(&name)
+            && (now.file, now.offset) == (entry.file, entry.offset)
+        {
+            now.condition = if is_intact { Condition::Synced } else { Condition::Damaged };
+        }
+        read
     }
 
     /// Returns `None` only if the part is surely not there or is damaged. After an error it may well be intact.
@@ -609,7 +652,9 @@ fn scan(file: u64, content: &mut FileReader) -> io::Result<Vec<(Digest, Entry)>>
         };
         let offset = (at + HEADER_BYTES) as u64;
         let (lease, overdue_at, stored_after) = (Lease::Until(Snapshot(0)), Instant::now(), Snapshot(0));
-        entries.push((name, Entry { shard, file, offset, length, lease, overdue_at, stored_after }));
+        let condition = Condition::Unknown;
+        entries
+            .push((name, Entry { shard, file, offset, length, lease, overdue_at, stored_after, condition }));
         at += HEADER_BYTES + length;
     }
     Ok(entries)

@@ -68,6 +68,14 @@ impl PartStore {
         self.files.has(name)
     }
 
+    pub fn is_damaged(&self, name: Digest) -> bool {
+        self.files.is_damaged(name)
+    }
+
+    pub fn damaged_writes(&self) -> Vec<(ShardRef, Snapshot)> {
+        self.files.damaged_writes()
+    }
+
     /// Records that the part belongs to write `number`. It can then be deleted as soon as that write is
     /// trimmed, which may be long before it would expire.
     pub fn note_commit(&self, name: Digest, number: Snapshot) {

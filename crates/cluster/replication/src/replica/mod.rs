@@ -260,7 +260,7 @@ impl Replica {
 
     /// Notes that the write's part is not on the disk. That matters only if the write's majority may count on a
     /// copy here: one that `is_damaged`, or while the replica rejoins, one that went with an earlier disk.
-    fn note_unstored(&self, write: Snapshot, is_damaged: bool) {
+    pub fn note_unstored(&self, write: Snapshot, is_damaged: bool) {
         if is_damaged || !self.phase().takes_searches() {
             self.state.send_modify(|state| state.unstored = write.max(state.unstored));
         }

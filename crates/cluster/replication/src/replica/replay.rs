@@ -187,11 +187,12 @@ impl ReplicaDriver {
             },
         };
         let source = if from.is_some() { Source::Peer } else { Source::Disk };
-        let fetched = (source == Source::Peer).then(|| part.clone());
+        let is_unstored = source == Source::Peer || self.node.parts().is_damaged(write.part);
+        let to_store = is_unstored.then(|| part.clone());
         let decoded = self.node.decode_part(goal.schema.clone(), part, source, write.bytes).await?;
         // Storing the part makes this node one of the write's copies again. If the disk is full, the replica
         // can still apply the write and serve, but a node that has lost its copy is not ready before a checkpoint has it.
-        if let Some(part) = fetched
+        if let Some(part) = to_store
             && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
         {
             self.replica.note_unstored(write.link.number, self.node.parts().has(write.part));

@@ -1,11 +1,14 @@
 //! Replicas that have saved writes which a forced log lacks, when no peer has a copy without them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Change, DocId, Document, ErrorCode, Write};
+use tideline_model::{
+    AttributeKind, Change, DocId, Document, Edit, ErrorCode, Operation, Patch, Value, Write,
+};
 use tideline_replication::{ReplicaPhase, Settings};
 use tideline_runtime::{Disk, MemoryDisk};
-use tideline_state::Backlog;
+use tideline_state::{Backlog, Command};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER, until};
@@ -148,15 +151,99 @@ async fn no_write_is_given_up_without_a_force_even_if_there_was_an_earlier_one()
     force(&cluster).await;
     start_with_empty_peers(&cluster, &disk);
     cluster.check().await;
+    let disk = go_back_without_a_force(&mut cluster).await;
+    assert_refuses(&cluster, &disk).await;
+}
+
+/// Returns the disk of node 1, which has saved an acknowledged write that the log no longer has.
+async fn go_back_without_a_force(cluster: &mut Cluster) -> MemoryDisk {
     let old_log = cluster.node(VOTER).disk.copy();
-    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    let [disk, ..] = lose(cluster, given_up()).await;
     cluster.kill(VOTER);
     cluster.start(VOTER, old_log);
     cluster.start(SPARE, MemoryDisk::default());
-    start_with_empty_peers(&cluster, &disk);
+    disk
+}
+
+async fn assert_refuses(cluster: &Cluster, disk: &MemoryDisk) {
+    start_with_empty_peers(cluster, disk);
     cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
     sleep(Duration::from_secs(30)).await;
     assert!(cluster.view(1, 0).await.is_err() && cluster.view(1, 1).await.is_err());
+}
+
+async fn rebuilt_after_a_force() -> Cluster {
+    let mut cluster = cluster().await;
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    start_with_empty_peers(&cluster, &disk);
+    cluster.check().await;
+    cluster
+}
+
+fn folders(cluster: &Cluster) -> [String; 2] {
+    [0, 1].map(|shard| format!("shards/{}-{shard}", cluster.shard(shard).collection))
+}
+
+/// Release 0.4.0 takes only the first mark off a replica that matches the log. A crash can leave the same.
+#[tokio::test(start_paused = true)]
+async fn a_mark_that_an_earlier_force_left_on_a_serving_replica_gives_up_no_write() {
+    for is_noticed_at_start in [true, false] {
+        let mut cluster = rebuilt_after_a_force().await;
+        for folder in folders(&cluster) {
+            cluster.node(1).disk.create(&format!("{folder}/forced")).unwrap();
+        }
+        let disk = go_back_without_a_force(&mut cluster).await;
+        if !is_noticed_at_start {
+            disk.remove("followed").unwrap();
+        }
+        assert_refuses(&cluster, &disk).await;
+    }
+}
+
+/// The replicas are gone, as they are after a move that the log has lost too.
+#[tokio::test(start_paused = true)]
+async fn files_that_were_kept_at_an_earlier_force_do_not_stand_in_for_later_ones() {
+    let mut cluster = rebuilt_after_a_force().await;
+    let folders = folders(&cluster);
+    let disk = go_back_without_a_force(&mut cluster).await;
+    folders.iter().for_each(|folder| disk.remove(folder).unwrap());
+    assert_refuses(&cluster, &disk).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_keeps_patches_and_purges_as_they_were() {
+    let mut cluster = cluster().await;
+    let attributes = [("note".to_owned(), AttributeKind::Keyword)].into();
+    cluster.commit(Command::AddAttributes { collection: cluster.collection("cases").id, attributes }).await;
+    let ids = |range: std::ops::Range<u32>| range.map(|id| DocId::from(format!("d{id}")));
+    let patches = |round: u32| {
+        let set = Operation::Set(Value::Keyword(format!("note {round}")));
+        let edit = Arc::new(Edit::new([("note".to_owned(), set)].into()));
+        Write { changes: ids(0..70).map(|id| Change::Patch(Patch::new(id, edit.clone()))).collect() }
+    };
+    for round in 0..60 {
+        cluster.try_write(patches(round), None).await.unwrap();
+        if round % 20 == 10 {
+            let changes = ids(round..round + 25).step_by(4).map(Change::Purge).collect();
+            cluster.try_write(Write { changes }, None).await.unwrap();
+            cluster.write(2).await;
+        }
+    }
+    let read = async |cluster: &Cluster, shard| {
+        let view = cluster.view(1, shard).await.unwrap();
+        let page = view.history(Default::default(), usize::MAX).unwrap();
+        view.segments().unwrap();
+        (page.writes, page.purged, view.chains(Default::default(), 1000).unwrap())
+    };
+    cluster.await_collection_of_parts().await;
+    cluster.await_ready().await;
+    let before = [read(&cluster, 0).await, read(&cluster, 1).await];
+    let [disk, ..] = lose(&mut cluster, patches(99)).await;
+    force(&cluster).await;
+    start_with_empty_peers(&cluster, &disk);
+    cluster.await_ready().await;
+    assert_eq!([read(&cluster, 0).await, read(&cluster, 1).await], before);
 }
 
 /// The log has trimmed nothing, so node 1 first takes the empty checkpoint of a peer in place of its own files.

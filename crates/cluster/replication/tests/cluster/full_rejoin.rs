@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tideline_model::{Change, DocId, Document, NodeId, Write};
 use tideline_replication::{ReplicaPhase, Settings};
-use tideline_runtime::MemoryDisk;
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_state::Command;
 use tideline_transport::Service;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SPARE, until};
+use crate::harness::{Cluster, SPARE, sample, until};
 
 /// No checkpoint is written merely because time has passed.
 async fn with_rare_checkpoints() -> Cluster {
@@ -155,4 +155,49 @@ async fn a_move_does_not_end_while_the_new_replica_has_a_write_only_in_memory() 
     }
     until("the move ends", || state(&cluster).moving.is_none()).await;
     cluster.check().await;
+}
+
+/// Node 1 took its parts back, but the process ended before their sync, or after it had failed.
+#[tokio::test(start_paused = true)]
+async fn a_part_that_is_only_in_the_page_cache_does_not_pass_for_stored() {
+    for has_failed in [false, true] {
+        let mut cluster = with_rare_checkpoints().await;
+        let third = cluster.kill(3);
+        cluster.write(1).await;
+        let disk = cluster.kill(1);
+        for (path, _) in disk.files().into_iter().filter(|(path, _)| path.starts_with("parts/")) {
+            let bytes = disk.read(&path).unwrap().unwrap();
+            let mut file = disk.create(&path).unwrap();
+            disk.sync_folder("parts").unwrap();
+            file.append(&bytes).unwrap();
+            if has_failed {
+                disk.set_fault(DiskFault::FailingSync);
+                file.sync().unwrap_err();
+                disk.set_fault(DiskFault::None);
+            }
+        }
+        cluster.start(1, disk);
+        lose_the_other_copy(&cluster, third).await;
+    }
+}
+
+/// The damage is found by the sweep after a drop, when node 1 has long applied the write.
+#[tokio::test(start_paused = true)]
+async fn a_write_is_saved_at_once_if_garbage_collection_finds_its_part_damaged() {
+    let checkpoint_age = Duration::from_secs(3600);
+    let settings = Settings { checkpoint_age, part_file_bytes: 1 << 20, ..Settings::small() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    cluster.create("other", 1, 3).await;
+    cluster.node(SPARE).replication.write("other", sample(0), None).await.unwrap();
+    cluster.check().await;
+    let third = cluster.kill(3);
+    cluster.write(1).await;
+    cluster.check().await;
+    let disk = cluster.node(1).disk.clone();
+    let (path, length) = disk.files().into_iter().rfind(|(path, _)| path.starts_with("parts/")).unwrap();
+    disk.flip_bit(&path, length * 8 - 1);
+    cluster.commit(Command::DropCollection(cluster.collection("other").id)).await;
+    until("the file is swept", || disk.length(&path).is_err()).await;
+    sleep(Duration::from_secs(1)).await;
+    lose_the_other_copy(&cluster, third).await;
 }

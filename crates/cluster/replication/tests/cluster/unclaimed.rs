@@ -43,8 +43,9 @@ fn holders(cluster: &Cluster) -> usize {
     disks(cluster).iter().filter(|disk| has(disk, SECRET)).count()
 }
 
-fn unclaimed_bytes(cluster: &Cluster) -> u64 {
-    cluster.node(1).replication.status().unclaimed_bytes
+async fn await_collection_of_other_parts(cluster: &Cluster) {
+    let statuses = || (1..=3).map(|node| cluster.node(node).replication.status());
+    until("only unclaimed parts are left", || statuses().all(|it| it.part_bytes == it.unclaimed_bytes)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,7 +57,7 @@ async fn the_last_write_can_be_salvaged_after_more_writes_and_restarts_and_raise
         restart(&cluster).await;
     }
     cluster.check().await;
-    cluster.await_collection_of_parts().await;
+    await_collection_of_other_parts(&cluster).await;
     let (mut documents, damage) = salvage(&disks(&cluster));
     assert_eq!(documents.remove(&"last".into()).map(|document| document.text).as_deref(), Some(SECRET));
     assert_eq!((documents, damage), (acknowledged(&cluster), vec![]));
@@ -78,7 +79,7 @@ async fn an_unclaimed_part_does_not_undo_a_later_write_in_a_salvage() {
     let mut cluster = cluster().await;
     lose(&mut cluster, upsert("last", SECRET)).await;
     write(&mut cluster, [upsert("last", "later")]).await;
-    cluster.await_collection_of_parts().await;
+    await_collection_of_other_parts(&cluster).await;
     assert_eq!(holders(&cluster), 3);
     assert_eq!(salvage(&disks(&cluster)).0, acknowledged(&cluster));
 }
@@ -91,7 +92,6 @@ async fn parts_whose_commits_were_seen_are_not_kept() {
         restart(&cluster).await;
     }
     cluster.await_collection_of_parts().await;
-    assert_eq!(unclaimed_bytes(&cluster), 0);
 }
 
 #[tokio::test(start_paused = true)]

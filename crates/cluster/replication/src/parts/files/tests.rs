@@ -205,3 +205,60 @@ fn the_parts_of_a_file_from_under_a_higher_limit_are_moved_a_few_at_a_time() {
     let are_kept = parts.iter().map(|(part, _)| files.read(part.name).unwrap().is_some());
     assert!(are_kept.eq((0..10).map(|place| place < 9)));
 }
+
+#[test]
+fn an_unclaimed_part_that_cannot_be_read_does_not_hold_up_an_erasure() {
+    let mut cluster_state = after_a_drop();
+    let create = Command::CreateCollection { spec: CollectionSpec::default(), seen: Snapshot(30) };
+    cluster_state.apply(Snapshot(40), &create).unwrap();
+    let disk = MemoryDisk::default();
+    open(&disk).append(&[part(0, 40), part(1, 20)], Instant::now()).unwrap();
+    let files = open(&disk);
+    files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
+    assert_eq!(files.unclaimed_bytes(), RECORD_BYTES);
+    disk.set_unreadable(&path_of(1), Some(HEADER_BYTES));
+    (0..2).for_each(|_| _ = files.collect(&cluster_state));
+    assert_eq!(readable(&open(&disk.copy())), [0u8; 0]);
+}
+
+/// Nothing has been dropped or purged, so no sweep is due.
+fn with_collection_40() -> ClusterState {
+    let mut cluster_state = ClusterState::default();
+    cluster_state.apply(Snapshot(10), &Command::AddNodes(vec![NodeSpec::default()])).unwrap();
+    let create = Command::CreateCollection { spec: CollectionSpec::default(), seen: Snapshot(10) };
+    cluster_state.apply(Snapshot(40), &create).unwrap();
+    cluster_state
+}
+
+#[test]
+fn a_power_loss_or_a_full_disk_loses_no_unclaimed_part_on_the_way_to_its_own_file() {
+    let cluster_state = with_collection_40();
+    let faults = (0..8).map(DiskFault::StopAfter).chain([DiskFault::Full, DiskFault::FailingSync]);
+    for (fault, seed) in faults.flat_map(|fault| (0..30).map(move |seed| (fault, seed))) {
+        let disk = MemoryDisk::default();
+        open(&disk).append(&[part(0, 40), part(1, 0), part(2, 40)], Instant::now()).unwrap();
+        let start = |disk: &MemoryDisk, fault| {
+            let files = open(disk);
+            files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
+            disk.set_fault(fault);
+            (0..2).for_each(|_| _ = files.collect(&cluster_state));
+            files
+        };
+        start(&disk, fault);
+        let files = start(&disk.after_power_loss(seed), DiskFault::None);
+        assert_eq!((readable(&files), files.bytes()), (vec![0, 2], 2 * RECORD_BYTES), "{fault:?}, {seed}");
+    }
+}
+
+#[test]
+fn a_new_file_does_not_pass_for_settled_because_all_earlier_ones_are_gone() {
+    let (disk, cluster_state) = (MemoryDisk::default(), with_collection_40());
+    let settled = Settled { place: (7, 0), position: Snapshot(40) };
+    let start = || {
+        let files = open(&disk);
+        files.hold_unclaimed(BTreeMap::new(), settled, true, &cluster_state);
+        files
+    };
+    start().append(&[part(0, 40)], Instant::now()).unwrap();
+    assert_eq!(start().unclaimed_bytes(), RECORD_BYTES);
+}
