@@ -278,14 +278,14 @@ impl PartFiles {
         let must_sweep = self.catalog.lock().swept_at < cluster_state.discarded_at();
         let unclaimed_bytes = self.catalog.lock().unclaimed_bytes();
         let mut sparse = None;
-        let mut outlived = None;
+        let mut outlived = Vec::new();
         let mut tainted = Vec::new();
         for (number, length) in files {
             match needed_bytes.get(&number) {
                 None => self.remove(tail, number)?,
                 Some(&needed) if must_sweep && needed < length => tainted.push(number),
                 Some(needed) if unclaimed_bytes.get(&number) == Some(needed) => {
-                    outlived = outlived.or((*needed < length).then_some(number))
+                    outlived.extend((*needed < length).then_some((number, *needed)))
                 }
                 Some(needed) if needed * SPARSE < length && length >= self.file_bytes => {
                     sparse = Some(number)
@@ -299,7 +299,26 @@ impl PartFiles {
         }
         self.copy_kept(tail, cluster_state)?;
         sparse.map_or(Ok(()), |number| self.vacate(tail, number))?;
-        outlived.map_or(Ok(()), |number| self.isolate(tail, number))
+        self.isolate_some(tail, &outlived)
+    }
+
+    /// Isolates these files, each with its needed bytes, until about one batch is moved. Writes wait meanwhile.
+    fn isolate_some(&self, tail: &mut Tail, files: &[(u64, u64)]) -> io::Result<()> {
+        let (mut outcome, mut moved_bytes) = (Ok(()), 0);
+        for &(file, bytes) in files {
+            match self.isolate(tail, file) {
+                Ok(()) => moved_bytes += bytes,
+                failed => outcome = failed,
+            }
+            if moved_bytes >= self.batch_bytes() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    fn batch_bytes(&self) -> u64 {
+        LEAST_MOVED_BYTES.max(self.file_bytes / SPARSE)
     }
 
     /// Replaces a file of which only unclaimed parts are needed. Nothing is added to the new one, so they need
@@ -362,7 +381,7 @@ impl PartFiles {
             parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
             bytes += entry.length as u64;
             // The file may have been written under a far higher memory limit.
-            if bytes >= LEAST_MOVED_BYTES.max(self.file_bytes / SPARSE) && !parts.is_empty() {
+            if bytes >= self.batch_bytes() && !parts.is_empty() {
                 self.append_to(tail, &std::mem::take(&mut parts), Instant::now())?;
                 bytes = 0;
             }

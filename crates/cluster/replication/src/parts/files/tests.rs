@@ -262,3 +262,16 @@ fn a_new_file_does_not_pass_for_settled_because_all_earlier_ones_are_gone() {
     start().append(&[part(0, 40)], Instant::now()).unwrap();
     assert_eq!(start().unclaimed_bytes(), RECORD_BYTES);
 }
+
+/// An idle node collects garbage only every few seconds. The first file can't be read.
+#[test]
+fn one_collection_frees_all_the_files_that_a_few_unclaimed_parts_pin() {
+    let (disk, cluster_state) = (MemoryDisk::default(), with_collection_40());
+    (0..10).for_each(|fill| open(&disk).append(&[part(fill, 40), part(99, 0)], Instant::now()).unwrap());
+    let files = open(&disk);
+    files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
+    disk.set_unreadable(&path_of(1), Some(HEADER_BYTES));
+    files.collect(&cluster_state).unwrap_err();
+    assert_eq!(files.bytes(), 11 * RECORD_BYTES);
+    assert_eq!(readable(&open(&disk.copy())), Vec::from_iter(0..10));
+}
