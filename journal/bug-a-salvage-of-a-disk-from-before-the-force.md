@@ -9,4 +9,4 @@ collection's documents as certain. It was found while [a neighbour](bug-a-salvag
 
 **Test.** `a_new_collection_does_not_pass_for_a_lost_one_on_disks_from_before_the_force`.
 
-**Cost.** Of two histories, such a folder's is now read even if the other has got further. Folders from before 0.3.0 name no lineage, and are read as they were.
+**Cost.** Of two histories, such a folder's is now read even if the other has got further. Folders from before 0.3.0 name no lineage, and [are compared in another way](bug-a-salvage-of-disks-that-show-no-force.md).

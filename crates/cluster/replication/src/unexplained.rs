@@ -308,9 +308,9 @@ pub(crate) fn is_elder(disk: &dyn Disk, folder: &str) -> bool {
     disk.length(&format!("{folder}/{ELDER}")).is_ok()
 }
 
-/// The lineage of the log that the data folder last followed, if it says.
-pub(crate) fn lineage_of(disk: &dyn Disk) -> io::Result<Option<Lineage>> {
-    Ok(Followed::read(disk)?.map(|followed| followed.lineage))
+/// The lineage and the reign of the log that the data folder last followed, as far as it says.
+pub(crate) fn history_of(disk: &dyn Disk) -> io::Result<(Option<Lineage>, Option<Reign>)> {
+    Ok(Followed::read(disk)?.map_or((None, None), |followed| (Some(followed.lineage), followed.reign)))
 }
 
 fn remove_mark(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {

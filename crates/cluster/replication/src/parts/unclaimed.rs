@@ -46,6 +46,11 @@ impl Unclaimed {
         Self { shard, bytes, stored_after: settled.position, found_at, ends_at_tick }
     }
 
+    /// A collection's number is the position that made it, and the log may have gone back as far as `stored_after`.
+    pub fn may_be_of_another_collection(&self) -> bool {
+        self.stored_after.0 < self.shard.collection.0
+    }
+
     /// A later purge may be meant for its documents, and a replica doesn't remember one that found nothing.
     pub fn may_stay(&self, cluster_state: &ClusterState) -> bool {
         cluster_state.ticks() < self.ends_at_tick

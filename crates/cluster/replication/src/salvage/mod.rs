@@ -15,7 +15,7 @@ use tideline_model::{
     Change, CollectionId, Digest, DocId, Document, Error, ErrorCode, Lineage, Result, Snapshot,
 };
 use tideline_runtime::Disk;
-use tideline_state::{ClusterId, ShardRef};
+use tideline_state::{ClusterId, Reign, ShardRef};
 
 use self::order::{Order, merged};
 use crate::parts::{KEPT, Record, ShardChanges, records_on};
@@ -58,9 +58,10 @@ struct Holding {
     /// The folders of replicas, each with whether it was kept because a log didn't explain it.
     replicas: Vec<(String, bool)>,
     parts: Vec<Record>,
-    /// The lineage that the folder last followed, if it says.
+    /// The lineage and the reign that the folder last followed, if it says.
     lineage: Option<Lineage>,
-    /// Whether it has kept parts that may be of another collection than the replicas in use.
+    reign: Option<Reign>,
+    /// Whether it has kept or unclaimed parts that may be of another collection than the replicas in use.
     has_stray_parts: bool,
 }
 
@@ -107,13 +108,17 @@ impl Salvage {
         records.into_iter().for_each(|record| found.entry(record.shard()).or_default().1.push(record));
         if !found.is_empty() {
             self.require_same_cluster(name, &*disk)?;
-            self.unclaimed.extend(unclaimed::read(&*disk)?.iter().map(|(&name, part)| (name, part.found_at)));
         }
-        let lineage = unexplained::lineage_of(&*disk)?;
+        let unclaimed = unclaimed::read(&*disk)?;
+        self.unclaimed.extend(unclaimed.iter().map(|(&name, part)| (name, part.found_at)));
+        let stray = unclaimed.values().filter(|part| part.may_be_of_another_collection());
+        let stray: BTreeSet<ShardRef> = stray.map(|part| part.shard).collect();
+        let (lineage, reign) = unexplained::history_of(&*disk)?;
         for (shard, (replicas, parts)) in found {
-            let has_stray_parts = !continued.contains(&shard.collection) && parts.iter().any(Record::is_kept);
+            let has_stray_parts = stray.contains(&shard)
+                || !continued.contains(&shard.collection) && parts.iter().any(Record::is_kept);
             let (name, disk) = (name.into(), disk.clone());
-            let holding = Holding { name, disk, replicas, parts, lineage, has_stray_parts };
+            let holding = Holding { name, disk, replicas, parts, lineage, reign, has_stray_parts };
             self.shards.entry(shard).or_default().push(holding);
         }
         self.lineage = self.lineage.max(lineage.unwrap_or_default());
@@ -141,7 +146,9 @@ impl Salvage {
         shard: ShardRef,
         mut take: impl FnMut(Salvaged) -> Result<(), E>,
     ) -> Result<Option<(String, Snapshot)>, E> {
-        let may_be_two = || may_be_two(&self.shards, shard.collection);
+        let own = self.shards.iter().filter(|(it, _)| it.collection == shard.collection);
+        let own: Vec<&[Holding]> = own.map(|(_, holdings)| &holdings[..]).collect();
+        let may_be_two = || kept_may_be_another(&own) || folders_may_disagree(&own);
         let is_ambiguous = *self.is_ambiguous.entry(shard.collection).or_insert_with(may_be_two);
         let holdings = self.shards.remove(&shard).unwrap_or_default();
         let checkpoints = open_checkpoints(&holdings, &mut self.damage);
@@ -172,6 +179,10 @@ impl Salvage {
                 Some(changes) => {
                     let latest = changes.iter().fold(saved.clone(), changed);
                     take(Salvaged::Unconfirmed { id: id.clone(), changes: changes.clone(), saved, latest })?
+                }
+                // A lost collection's part passes for saved if the new one was sent the same write.
+                None if is_unrelated && saved.is_none() => {
+                    take(Salvaged::Unconfirmed { id: id.clone(), changes: Vec::new(), saved, latest: None })?
                 }
                 None => saved.map_or(Ok(()), |document| take(untouched(document)))?,
             }
@@ -252,8 +263,7 @@ impl Checkpoint {
     /// Whether a change may hold purged content, if its part is on a node whose checkpoint ends at `own`.
     /// A client may have sent a purged write again, and a node that missed a purge has not swept its parts.
     fn may_have_purged(&self, change: &Change, own: Snapshot) -> bool {
-        let [from, to] = [own.0 + 1, u64::MAX].map(|number| (change.id().clone(), Snapshot(number)));
-        self.erased.contains(&change.digest()) || self.purges.range(from..=to).next().is_some()
+        self.erased.contains(&change.digest()) || self.purges_after(change.id(), own).next().is_some()
     }
 
     /// Whether a part that looks like a saved write is a repeat of it. Parts are freed oldest first. So it is one
@@ -285,20 +295,32 @@ impl Checkpoint {
         late
     }
 
-    /// Like [`Self::late_among`], but each part is taken for the last write that it can be.
-    fn maybe_late_among(&self, parts: &[StoredPart]) -> Vec<Digest> {
-        let mut at_last = BTreeSet::new();
-        let mut late = Vec::new();
+    /// The ids whose last part on a node is not their last saved write, although the node has saved or stored that
+    /// write. Such a part may be a repeat, whatever else speaks for the original. The node's checkpoint ends at `own`.
+    fn maybe_changed_by(&self, parts: &[StoredPart], own: Snapshot) -> BTreeSet<DocId> {
+        let (mut at_last, mut doubted) = (BTreeSet::new(), BTreeSet::new());
         for part in parts {
             for id in part.changes.iter().map(Change::id) {
-                if self.ids.get(id).is_some_and(|&last| part.number() >= Some(last)) {
+                let Some(last) = self.last_write_to(id) else { continue };
+                if part.numbers.contains(&Some(last)) {
                     at_last.insert(id);
-                } else if at_last.contains(id) {
-                    late.push(part.name);
+                    doubted.remove(id);
+                } else if last <= own || at_last.contains(id) {
+                    doubted.insert(id.clone());
                 }
             }
         }
-        late
+        doubted
+    }
+
+    /// An id whose documents have all been erased is known only by its purges.
+    fn last_write_to(&self, id: &DocId) -> Option<Snapshot> {
+        self.ids.get(id).copied().or_else(|| self.purges_after(id, Snapshot(0)).next_back())
+    }
+
+    fn purges_after(&self, id: &DocId, after: Snapshot) -> impl DoubleEndedIterator<Item = Snapshot> {
+        let [from, to] = [after.0 + 1, u64::MAX].map(|number| (id.clone(), Snapshot(number)));
+        self.purges.range(from..=to).map(|(_, number)| *number)
     }
 
     /// Whether `other` is of the same history, and has got at least as far.
@@ -325,11 +347,10 @@ fn open_checkpoints(holdings: &[Holding], damage: &mut Vec<String>) -> Vec<Check
 /// Whether what is kept under this number may be of another collection than the replicas in use. A number is a position
 /// of the log, so a log that went back can give it again. A write that both sides have saved shows that it has not.
 /// A part with the same changes as a saved write does not, since a client may have sent its lost writes again.
-fn may_be_two(shards: &BTreeMap<ShardRef, Vec<Holding>>, collection: CollectionId) -> bool {
+fn kept_may_be_another(shards: &[&[Holding]]) -> bool {
     let has_kept = |holding: &Holding| holding.replicas.iter().any(|(_, is_kept)| *is_kept);
-    let own = shards.iter().filter(|(shard, _)| shard.collection == collection).map(|(_, holdings)| holdings);
-    let mut has_kept_write = own.clone().flatten().any(|holding| holding.has_stray_parts);
-    for holdings in own.filter(|holdings| holdings.iter().any(has_kept)) {
+    let mut has_kept_write = shards.iter().copied().flatten().any(|holding| holding.has_stray_parts);
+    for holdings in shards.iter().filter(|holdings| holdings.iter().any(has_kept)) {
         let checkpoints = open_checkpoints(holdings, &mut Vec::new());
         let first_writes = |is_kept| -> BTreeSet<_> {
             let side = checkpoints.iter().filter(|it| it.is_kept == is_kept);
@@ -342,6 +363,30 @@ fn may_be_two(shards: &BTreeMap<ShardRef, Vec<Holding>>, collection: CollectionI
         has_kept_write |= !kept.is_empty();
     }
     has_kept_write
+}
+
+/// Whether folders that mark nothing as kept may still have different collections under one number, as when one has not
+/// been started since its log was put back. One leader's log never goes back, so folders of the same reign agree.
+fn folders_may_disagree(shards: &[&[Holding]]) -> bool {
+    let all = || shards.iter().copied().flatten();
+    let reigns: BTreeSet<_> = all().map(|holding| holding.reign).collect();
+    if reigns.len() == 1 && !reigns.contains(&None) {
+        return false;
+    }
+    let mut with_writes = Vec::new();
+    for holdings in shards {
+        let mut first_writes = BTreeSet::new();
+        for checkpoint in &open_checkpoints(holdings, &mut Vec::new()) {
+            let Some((&number, &digest)) = checkpoint.writes.first_key_value() else { continue };
+            first_writes.insert((number, digest));
+            with_writes.push(&holdings[checkpoint.holding].disk);
+        }
+        if first_writes.len() > 1 {
+            return true;
+        }
+    }
+    let has_saved = |holding: &Holding| with_writes.iter().any(|disk| Arc::ptr_eq(disk, &holding.disk));
+    all().any(|holding| !holding.parts.is_empty() && !has_saved(holding))
 }
 
 /// The checkpoint that has got furthest. After a forced recovery there are two histories, and the one that
@@ -389,7 +434,7 @@ struct Verdicts {
     in_parts: BTreeSet<Snapshot>,
     orders: Vec<(Snapshot, Vec<Digest>)>,
     late: BTreeSet<Digest>,
-    maybe_late: BTreeSet<Digest>,
+    doubted: BTreeSet<DocId>,
 }
 
 impl Verdicts {
@@ -397,7 +442,7 @@ impl Verdicts {
     fn add(&mut self, stored: Vec<StoredPart>, own: Snapshot, best: Option<&Checkpoint>) {
         let saved: BTreeSet<Digest> = saved_among(&stored, own).collect();
         self.late.extend(best.iter().flat_map(|best| best.late_among(&stored)));
-        self.maybe_late.extend(best.iter().flat_map(|best| best.maybe_late_among(&stored)));
+        self.doubted.extend(best.iter().flat_map(|best| best.maybe_changed_by(&stored, own)));
         self.orders.push((own, stored.iter().map(|part| part.name).collect()));
         for part in stored {
             self.in_parts.extend(part.numbers.iter().flatten());
@@ -420,11 +465,8 @@ impl Verdicts {
     fn into_unsaved(mut self, best: Option<&Checkpoint>, unclaimed: &BTreeMap<Digest, Snapshot>) -> Unsaved {
         let saved = best.map(|best| self.saved_in(best)).unwrap_or_default();
         let orders = self.orders.into_iter().map(|(own, names)| Order::new(own, names, &saved)).collect();
-        let mut unsaved = Unsaved::default();
+        let mut unsaved = Unsaved { doubted: self.doubted, ..Unsaved::default() };
         for (part, (own, _)) in merged(orders).iter().filter_map(|name| self.parts.remove(name)) {
-            if self.maybe_late.contains(&part.name) && part.number() > Some(own) {
-                unsaved.doubted.extend(part.changes.iter().map(|change| change.id().clone()));
-            }
             let is_saved = saved.contains_key(&part.name);
             // An unclaimed part may be weeks old, and must not undo what has been saved since.
             let found_at = unclaimed.get(&part.name).filter(|_| !is_saved);

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tideline_model::{Change, CollectionId, DocId, Document, Error, NodeId, Write};
 use tideline_replication::{Salvage, Salvaged, Settings};
-use tideline_runtime::MemoryDisk;
+use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::{Backlog, Command};
 use tideline_transport::Service;
 use tokio::time::sleep;
@@ -487,4 +488,205 @@ async fn a_shard_that_lost_nothing_is_certain_beside_one_that_did() {
     (1..).zip(given).for_each(|(node, disk)| cluster.start(node, disk));
     sleep(3 * CHECKPOINT_AGE).await;
     assert_eq!(certain(&disks(&cluster)).len(), 21);
+}
+
+/// Fails unless each id comes out as in `expected`, or is listed among the doubts.
+fn assert_right_or_listed(disks: &[MemoryDisk], mut expected: BTreeMap<DocId, Document>) {
+    let mut salvage = Salvage::default();
+    disks.iter().for_each(|disk| salvage.add("disk", Arc::new(disk.clone())).unwrap());
+    for shard in salvage.shards() {
+        let take = |found| {
+            match found {
+                Salvaged::Saved(it) => assert_eq!(expected.remove(&it.id), Some(it), "certain, but wrong"),
+                Salvaged::Unrelated(Document { id, .. })
+                | Salvaged::Unconfirmed { id, .. }
+                | Salvaged::Withheld(id) => _ = expected.remove(&id),
+            }
+            Ok::<_, Error>(())
+        };
+        salvage.read(shard, take).unwrap();
+    }
+    assert_eq!(expected, [].into(), "missing, and not listed");
+}
+
+fn neighbour_of(id: &str) -> DocId {
+    let mut ids = (0..20).map(|number| DocId::from(format!("z{number}")));
+    ids.find(|other| other.shard(2) == DocId::from(id).shard(2)).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_of_a_disk_hides_no_repeated_write() {
+    let mut cluster = cluster().await;
+    let [first, last] = [upsert("a", "privileged"), Change::Delete(neighbour_of("a"))];
+    write(&mut cluster, [first.clone(), Change::Delete("a".into()), last.clone()]).await;
+    let old = cluster.node(1).disk.copy();
+    cluster.await_collection_of_parts().await;
+    write(&mut cluster, [first, last]).await;
+    assert_right_or_listed(&[vec![old], disks(&cluster)].concat(), acknowledged(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_write_that_repeats_a_saved_one_is_not_hidden_by_later_writes() {
+    // Its part is unclaimed if the nodes stop at once, and is kept otherwise.
+    for wait in [0, 2].map(Duration::from_secs) {
+        let mut cluster = cluster().await;
+        write(&mut cluster, [upsert("a", "privileged"), upsert("a", "")]).await;
+        sleep(Duration::from_secs(2)).await;
+        let old_log = cluster.node(VOTER).disk.copy();
+        write(&mut cluster, [upsert("a", "privileged")]).await;
+        let mut expected = acknowledged(&cluster);
+        sleep(wait).await;
+        restart_on(&cluster, old_log).await;
+        let later = upsert(&neighbour_of("a").to_string(), "");
+        expected.insert(later.id().clone(), later.document().unwrap().clone());
+        write(&mut cluster, [later]).await;
+        for _ in 0..60 {
+            sleep(Duration::from_secs(1)).await;
+            assert_right_or_listed(&disks(&cluster), expected.clone());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_document_is_listed_although_a_new_collection_has_been_sent_it_and_deleted_it() {
+    let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
+    let expected = acknowledged(&cluster);
+    restart_on(&cluster, old_log).await;
+    use_number_again(&mut cluster, lost, 2).await;
+    write(&mut cluster, twenty("lost").chain([Change::Delete("lost3".into())])).await;
+    for _ in 0..60 {
+        sleep(Duration::from_secs(1)).await;
+        assert_right_or_listed(&disks(&cluster), expected.clone());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_is_written_again_as_before_its_purge_is_listed() {
+    let mut cluster = cluster().await;
+    let [first, last] = [upsert("a", "again"), Change::Delete(neighbour_of("a"))];
+    write(&mut cluster, [first.clone(), Change::Purge("a".into()), last.clone()]).await;
+    cluster.await_collection_of_parts().await;
+    write(&mut cluster, [first, last]).await;
+    assert_right_or_listed(&disks(&cluster), acknowledged(&cluster));
+}
+
+/// Starts the nodes on empty disks, and gives the number of a lost collection to a new one.
+async fn go_on_without_the_disks(
+    cluster: &mut Cluster,
+    old_log: MemoryDisk,
+    lost: CollectionId,
+    shards: u32,
+) {
+    (1..=VOTER).for_each(|node| _ = cluster.kill(node));
+    (1..VOTER).for_each(|node| cluster.start(node, MemoryDisk::default()));
+    cluster.start(VOTER, old_log);
+    sleep(CHECKPOINT_AGE).await;
+    use_number_again(cluster, lost, shards).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_does_not_pass_for_a_lost_one_on_disks_that_show_no_force() {
+    for (is_saved, is_of_an_earlier_program) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
+        let found = disks(&cluster);
+        found.iter().filter(|_| is_of_an_earlier_program).for_each(|disk| disk.remove("followed").unwrap());
+        go_on_without_the_disks(&mut cluster, old_log, lost, 4).await;
+        let ids = certain(&[found, disks(&cluster)].concat());
+        assert!(ids.iter().all(|id| id.starts_with("lost")), "{ids:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_does_not_pass_for_a_lost_one_of_which_only_unclaimed_parts_are_left() {
+    let mut cluster = cluster().await;
+    cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
+    sleep(CHECKPOINT_AGE).await;
+    let (old_log, followed) =
+        (cluster.node(VOTER).disk.copy(), cluster.node(1).disk.read("followed").unwrap());
+    for draining in [false, true].repeat(20) {
+        cluster.commit(Command::DrainNode { node: NodeId(SPARE), draining }).await;
+    }
+    cluster.create("cases", 2, 3).await;
+    let lost = cluster.collection("cases").id;
+    write(&mut cluster, twenty("lost")).await;
+    // All this happens within the second that `followed` may be behind.
+    let found = cluster.kill(1);
+    found.replace("followed", &followed.unwrap()).unwrap();
+    [2, 3, SPARE, VOTER].into_iter().for_each(|node| _ = cluster.kill(node));
+    (2..VOTER).for_each(|node| cluster.start(node, MemoryDisk::default()));
+    cluster.start(VOTER, old_log);
+    sleep(Duration::from_secs(3)).await;
+    use_number_again(&mut cluster, lost, 2).await;
+    cluster.start(1, found);
+    sleep(3 * CHECKPOINT_AGE).await;
+    assert!(cluster.node(1).replication.status().unclaimed_bytes > 0);
+    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn documents_are_certain_beside_an_unclaimed_part_of_their_own_collection() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, twenty("early")).await;
+    sleep(3 * CHECKPOINT_AGE).await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    write(&mut cluster, [upsert("last", "")]).await;
+    restart_on(&cluster, old_log).await;
+    assert!((1..=3).any(|node| cluster.node(node).replication.status().unclaimed_bytes > 0));
+    assert_eq!(certain(&disks(&cluster)).len(), 20);
+}
+
+#[test]
+fn whatever_comes_out_wrong_is_listed() {
+    for seed in 0..8 {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(salvage_amid_repeats(seed));
+    }
+}
+
+/// Few ids and texts, so that writes repeat. Some are sent at once, and the nodes go down in turn.
+async fn salvage_amid_repeats(seed: u64) {
+    let mut cluster = cluster().await;
+    let mut dice: u64 = seed;
+    let mut roll = |sides: u64| {
+        dice = dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (dice >> 33) % sides
+    };
+    let (mut down, mut copies) = (None, Vec::new());
+    for step in 0..80 {
+        let mut change = |id: u64| match (format!("d{id}"), roll(20)) {
+            (id, 0) => Change::Purge(id.into()),
+            (id, 1..8) => Change::Delete(id.into()),
+            (id, side) => upsert(&id, &(side % 2).to_string()),
+        };
+        let all: Vec<_> = (0..5).map(&mut change).collect();
+        let some: Vec<_> = all.into_iter().filter(|_| roll(3) == 0).collect();
+        let is_purge = |change: &Change| matches!(change, Change::Purge(_));
+        let per_write = if some.iter().any(is_purge) { 1 } else { 1 + roll(2) as usize };
+        let writes = Vec::from_iter(some.chunks(per_write).map(|it| Write { changes: it.to_vec() }));
+        let coordinator = cluster.node(SPARE).replication.clone();
+        let numbers = join_all(writes.iter().map(|it| coordinator.write("cases", it.clone(), None))).await;
+        cluster.history.extend(numbers.into_iter().map(Result::unwrap).zip(writes));
+        sleep(Duration::from_millis([0, 0, 300, 3_000, 15_000][roll(5) as usize])).await;
+        let mut disks = Vec::from_iter((1..=3).map(|node| match &down {
+            Some((dead, disk)) if *dead == node => MemoryDisk::copy(disk),
+            _ => cluster.node(node).disk.copy(),
+        }));
+        copies.push(disks[roll(3) as usize].clone());
+        println!("seed {seed}, step {step}");
+        assert_right_or_listed(&disks, acknowledged(&cluster));
+        disks.push(copies[roll(copies.len() as u64) as usize].clone());
+        disks.rotate_left(roll(4) as usize);
+        assert_right_or_listed(&disks, acknowledged(&cluster));
+        match down.take_if(|_| roll(4) == 0) {
+            Some((node, disk)) => {
+                cluster.start(node, disk);
+                cluster.await_ready().await;
+            }
+            None if down.is_none() && roll(4) == 0 => {
+                let node = 1 + roll(3) as u32;
+                down = Some((node, cluster.kill(node)));
+            }
+            None => {}
+        }
+    }
 }
