@@ -295,22 +295,20 @@ impl Checkpoint {
         late
     }
 
-    /// The ids whose last part on a node is not their last saved write, although the node has saved or stored that
-    /// write. Such a part may be a repeat, whatever else speaks for the original. The node's checkpoint ends at `own`.
+    /// The ids for which a node has another part than that of their last saved write, and has saved or stored that
+    /// write too. Such a part may be a repeat wherever it lies, since writes need not commit in the order of their parts.
+    /// Any two acknowledged writes have a node in common, so no repeat is missed. The node's checkpoint ends at `own`.
     fn maybe_changed_by(&self, parts: &[StoredPart], own: Snapshot) -> BTreeSet<DocId> {
-        let (mut at_last, mut doubted) = (BTreeSet::new(), BTreeSet::new());
+        let (mut reached, mut with_other_part) = (BTreeSet::new(), BTreeSet::new());
         for part in parts {
             for id in part.changes.iter().map(Change::id) {
                 let Some(last) = self.last_write_to(id) else { continue };
-                if part.numbers.contains(&Some(last)) {
-                    at_last.insert(id);
-                    doubted.remove(id);
-                } else if last <= own || at_last.contains(id) {
-                    doubted.insert(id.clone());
-                }
+                let is_last = part.numbers.contains(&Some(last));
+                reached.extend((is_last || last <= own).then_some(id));
+                with_other_part.extend((!is_last).then_some(id));
             }
         }
-        doubted
+        reached.intersection(&with_other_part).map(|&id| id.clone()).collect()
     }
 
     /// An id whose documents have all been erased is known only by its purges.

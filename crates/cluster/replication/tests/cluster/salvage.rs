@@ -570,6 +570,29 @@ async fn a_document_that_is_written_again_as_before_its_purge_is_listed() {
     assert_right_or_listed(&disks(&cluster), acknowledged(&cluster));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_repeat_that_is_stored_before_the_last_saved_write_and_committed_after_it_is_listed() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, [upsert("a", "privileged")]).await;
+    sleep(CHECKPOINT_AGE - Duration::from_millis(500)).await;
+    // The repeat has its part stored, and then can't reach the log.
+    let [repeat, other] = ["privileged", ""].map(|text| Write { changes: vec![upsert("a", text)] });
+    let (coordinator, sent) = (cluster.node(SPARE).replication.clone(), repeat.clone());
+    cluster.hold(SPARE, [1, 2, 3], Service::Replication);
+    let repeating = tokio::spawn(async move { coordinator.write("cases", sent, None).await });
+    sleep(Duration::from_millis(50)).await;
+    cluster.hold(SPARE, [VOTER], Service::Log);
+    cluster.release(SPARE, [1, 2, 3], Service::Replication);
+    sleep(Duration::from_millis(50)).await;
+    let earlier = cluster.node(1).replication.write("cases", other, None).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    cluster.release(SPARE, [VOTER], Service::Log);
+    let later = repeating.await.unwrap().unwrap();
+    assert!(later > earlier);
+    cluster.history.insert(later, repeat);
+    assert_right_or_listed(&disks(&cluster), acknowledged(&cluster));
+}
+
 /// Starts the nodes on empty disks, and gives the number of a lost collection to a new one.
 async fn go_on_without_the_disks(
     cluster: &mut Cluster,
