@@ -297,18 +297,26 @@ impl Checkpoint {
 
     /// The ids for which a node has another part than that of their last saved write, and has saved or stored that
     /// write too. Such a part may be a repeat wherever it lies, since writes need not commit in the order of their parts.
-    /// Any two acknowledged writes have a node in common, so no repeat is missed. The node's checkpoint ends at `own`.
+    /// Any two acknowledged writes have a node in common. The node's checkpoint ends at `own`.
+    ///
+    /// Only a part with purged content is judged by its place, or a sweep that is under way would list every purged id.
     fn maybe_changed_by(&self, parts: &[StoredPart], own: Snapshot) -> BTreeSet<DocId> {
-        let (mut reached, mut with_other_part) = (BTreeSet::new(), BTreeSet::new());
+        let (mut reached, mut doubted, mut by_place) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for part in parts {
+            let is_purged =
+                !self.erased.is_empty() && part.changes.iter().any(|it| self.erased.contains(&it.digest()));
             for id in part.changes.iter().map(Change::id) {
                 let Some(last) = self.last_write_to(id) else { continue };
                 let is_last = part.numbers.contains(&Some(last));
                 reached.extend((is_last || last <= own).then_some(id));
-                with_other_part.extend((!is_last).then_some(id));
+                match (is_last, is_purged) {
+                    (true, _) => by_place.remove(id),
+                    (false, true) => reached.contains(id) && by_place.insert(id),
+                    (false, false) => doubted.insert(id),
+                };
             }
         }
-        reached.intersection(&with_other_part).map(|&id| id.clone()).collect()
+        doubted.intersection(&reached).chain(&by_place).map(|&id| id.clone()).collect()
     }
 
     /// An id whose documents have all been erased is known only by its purges.
