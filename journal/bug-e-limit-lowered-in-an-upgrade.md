@@ -10,7 +10,7 @@ reading its last file no longer fitted.
 **Fix.** A node with data and no record opens its replicas one at a time. What they keep may fill the limit. The estimate for reading one file counts only beyond a third of
 the limit, which is the most for a file that was written under it. A replayed write counts as at most three times its part besides its decoded changes, as it did when it was accepted, and may fill 90%.
 
-Such a start first records the highest limit there is, and the true one only when all replicas serve. So if it is killed after all, the next start keeps to the strict rules of a lowered limit.
+Such a start records its limit only when all replicas serve. If it is killed after all, the next start keeps to the strict rules of a lowered limit, [for a while](bug-e-interrupted-upgrade-stays-closed.md).
 
 **Tests.** `a_node_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded`, `a_node_that_has_saved_nothing_yet_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded` and
 `a_first_start_after_an_upgrade_that_opens_too_little_leaves_the_limit_lowered`. That it refuses
@@ -18,4 +18,4 @@ no node wrongly is shown by `a_full_node_that_is_upgraded_with_the_same_limit_op
 
 Nodes that had been killed amid a load under 256 MiB or 1 GiB, and were started without the file under 128 and 96 MiB, peaked at up to 113 and 90.
 
-**Cost.** The first start after such an upgrade is slower. If it is interrupted for another reason, a nearly full node may leave replicas closed until the file is deleted again.
+**Cost.** The first start after such an upgrade is slower.

@@ -12,5 +12,5 @@ The same starts now peaked at 190 and 118 MiB. Another that still passed its lim
 
 **Test.** `a_start_replays_the_unsaved_writes_of_many_shards_within_its_limit`.
 
-**Cost.** That start was ready after 2.2 to 2.5 s instead of 1.2, on a busy machine. A node that is over half full writes more and smaller files while it catches up. On a full one,
-a replica that waits for a silent peer keeps the others waiting too, until the call times out.
+**Cost.** That start was ready after 2.2 to 2.5 s instead of 1.2, on a busy machine. A node that is over half full writes more and smaller files while it catches up.
+At first [a silent peer kept all replicas waiting](bug-e-silent-peer-holds-the-turn.md).

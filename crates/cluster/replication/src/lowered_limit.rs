@@ -6,8 +6,10 @@
 //!
 //! Programs before 0.4.0 left no such file. The node may have been full under this very limit, so the first start
 //! refuses only what no such node could have had. If it ends before all replicas serve, it may have been killed
-//! for its memory, and the next takes the limit for a lowered one.
+//! for its memory, or for any other reason. So the next takes the limit for a lowered one, but only for a while,
+//! which doubles with each such end. Meanwhile the file says `unknown`, and how often that has been tried.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use parking_lot::Mutex;
 use tideline_model::Result;
 use tideline_runtime::{Charge, Disk, Memory, Purpose};
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{ReplicaPhase, Replication};
 
@@ -27,6 +29,10 @@ const TOLERANCE_DIVISOR: u64 = 64;
 const LEAST_BYTES: u64 = 256 << 10;
 /// Reading a file that was written under some limit counts as at most that limit divided by this.
 const LIMIT_PER_STEP_BYTE: u64 = 3;
+const UNKNOWN: &str = "unknown ";
+/// How long an unknown limit counts as lowered after one unfinished try, and at most.
+const FIRST_CAUTION: Duration = Duration::from_secs(30);
+const LONGEST_CAUTION: Duration = Duration::from_secs(1800);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a node's limit compares with the one under which it has held its replicas.
@@ -73,7 +79,7 @@ pub(crate) struct OpeningRoom {
     memory: Memory,
     change: LimitChange,
     charge: Mutex<Option<Charge>>,
-    wanted_bytes: Mutex<u64>,
+    wanted_bytes: Mutex<[u64; 2]>,
 }
 
 impl OpeningRoom {
@@ -89,15 +95,15 @@ impl OpeningRoom {
             _ => (Purpose::Maintenance, 0),
         };
         let bytes = held_bytes + step_bytes.saturating_sub(excused_bytes);
-        *self.wanted_bytes.lock() = bytes;
+        *self.wanted_bytes.lock() = [held_bytes, step_bytes];
         let mut charge = self.charge.lock();
         *charge = None;
         *charge = Some(reserve(&self.memory, bytes, purpose)?);
         Ok(())
     }
 
-    /// The size of the last reservation that was asked for.
-    pub fn wanted_bytes(&self) -> u64 {
+    /// The last reservation that was asked for.
+    pub fn wanted_bytes(&self) -> [u64; 2] {
         *self.wanted_bytes.lock()
     }
 }
@@ -116,9 +122,11 @@ pub(crate) fn reserve(memory: &Memory, bytes: u64, purpose: Purpose) -> Result<C
 /// Compares `limit_bytes` with the recorded limit. A higher one is recorded instead, and so is any limit of a
 /// node that has neither a record nor data.
 pub(crate) fn compare(disk: &dyn Disk, limit_bytes: u64, has_data: bool) -> LimitChange {
-    let read = || str::from_utf8(&disk.read(FILE).ok()??).ok()?.trim().parse::<u64>().ok();
-    let Some(recorded_bytes) = read().or((!has_data).then_some(0)) else {
-        record(disk, u64::MAX);
+    let Some(recorded_bytes) = read(disk, "").or((!has_data).then_some(0)) else {
+        if read(disk, UNKNOWN).is_some() {
+            return LimitChange::Lowered;
+        }
+        record(disk, format_args!("{UNKNOWN}1"));
         return LimitChange::Unknown;
     };
     if limit_bytes > recorded_bytes {
@@ -130,15 +138,29 @@ pub(crate) fn compare(disk: &dyn Disk, limit_bytes: u64, has_data: bool) -> Limi
     }
 }
 
+/// The number in the file, if it comes after this prefix.
+fn read(disk: &dyn Disk, prefix: &str) -> Option<u64> {
+    str::from_utf8(&disk.read(FILE).ok()??).ok()?.strip_prefix(prefix)?.trim().parse().ok()
+}
+
 /// Returns whether it could. A full disk must not keep the node from starting.
-fn record(disk: &dyn Disk, limit_bytes: u64) -> bool {
-    let written = disk.replace(FILE, format!("{limit_bytes}\n").as_bytes());
+fn record(disk: &dyn Disk, line: impl Display) -> bool {
+    let written = disk.replace(FILE, format!("{line}\n").as_bytes());
     written.inspect_err(|error| tracing::debug!(%error, "can't record the memory limit")).is_ok()
+}
+
+/// Whether an unknown limit has counted as lowered for long enough. If so, it records one more try.
+fn begins_another_try(disk: &dyn Disk, waited: Duration) -> bool {
+    let caution =
+        |tries: u64| FIRST_CAUTION.saturating_mul(2u32.saturating_pow((tries as u32).saturating_sub(1)));
+    let tries = read(disk, UNKNOWN).filter(|&tries| waited >= caution(tries).min(LONGEST_CAUTION));
+    tries.inspect(|tries| _ = record(disk, format_args!("{UNKNOWN}{}", tries + 1))).is_some()
 }
 
 impl Replication {
     /// Makes a lowered limit the node's own, once all of its replicas serve within it.
     pub(crate) async fn adopt_lowered_limit(self: Arc<Self>) {
+        let began = Instant::now();
         while self.lowered_limit.applies() {
             sleep(CHECK_INTERVAL).await;
             let has_started_all = self.replica_table.borrow().placed_at.is_some();
@@ -146,6 +168,11 @@ impl Replication {
                 let (disk, limit_bytes) = (self.env.disk.clone(), self.env.memory.limit_bytes());
                 if self.env.blocking(move || record(&*disk, limit_bytes)).await {
                     self.lowered_limit.set(LimitChange::NotLowered);
+                }
+            } else if self.lowered_limit.change() == LimitChange::Lowered {
+                let (disk, waited) = (self.env.disk.clone(), began.elapsed());
+                if self.env.blocking(move || begins_another_try(&*disk, waited)).await {
+                    self.lowered_limit.set(LimitChange::Unknown);
                 }
             }
         }

@@ -3,6 +3,8 @@
 //! Neither a write from the node's own disk nor a checkpoint can be refused. So a replica waits for a turn, in
 //! which it indexes a few writes and saves them if need be. The less memory is free, the fewer turns run at
 //! once, and on a full node only one does.
+//!
+//! Before a turn for writes that must be fetched, a replica fetches one without, to see that its peers answer.
 
 use tideline_runtime::Memory;
 use tideline_state::PendingWrite;
@@ -28,19 +30,23 @@ impl Default for ReplayTurns {
 }
 
 impl ReplayTurns {
-    /// Waits for a turn for the first of `writes`, and returns it with the number of writes that it is for.
-    pub async fn take(&self, memory: &Memory, writes: &[PendingWrite]) -> (SemaphorePermit<'_>, usize) {
-        let sums = writes.iter().scan(0, |sum, write| {
-            *sum += write.bytes;
-            Some(*sum)
-        });
-        let fitting = sums.zip(1..).take_while(|&(sum, count)| count == 1 || sum <= turn_bytes(memory));
-        let (bytes, count) = fitting.last().unwrap_or_default();
+    /// Waits for a turn for these writes.
+    pub async fn take(&self, memory: &Memory, writes: &[PendingWrite]) -> SemaphorePermit<'_> {
+        let bytes = writes.iter().map(|write| write.bytes).sum();
         let _next = self.line.lock().await;
         memory.refresh();
         let turn = self.shares.acquire_many(shares_for(memory, bytes)).await;
-        (turn.expect("the semaphore is never closed"), count)
+        turn.expect("the semaphore is never closed")
     }
+}
+
+/// How many of the first `writes` make one turn.
+pub(crate) fn writes_in_turn<'a>(memory: &Memory, writes: impl Iterator<Item = &'a PendingWrite>) -> usize {
+    let sums = writes.scan(0, |sum, write| {
+        *sum += write.bytes;
+        Some(*sum)
+    });
+    sums.take_while(|&sum| sum <= turn_bytes(memory)).count().max(1)
 }
 
 pub(crate) fn turn_bytes(memory: &Memory) -> u64 {

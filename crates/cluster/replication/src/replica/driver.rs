@@ -49,7 +49,7 @@ pub(super) struct ReplicaDriver {
     /// When to look at damaged files again, unless a copy has replaced them by then.
     pub recheck_at: Option<Instant>,
     /// The memory that the replica was refused when it last tried to open under a lowered limit.
-    pub refused_bytes: u64,
+    pub refused_bytes: Option<[u64; 2]>,
     /// The write that the kept files were last searched for, and whether no peer had it. They never change.
     pub searched_kept: Option<(Snapshot, bool)>,
 }
@@ -74,7 +74,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
         holds_copy: false,
         failures: 0,
         recheck_at: None,
-        refused_bytes: 0,
+        refused_bytes: None,
         searched_kept: None,
     };
     let maintenance = [
@@ -180,7 +180,7 @@ impl ReplicaDriver {
         let opened = self.load(goal, files, Some(room.clone())).await;
         let opened = opened.map_err(|error| error.within("opening under a lowered memory limit"));
         let shortage = opened.as_ref().err().filter(|error| error.code == ErrorCode::MemoryFull).cloned();
-        self.refused_bytes = if shortage.is_some() { room.wanted_bytes() } else { 0 };
+        self.refused_bytes = shortage.is_some().then(|| room.wanted_bytes());
         self.replica.state.send_modify(|state| state.shortage = shortage);
         opened
     }
@@ -197,11 +197,11 @@ impl ReplicaDriver {
         let folder = self.replica.folder();
         let schema = (*goal.schema).clone();
         let settings = self.node.settings.index;
-        let refused_bytes = Some(self.refused_bytes).filter(|&bytes| bytes > 0);
+        let refused_bytes = self.refused_bytes;
         let open = move || {
             let reserve = room.map(|room| move |bytes| room.reserve(bytes));
             // The files are not read again until there is room for what was refused the last time.
-            reserve.as_ref().zip(refused_bytes).map_or(Ok(()), |(reserve, bytes)| reserve([bytes, 0]))?;
+            reserve.as_ref().zip(refused_bytes).map_or(Ok(()), |(reserve, bytes)| reserve(bytes))?;
             if files == Files::Unchecked {
                 Index::check_files(disk.clone(), &folder)?;
             }

@@ -16,7 +16,7 @@ use crate::indexing::{ReadyPart, Source};
 use crate::messages::{Request, Supply};
 use crate::parts::{Lease, Part};
 use crate::peers::first_to_supply;
-use crate::replay_turns::turn_bytes;
+use crate::replay_turns::{turn_bytes, writes_in_turn};
 use crate::settings::COPIES_AT_ONCE;
 
 /// How many parts are fetched and indexed at once.
@@ -58,15 +58,34 @@ impl ReplicaDriver {
         }
         let node = self.node.clone();
         let mut rest = &writes[..];
-        while !rest.is_empty() {
-            let (_turn, count) = node.work_limits.replays.take(&node.env.memory, rest).await;
+        let mut has_had_turn = true;
+        while let Some(first) = rest.first() {
+            let (turn, count) = if has_had_turn && self.tests_the_peers(first) {
+                (None, 1)
+            } else {
+                let is_here = |write: &PendingWrite| node.parts().has(write.part);
+                let alike = rest.iter().take_while(|write| is_here(write) == is_here(first));
+                let count = writes_in_turn(&node.env.memory, alike);
+                (Some(node.work_limits.replays.take(&node.env.memory, &rest[..count]).await), count)
+            };
             if let Some(missing) = self.replay_these(goal, index, &rest[..count]).await? {
                 return Ok(Some(missing));
             }
-            self.save_if_short(index).await;
+            has_had_turn = turn.is_some();
+            if has_had_turn {
+                self.save_if_short(index).await;
+            }
             rest = &rest[count..];
         }
         Ok(None)
+    }
+
+    /// Whether the write is fetched without a turn, which silent peers would keep from all other replicas. A
+    /// large one has a turn unless it has been sought in vain.
+    fn tests_the_peers(&self, write: &PendingWrite) -> bool {
+        let was_sought = self.replica.state.borrow().sought.contains(&write.link.number);
+        !self.node.parts().has(write.part)
+            && (was_sought || write.bytes < self.node.settings.small_write_bytes)
     }
 
     /// Ends a turn with a checkpoint if memory is short. Otherwise the unsaved writes of all replicas would add

@@ -10,9 +10,10 @@ use tideline_model::{
 use tideline_replication::{IdempotencyKey, ReplicaPhase, Settings};
 use tideline_runtime::Disk;
 use tideline_state::{CollectionSpec, Command, Origin};
+use tideline_transport::Service;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SPARE, until};
+use crate::harness::{Cluster, SPARE, VOTER, until};
 
 const LIMIT_BYTES: u64 = 8 << 20;
 
@@ -390,4 +391,44 @@ async fn backups_and_lists_of_chains_reserve_the_memory_for_saved_patches() {
         assert_eq!(chains.err().map(|error| error.code), refusal);
         assert_eq!(phases(&cluster, 1), vec![ReplicaPhase::Serving; 3], "a refusal is no sign of damage");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_node_whose_first_starts_after_an_upgrade_are_interrupted_opens_everything() {
+    let cluster = full_of_deleted_documents().await;
+    let mut disk = cluster.kill(1);
+    disk.remove("memory-limit").unwrap();
+    for _ in 0..3 {
+        cluster.start(1, disk);
+        sleep(Duration::from_millis(500)).await;
+        disk = cluster.kill(1);
+    }
+    cluster.start(1, disk.clone());
+    cluster.check().await;
+    let recorded = || disk.read("memory-limit").unwrap().unwrap().to_vec();
+    until("the limit is recorded", || recorded() == format!("{LIMIT_BYTES}\n").as_bytes()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_wait_for_silent_peers_keep_no_others_of_a_full_node_from_serving() {
+    let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
+    let mut cluster = Cluster::with(settings, 3).await;
+    cluster.create("other", 8, 3).await;
+    for number in 0..10 {
+        cluster.try_write(batch(number, upsert), None).await.unwrap();
+    }
+    // A write is acknowledged before the last of its replicas has stored it.
+    sleep(Duration::from_secs(1)).await;
+    let disk = cluster.kill(1);
+    cluster.node(SPARE).replication.write("other", batch(0, upsert), None).await.unwrap();
+    cluster.hold(1, 2..=VOTER, Service::Replication);
+    cluster.start(1, disk);
+    let memory = cluster.node(1).env.memory.clone();
+    memory.set_limit(64 << 20);
+    let _others = memory.charge(48 << 20);
+    sleep(Duration::from_secs(4)).await;
+    let serving = phases(&cluster, 1).into_iter().filter(|phase| *phase == ReplicaPhase::Serving);
+    assert_eq!(serving.count(), 2, "the replicas that have all their writes must serve");
+    cluster.release(1, 2..=VOTER, Service::Replication);
+    cluster.check().await;
 }
