@@ -13,6 +13,7 @@ use tideline_state::{ShardRef, ShardState};
 use tokio::sync::SemaphorePermit;
 
 use crate::messages::{HistoryRange, Request};
+use crate::space::reserve_to_read;
 use crate::{Replication, Settings};
 
 const MAX_SHARDS_AT_ONCE: u64 = 16;
@@ -101,7 +102,7 @@ impl Replication {
     }
 
     /// Waits for a turn to read the view's writes after `after`, and reserves the memory for the saved patches
-    /// among them. If that is short, the read waits to run alone, and is refused only if it would pass the limit.
+    /// among them. If that is short, the read waits to run alone, and is refused only on a node that is at its limit.
     pub(crate) async fn turn_to_read(
         &self,
         view: &View,
@@ -119,8 +120,7 @@ impl Replication {
         drop(turn);
         let all = turns.acquire_many(shards_at_once(&self.settings) as u32).await;
         memory.refresh();
-        let reserved =
-            memory.reserve(bytes, Purpose::Necessity).map_err(|it| it.within("reading saved patches"))?;
+        let reserved = reserve_to_read(memory, bytes).map_err(|it| it.within("reading saved patches"))?;
         Ok((all.expect("the semaphore is never closed"), reserved))
     }
 }

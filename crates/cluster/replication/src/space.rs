@@ -48,10 +48,7 @@ impl SpaceReservations {
     /// A search for what to erase writes nothing, so no disk is too full for it.
     pub fn reserve_to_erase(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
         if needs.disk_bytes == 0 {
-            return Ok([
-                self.reserved.charge(0),
-                self.memory.reserve(needs.memory_bytes, Purpose::Necessity)?,
-            ]);
+            return Ok([self.reserved.charge(0), reserve_to_read(&self.memory, needs.memory_bytes)?]);
         }
         Self { margin_bytes: self.margin_to_erase(needs.disk_bytes), ..self.clone() }.reserve(needs)
     }
@@ -89,6 +86,13 @@ impl SpaceReservations {
     pub fn is_in_use(&self) -> bool {
         self.reserved.bytes() > 0
     }
+}
+
+/// Reserves the memory to read saved patches for a backup or an erasure. A full node never has the room for its
+/// largest files, and must still do both. So a twentieth of the limit is all that has to be free.
+pub(crate) fn reserve_to_read(memory: &Memory, bytes: u64) -> Result<Charge> {
+    drop(memory.reserve(bytes.min(memory.limit_bytes() / 20), Purpose::Necessity)?);
+    Ok(memory.charge(bytes))
 }
 
 pub(crate) fn free_bytes(disk: &dyn Disk) -> Result<u64> {

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{
-    AttributeKind, Change, Digest, Document, Edit, ErrorCode, Operation, Patch, Schema, Snapshot, Value,
-    Write,
+    AttributeKind, Change, Digest, Document, Edit, ErrorCode, NodeId, Operation, Patch, Schema, Snapshot,
+    Value, Write,
 };
 use tideline_replication::{IdempotencyKey, ReplicaPhase, Settings};
-use tideline_runtime::Disk;
+use tideline_runtime::{Charge, Disk};
 use tideline_state::{CollectionSpec, Command, Origin};
 use tideline_transport::Service;
 use tokio::time::sleep;
@@ -431,4 +431,38 @@ async fn replicas_that_wait_for_silent_peers_keep_no_others_of_a_full_node_from_
     assert_eq!(serving.count(), 2, "the replicas that have all their writes must serve");
     cluster.release(1, 2..=VOTER, Service::Replication);
     cluster.check().await;
+}
+
+/// The nodes are 85% full, and reading the saved patches of "wide" counts for more than the rest.
+async fn full_with_a_large_file_of_patches() -> (Cluster, [Charge; 3]) {
+    let cluster = cluster().await;
+    let spec = CollectionSpec { shards: Some(1), ..wide_collection() };
+    cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
+    for write in [Write { changes: vec![upsert("0".into())] }, long_patches(1)] {
+        cluster.node(SPARE).replication.write("wide", write, None).await.unwrap();
+    }
+    cluster.await_collection_of_parts().await;
+    let memories = [1, 2, 3].map(|node| cluster.node(node).env.memory.clone());
+    memories.iter().for_each(|memory| memory.set_limit(4 << 20));
+    let charges = memories.map(|memory| memory.charge((4 << 20) / 20 * 17 - memory.used_bytes()));
+    (cluster, charges)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_node_is_backed_up_although_its_saved_patches_do_not_fit() {
+    let (cluster, _full) = full_with_a_large_file_of_patches().await;
+    let through = cluster.collection("wide").last_write;
+    cluster.node(SPARE).replication.history("wide", Snapshot(0), through).await.unwrap();
+}
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reading the patches passes the limit")]
+async fn a_full_node_reads_its_saved_patches_within_its_limit() {
+    let (cluster, _full) = full_with_a_large_file_of_patches().await;
+    let (node, wide) = (cluster.node(1), cluster.collection("wide"));
+    let (shard, _) = wide.shards_with_refs().next().unwrap();
+    let view = node.replication.view(shard, wide.last_write, wide.last_write, NodeId(1)).await.unwrap();
+    let peak_bytes = node.env.memory.used_bytes() + view.memory_to_read_history(Snapshot(0));
+    assert!(peak_bytes <= node.env.memory.limit_bytes(), "reading the patches passes the limit");
 }
