@@ -172,6 +172,15 @@ def test_hostile_text_runs_neither_as_markup_nor_as_a_formula(visit, cluster, em
     assert (row["id"], row["custodian"], row["text"]) == (f"'@{MARKUP}", f"' +{MARKUP}", f"'{text}")
 
 
+def test_an_invisible_character_hides_no_formula_from_an_export(visit, cluster, empty):
+    text = "\u200b\u202a=1 price"
+    empty.write(upsert=[{"id": "a", "text": text}])
+    page = visit(cluster, empty)
+    search(page, words="price")
+    with open(downloaded(page, "#export-csv", ".csv"), encoding="utf-8-sig", newline="") as lines:
+        assert [row["text"] for row in csv.DictReader(lines)] == [f"'{text}"]
+
+
 @pytest.fixture
 def mail(cluster):
     """Thirty families of a message and an attachment. Every third attachment speaks of a rigged bid."""

@@ -2,6 +2,7 @@
 
 import json
 import mailbox
+import os
 import shlex
 import uuid
 from email.message import EmailMessage
@@ -110,6 +111,12 @@ def test_bad_records_are_set_aside_and_the_totals_add_up(cluster, name):
     for line, (reject, reason) in enumerate(zip(rejects(), reasons, strict=True), 5):
         assert reject["place"] == f"line {line}" and reason in reject["reason"]
     assert list(documents(cluster, name)) == ["A-1", "A-2"]
+
+
+def test_a_text_path_that_names_a_pipe_is_a_bad_record(cluster, name):
+    os.mkfifo("pipe.txt")
+    Path("in.csv").write_text("id,text\n1,./pipe.txt\n")
+    assert "not a regular file" in cluster.refuse("import", name, "in.csv", "--create")
 
 
 def test_the_order_of_day_and_month_is_never_guessed(cluster, name):

@@ -96,6 +96,7 @@ def test_an_export_that_fails_or_comes_short_leaves_no_file(cluster, cases, faul
 
 def test_no_cell_of_a_csv_is_a_formula(cluster):
     hostile = ["=1+1", "+1", "-1", "@SUM(A1)", "\t=1", "\r=1", " \n=1", "＝1", "'quoted"]
+    hostile += ["\u200b=1", "\u00ad \u202a\u2060@A1"]
     attributes = {"=cmd": "keyword", "id": "integer"}
     cluster.client().create_collection("hostile", attributes=attributes).write(
         [{"id": it, "text": it, "attributes": {"=cmd": it, "id": -5}} for it in hostile + ['a",=1\n=2']]

@@ -211,6 +211,7 @@ export function csv(rows) {
 function cell(value) {
   if (Array.isArray(value)) return cell(joined(value));
   if (typeof value !== "string") return String(value);
-  const inert = /^[\s\p{Cc}]*[=+\-@＝＋－＠']/u.test(value) ? `'${value}` : value;
+  const formula = /^[\s\p{Cc}\u00ad\u200b-\u200f\u202a-\u202e\u2060-\u206f]*[=+\-@＝＋－＠']/u;
+  const inert = formula.test(value) ? `'${value}` : value;
   return `"${inert.replaceAll('"', '""')}"`;
 }

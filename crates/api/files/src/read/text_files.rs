@@ -67,6 +67,8 @@ impl TextFiles {
             path.starts_with(&self.volume) && is_text_file(&path),
             "it is not a .txt file within {volume}"
         );
+        // A pipe would be waited on for ever.
+        ensure!(path.is_file(), "it is not a regular file");
         Ok(path)
     }
 }

@@ -48,11 +48,16 @@ impl<W: Write> SafeCsv<W> {
     }
 }
 
-/// Some spreadsheets skip blanks and control characters before they look for a formula.
+/// Some spreadsheets skip blanks and invisible characters before they look for a formula.
 fn escape_formula(text: &str) -> Cow<'_, str> {
-    let is_skipped = |c: char| c.is_whitespace() || c.is_control() || c == '\u{feff}';
+    let is_skipped = |c: char| c.is_whitespace() || c.is_control() || has_no_width(c);
     match text.trim_start_matches(is_skipped).starts_with(ESCAPED_STARTS) {
         true => format!("'{text}").into(),
         false => text.into(),
     }
+}
+
+/// The soft hyphen, the spaces and joiners of no width, the marks of direction, and the byte order mark.
+fn has_no_width(c: char) -> bool {
+    matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{206f}' | '\u{feff}')
 }
