@@ -18,6 +18,6 @@ Beside voters of an earlier program, a node compares eras, and the nodes' starts
 
 **Tests.** `a_cluster_that_has_no_name_yet_takes_no_log_from_a_foreign_disk`, and those of `consensus/tests/cluster/nameless.rs`, which try twelve foreign folders with three kinds of marks.
 
-**Cost.** A new call, `Outline`, which adds a round trip to each step of a recovery below version 4. There a restarted voter serves only after its survey. If most voters have gone back with
+**Cost.** A new call, `Outline`, which adds a round trip to each step of a recovery below version 4. There a restarted voter serves only after its survey. If half of the voters or more have gone back with
 their marks to before version 4, and further than the last one's log reaches (usually 10,000 entries), that one must be forced. To the nodes it is just a foreign disk.
 Beside running voters of an earlier program, a log from before every node's latest start is set aside and fetched again.

@@ -10,4 +10,7 @@ This is what [the comparison of logs](bug-a-a-foreign-disk-before-the-name.md) l
 3. **The foreign log has a single voter, and no voter answers its node.** It then goes on alone, as it rightly did in its own cluster, and the others follow it when they return.
    That is caught if it was founded alone and the configuration has several seeds, but not if its cluster shrank to one, or this one grew from one. Likewise nothing is compared if this cluster has a single voter.
 
+In the first case a later era doesn't stop the foreign log either, since the others fence themselves beyond it. In the other two, a running voter of this program
+[usually keeps a copy](bug-a-running-voters-keep-no-copy.md) of its log.
+
 **Test.** `restarted_voters_of_an_earlier_program_take_no_foreign_log` shows the first case, and is expected to fail. The other two were only read.

@@ -3,12 +3,13 @@
 //! Every committed entry was in a majority of the logs. So a log of this cluster fits most of the others, unless
 //! those have gone back further than it reaches. This module only decides. `voter::compare` sends the requests.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, NodeId};
-use tideline_state::Command;
+use tideline_state::{ClusterState, Command};
 
 use crate::message::RecoveryReply;
 use crate::recovery::{Era, Integrity, Tip, VoterReport};
@@ -85,6 +86,13 @@ pub fn is_accepted(report: &VoterReport) -> bool {
     report.integrity == Integrity::Verified && report.configs.iter().any(|voters| voters.len() > 1)
 }
 
+/// Whether `ours` has no name, and has starts of nodes of which `theirs` remembers none.
+pub fn may_be_unrelated(ours: &ClusterState, theirs: &ClusterState) -> bool {
+    ours.cluster_id().is_none()
+        && ours.nodes().any(|node| node.incarnation.is_some())
+        && !ours.nodes().any(|node| theirs.node(node.spec.id).is_some_and(|it| it.remembers_start_of(node)))
+}
+
 /// A log with a history. A node of an earlier program gives no outline.
 pub struct Candidate<'a> {
     pub node: NodeId,
@@ -96,11 +104,19 @@ pub struct Candidate<'a> {
 #[derive(Clone, Copy, PartialEq)]
 enum Verdict {
     Fits,
+    /// The reports allow for it, but the entries could not be compared.
+    MayFit,
     /// The other log is so far behind that a snapshot will replace it, whosever it is.
     Nothing,
     /// Nothing shows that the other log continues this one, although it would take its place.
     Unproven,
     Contradicts,
+}
+
+impl Verdict {
+    fn is_against(self) -> bool {
+        matches!(self, Self::Unproven | Self::Contradicts)
+    }
 }
 
 impl Candidate<'_> {
@@ -155,7 +171,7 @@ impl Candidate<'_> {
         if lacks_name || Era::of(other.tip().term) > report.fenced || !self.has_heard_of(purged) {
             Verdict::Unproven
         } else {
-            Verdict::Fits
+            Verdict::MayFit
         }
     }
 }
@@ -163,13 +179,37 @@ impl Candidate<'_> {
 /// The nodes whose logs more voters speak against than for. `blank` is the number of voters without a history,
 /// any of which may have had the best log. An operator's force stands in for a missing proof.
 pub fn misfits(logs: &[Candidate], blank: usize, is_forced: bool) -> BTreeSet<NodeId> {
-    let is_misfit = |log: &&Candidate| {
-        let voters =
-            logs.iter().filter(|it| it.node != log.node && names_as_voter(&it.reply.report, it.node));
-        let verdicts: Vec<_> = voters.map(|voter| voter.judge(log)).collect();
-        let count = |verdict| verdicts.iter().filter(|it| **it == verdict).count();
-        let unproven = if is_forced { 0 } else { count(Verdict::Unproven).saturating_sub(blank) };
-        !is_accepted(&log.reply.report) && count(Verdict::Contradicts) + unproven > count(Verdict::Fits)
+    let mut best_first = Vec::from_iter(logs);
+    best_first.sort_by_key(|log| Reverse((log.tip(), is_accepted(&log.reply.report))));
+    let mut kept = BTreeSet::new();
+    for log in best_first {
+        let verdicts = verdicts_on(log, logs);
+        let count = |verdict| verdicts.values().filter(|it| **it == verdict).count();
+        // A log that is behind one which counts becomes no target, so it owes no proof to those further behind.
+        let is_outdone = verdicts.iter().any(|(node, verdict)| kept.contains(node) && !verdict.is_against());
+        let unproven = if is_forced || is_outdone { 0 } else { count(Verdict::Unproven) };
+        let against = count(Verdict::Contradicts) + unproven.saturating_sub(blank + count(Verdict::MayFit));
+        if is_accepted(&log.reply.report) || against <= count(Verdict::Fits) {
+            kept.insert(log.node);
+        }
+    }
+    logs.iter().map(|log| log.node).filter(|node| !kept.contains(node)).collect()
+}
+
+/// What the nodes that take themselves for voters say about `log`. If most of its own voters vouch for it, it owes
+/// no proof to the others, which may have lost their votes while they were away.
+fn verdicts_on(log: &Candidate, logs: &[Candidate]) -> BTreeMap<NodeId, Verdict> {
+    let report = &log.reply.report;
+    let voters = logs.iter().filter(|it| it.node != log.node && names_as_voter(&it.reply.report, it.node));
+    let mut verdicts: BTreeMap<_, _> = voters.map(|voter| (voter.node, voter.judge(log))).collect();
+    let vouches = |node: &&NodeId| {
+        **node == log.node || matches!(verdicts.get(node), Some(Verdict::Fits | Verdict::MayFit))
     };
-    logs.iter().filter(is_misfit).map(|log| log.node).collect()
+    let has_majority = |voters: &BTreeSet<NodeId>| {
+        voters.len() > 1 && 2 * voters.iter().filter(vouches).count() > voters.len()
+    };
+    if report.configs.iter().any(has_majority) {
+        verdicts.retain(|&node, verdict| *verdict != Verdict::Unproven || names_as_voter(report, node));
+    }
+    verdicts
 }

@@ -214,7 +214,10 @@ impl Recovery {
         self.heard.extend(voters.filter(|voter| reports.contains_key(voter)));
         if request == RecoveryRequest::Survey {
             self.surveyed = self.latest_lineage(reports);
-            self.first_surveyed.get_or_insert(self.surveyed);
+            // Without this node's own report, the lineage of its own log would later pass for a new one.
+            if reports.contains_key(&self.me) {
+                self.first_surveyed.get_or_insert(self.surveyed);
+            }
         }
     }
 

@@ -187,6 +187,18 @@ fn the_last_voter_to_be_forced_joins_the_lineage_that_the_others_have_begun() {
 }
 
 #[test]
+fn a_survey_whose_reports_were_dropped_spares_no_force_its_lineage() {
+    let era = Era(ERAS_IN_LINEAGE);
+    let elected = Some(Tip { term: era.first_term() + 1, ..Tip::FIRST });
+    let own = VoterReport { fenced: era, tip: elected, ..report(3, Unverified, 0) };
+    let reports = (1..=2).map(|node| (NodeId(node), own.clone())).collect();
+    let mut recovery = Recovery { me: NodeId(1), seeds: ids(3), forced: true, ..Recovery::default() };
+    recovery.remember(RecoveryRequest::Survey, &VoterReports::new());
+    let reserve = RecoveryRequest::Reserve(Era(2 * ERAS_IN_LINEAGE));
+    assert_eq!(recovery.next(RecoveryRequest::Survey, &reports), Some(RecoveryStep::Ask(reserve)));
+}
+
+#[test]
 fn a_learner_that_has_the_last_entries_does_not_hide_that_the_voters_have_lost_them() {
     let whole = VoterReport { learners: [NodeId(4)].into(), ..report(3, Unverified, 5) };
     let old = VoterReport { forgotten: tip(6), ..whole.clone() };

@@ -74,6 +74,8 @@ struct State {
     forgotten: Option<Tip>,
     /// Whether the image has changed in a way that no record describes.
     is_replaced: bool,
+    /// Whether [`Store::keep_copy`] has done its work.
+    has_kept_copy: bool,
     /// Called once all records that were written before them are durable.
     waiters: Vec<Waiter>,
     failure: Option<Error>,
@@ -236,6 +238,21 @@ impl Store {
         // The journal goes first, since one that outlived its snapshot would look damaged.
         self.flush().await;
         self.persist(|disk| disk.remove(SNAPSHOT).and_then(|()| disk.sync_folder("log"))).await;
+    }
+
+    /// Copies the files to `log/*.abandoned` while Raft runs, if there is room. Only the first call does, since the
+    /// log may be the other history's by the next.
+    pub async fn keep_copy(&self) {
+        let _guard = self.0.saving_snapshot.lock().await;
+        if self.0.state.lock().has_kept_copy {
+            return;
+        }
+        tracing::warn!("the leader's log may be of another history; this one is kept as log/*.abandoned");
+        let disk = self.0.env.disk.clone();
+        if let Err(error) = self.0.env.blocking(move || copy_aside(&*disk, "abandoned")).await {
+            tracing::error!(%error, "can't keep a copy of the log");
+        }
+        self.0.state.lock().has_kept_copy = true;
     }
 
     /// Tries `work` until the disk allows it.

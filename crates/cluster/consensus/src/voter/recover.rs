@@ -72,7 +72,8 @@ impl Voter {
             let disks = foreign_disks(&strangers) + &doubtful_disks(&misfits);
             if request != RecoveryRequest::Survey && step.is_some() && self.has_come_to_need(&call, &reports)
             {
-                (request, call) = (RecoveryRequest::Survey, RollCall::default());
+                request = RecoveryRequest::Survey;
+                call.begin_again();
                 continue;
             }
             let absent = match (request, step) {
@@ -200,6 +201,7 @@ impl Voter {
         }
         drop(answers);
         let misfits = self.drop_misfits(&mut replies, recovery.forced).await;
+        call.note_misfits(&misfits);
         let reports = self.take_replies(replies, call).await;
         self.state.lock().is_suspect |= misfits.contains(&self.context.me);
         (reports, misfits)

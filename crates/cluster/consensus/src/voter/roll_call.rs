@@ -19,6 +19,8 @@ const ASKED_AT_ONCE: usize = 128;
 pub struct RollCall {
     roll: Arc<Roll>,
     answered: BTreeSet<NodeId>,
+    /// The nodes whose reports were dropped. They may be the ones that know better, even if they are not on the roll.
+    misfits: BTreeSet<NodeId>,
     /// The last node that was asked. The next survey goes on from there, so that dead nodes crowd no others out.
     asked_last: NodeId,
     /// Whether the last survey had to wait for absent nodes.
@@ -36,8 +38,18 @@ impl RollCall {
         self.answered.insert(node);
     }
 
+    pub fn note_misfits(&mut self, nodes: &BTreeSet<NodeId>) {
+        self.misfits.extend(nodes);
+    }
+
+    /// Forgets who has answered, but not who must.
+    pub fn begin_again(&mut self) {
+        *self = Self { misfits: std::mem::take(&mut self.misfits), ..Self::default() };
+    }
+
     fn absent(&self) -> Vec<NodeId> {
-        self.roll.nodes.keys().filter(|node| !self.answered.contains(node)).copied().collect()
+        let called: BTreeSet<_> = self.roll.nodes.keys().chain(&self.misfits).copied().collect();
+        called.difference(&self.answered).copied().collect()
     }
 }
 
@@ -64,9 +76,10 @@ impl Voter {
         !is_settled && !stays_alone && !is_conclusive(reports)
     }
 
-    /// Whether a voter that spared the survey its roll call has restarted since, and so may have gone back.
+    /// Whether a voter that spared the survey its roll call has restarted since, and so may have gone back, or a
+    /// misfit has turned up since the roll call.
     pub(super) fn has_come_to_need(&self, call: &RollCall, reports: &VoterReports) -> bool {
-        !call.is_open && self.needs_roll_call(reports)
+        (!call.is_open || !call.misfits.is_subset(&call.answered)) && self.needs_roll_call(reports)
     }
 
     /// The nodes that must still answer before a survey with these reports may end.
@@ -107,7 +120,9 @@ impl Voter {
         for node in
             nodes.iter().filter(|node| !known.contains(node) && !self.context.callers.has_claim_of(**node))
         {
-            self.context.router.network().introduce(*node, &call.roll.nodes[node]);
+            if let Some(address) = call.roll.nodes.get(node) {
+                self.context.router.network().introduce(*node, address);
+            }
         }
         nodes
     }

@@ -36,6 +36,8 @@ struct NetworkState {
     recorded: Option<Vec<(NodeId, NodeId, Bytes)>>,
     /// A field that is left out of all replies, as an earlier program would leave it out.
     hidden_field: Option<&'static str>,
+    /// The only node from whose replies it is left out, if not from all.
+    hidden_by: Option<NodeId>,
     /// Where each node would call each other one. Calls arrive whatever this says.
     addresses: BTreeMap<(NodeId, NodeId), String>,
 }
@@ -64,8 +66,9 @@ impl TestNetwork {
     }
 
     /// Renames the hidden field, so that the receiver skips it.
-    fn hide_field(&self, reply: Bytes) -> Bytes {
-        let Some(field) = self.network_state.lock().hidden_field else { return reply };
+    fn hide_field(&self, from: NodeId, reply: Bytes) -> Bytes {
+        let is_hiding = self.network_state.lock().hidden_by.is_none_or(|node| node == from);
+        let Some(field) = self.network_state.lock().hidden_field.filter(|_| is_hiding) else { return reply };
         let mut reply = reply.to_vec();
         if let Some(place) = reply.windows(field.len()).position(|bytes| bytes == field.as_bytes()) {
             reply[place] = b'_';
@@ -99,7 +102,7 @@ impl Network for TestNetwork {
             let reply = tokio::spawn(async move { log.handle(from, request).await }).await.unwrap();
             sleep(self.latency(to)).await;
             self.carry(self.me, reply.as_ref().map_or(0, Bytes::len)).await;
-            let reply = reply.map(|reply| self.hide_field(reply));
+            let reply = reply.map(|reply| self.hide_field(to, reply));
             reply.filter(|_| self.reach(to).is_some_and(|(now, _)| now == start))
         };
         timeout(limit, exchange).await.ok().flatten().ok_or(NoReply::Lost)
@@ -212,6 +215,11 @@ impl Cluster {
 
     pub fn hide_field(&self, field: &'static str) {
         self.network_state.lock().hidden_field = Some(field);
+    }
+
+    pub fn hide_field_of(&self, node: u32, field: &'static str) {
+        self.hide_field(field);
+        self.network_state.lock().hidden_by = Some(NodeId(node));
     }
 
     pub fn record_calls(&self) {

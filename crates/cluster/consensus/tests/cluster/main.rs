@@ -3,6 +3,7 @@
 mod delays;
 mod duplicates;
 mod harness;
+mod laggards;
 mod late_copies;
 mod nameless;
 mod rollbacks;

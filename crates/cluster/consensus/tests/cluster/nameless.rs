@@ -13,10 +13,7 @@ use crate::rollbacks::{Image, MARKING, name, named};
 /// A cluster whose nodes have registered as real ones do. Only `nonce` and the collections set it apart.
 async fn nameless(voters: u32, nonce: u64, prefix: &str, collections: u32) -> Cluster {
     let cluster = Cluster::ready(voters, voters, 0).await;
-    for node in (1..=voters).map(NodeId) {
-        let register = Command::Register { node, replaces: None, nonce, supports: Version::V4 };
-        cluster.log(1).commit(register).await.unwrap().unwrap();
-    }
+    cluster.register(1..=voters, nonce).await;
     cluster.create_many(1, prefix, collections).await;
     sleep(MARKING).await;
     cluster
@@ -48,6 +45,7 @@ enum Others {
     RunEarlierProgram,
     Restart,
     RestartEarlierProgram,
+    RestartBothPrograms,
     StartLate,
 }
 
@@ -58,6 +56,13 @@ impl Others {
 }
 
 impl Cluster {
+    async fn register(&self, nodes: impl IntoIterator<Item = u32>, nonce: u64) {
+        for node in nodes.into_iter().map(NodeId) {
+            let register = Command::Register { node, replaces: None, nonce, supports: Version::V4 };
+            self.log(1).commit(register).await.unwrap().unwrap();
+        }
+    }
+
     async fn start_beside(&mut self, others: Others) {
         let voters = 2..=self.voters as u32;
         match others {
@@ -66,6 +71,10 @@ impl Cluster {
             Others::Restart | Others::StartLate => self.crash_all(voters.clone()),
             Others::RestartEarlierProgram => {
                 self.hide_field("outlined_by");
+                self.crash_all(voters.clone());
+            }
+            Others::RestartBothPrograms => {
+                self.hide_field_of(3, "outlined_by");
                 self.crash_all(voters.clone());
             }
         }
@@ -152,6 +161,11 @@ fn a_foreign_log_is_kept_from_running_voters_of_an_earlier_program() {
     takes_no_foreign_log(&[3], Others::RunEarlierProgram);
 }
 
+#[test]
+fn one_restarted_voter_of_this_program_keeps_a_foreign_log_out() {
+    takes_no_foreign_log(&[3], Others::RestartBothPrograms);
+}
+
 /// A known issue: see the README. Until they have a leader, such voters say only where their logs end.
 #[test]
 #[should_panic(expected = "foreign collections are served")]
@@ -203,5 +217,40 @@ async fn a_short_foreign_log_is_refused_whoever_led_first() {
         cluster.wait_ready().await;
         cluster.restart_on(1, foreign.image(1).0);
         cluster.expect_refusal([1], "don't fit").await;
+    }
+}
+
+/// The force stands for a node of an earlier program, which compares nothing.
+#[test]
+fn running_voters_keep_a_copy_of_a_log_that_a_foreign_one_replaces() {
+    for collections in [9, 120] {
+        simulate(async {
+            let mut foreign = Cluster::ready(3, 3, 1).await;
+            for _ in 0..3 {
+                foreign.restart_on(1, foreign.disks[&1].copy());
+                foreign.wait_ready().await;
+            }
+            foreign.create_many(1, "foreign", collections).await;
+            sleep(MARKING).await;
+            let mut cluster = Cluster::ready(3, 3, 0).await;
+            cluster.create_many(1, "own", 6).await;
+            if collections > 9 {
+                cluster.register(1..=3, 1).await;
+            } else {
+                cluster.hide_field("outlined_by");
+            }
+            sleep(MARKING).await;
+            let journals =
+                [2, 3].map(|node| (node, cluster.disks[&node].read("log/journal").unwrap().unwrap()));
+            cluster.put_back(1, foreign.image(1));
+            cluster.start(1);
+            sleep(MARKING).await;
+            cluster.log(1).force_recovery();
+            sleep(A_WHILE).await;
+            for (node, journal) in journals {
+                let copy = cluster.disks[&node].read("log/journal.abandoned").unwrap();
+                assert!(copy.is_some_and(|copy| copy.starts_with(&journal)), "node {node} has kept no copy");
+            }
+        });
     }
 }
