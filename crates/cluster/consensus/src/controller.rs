@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::context::Context;
 use crate::liveness::Announcement;
 use crate::room::{Refusals, Target, targets_of_moves};
+use crate::spare::keep_last_copies;
 use crate::state_machine::Raft;
 use crate::store::Store;
 use crate::types::{LogId, Proposal, members};
@@ -104,7 +105,7 @@ impl Controller<'_> {
         );
         self.settled = moves.is_empty().then_some(facts);
         self.refusals.confirm(self.context, &mut moves).await;
-        moves
+        keep_last_copies(self.context, cluster_state, moves).await
     }
 
     fn tick(&mut self, cluster_state: &ClusterState) -> Option<Command> {

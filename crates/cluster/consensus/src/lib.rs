@@ -12,7 +12,7 @@
 //! - `witness` is what every node remembers of the log, so that it notices if the log goes back.
 //! - `kinship` tells another cluster's log from this one's while they have no names.
 //! - `controller` is the leader's loop that moves votes and replicas off failed nodes, and `room` is what
-//!   it knows about full disks.
+//!   it knows about full disks. `spare` keeps it from letting go of a last copy.
 //!
 //! `docs/explanation/safety/voters.md` argues why no committed command is lost.
 
@@ -32,6 +32,7 @@ mod controller;
 pub mod recovery;
 mod room;
 mod routes;
+mod spare;
 mod state_machine;
 mod store;
 mod tail;
@@ -58,6 +59,7 @@ use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
 pub use room::RoomCheck;
+pub use spare::ServingCheck;
 pub use store::marks::cluster_of;
 
 use context::Context;
@@ -83,6 +85,7 @@ pub struct Log {
     routes: routes::LeaderRoutes,
     tickets: tickets::Tickets,
     room_check: OnceLock<RoomCheck>,
+    serving_check: OnceLock<ServingCheck>,
 }
 
 /// What a node has heard about the cluster. It may be out of date, so nothing but reports and routing may depend on it.
@@ -108,6 +111,7 @@ impl Log {
             routes: Default::default(),
             tickets: Default::default(),
             room_check: OnceLock::new(),
+            serving_check: OnceLock::new(),
         });
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
@@ -156,6 +160,11 @@ impl Log {
     /// Says how to answer a leader that asks whether this node has room for a replica.
     pub fn check_room_with(&self, check: RoomCheck) {
         _ = self.room_check.set(check);
+    }
+
+    /// Says how to answer a leader that asks whether a replica on this node is serving.
+    pub fn check_serving_with(&self, check: ServingCheck) {
+        _ = self.serving_check.set(check);
     }
 
     /// The latest leader that this node has heard of.
@@ -262,6 +271,9 @@ impl Log {
                     Some(encode(&()))
                 }
                 LogRequest::HasRoom(shard) => Some(encode(&self.room_check.get()?(shard).await)),
+                LogRequest::Serves(shard) => {
+                    Some(encode(&self.serving_check.get().is_some_and(|serves| serves(shard))))
+                }
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
                 LogRequest::Outline(process, indexes) => {
                     Some(encode(&self.voter.get()?.outline(process, &indexes)?))

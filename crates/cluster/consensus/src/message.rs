@@ -67,6 +67,9 @@ pub enum LogRequest {
     /// Asks whether the receiver's disk can take a replica of this shard. The reply is a `bool`. Programs up to
     /// 0.4.0 drop this.
     HasRoom(ShardRef),
+    /// Asks whether the receiver's replica of this shard is serving. The reply is a `bool`. Programs up to 0.4.0
+    /// drop this.
+    Serves(ShardRef),
 }
 
 /// Makes a leader's refusal final. The leader remembers which tickets it has turned away until it restarts, and

@@ -60,7 +60,7 @@ impl Refusals {
             if has_room {
                 self.0.remove(&(node, shard));
             } else if self.0.insert((node, shard), Instant::now() + again_after).is_none() {
-                tracing::warn!(%node, %shard, "the node's disk has no room for a replica");
+                tracing::warn!(%node, %shard, "the node's disk or memory has no room for a replica");
             }
         }
     }

@@ -182,6 +182,7 @@ impl Replication {
             settings,
         });
         node.answer_about_room();
+        node.answer_about_serving();
         tokio::spawn(node.clone().supervise());
         tokio::spawn(node.clone().keep_grouping(waiting_writes));
         node

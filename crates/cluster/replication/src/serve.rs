@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
 use tideline_index::FileListing;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
+use tideline_runtime::Purpose;
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_state::{Incarnation, ShardRef};
 use tideline_transport::{decode, encode};
@@ -141,13 +142,22 @@ impl Replication {
         }));
     }
 
-    /// Whether the disk would take writes, and is not known to be too small for a copy of this shard.
+    pub(crate) fn answer_about_serving(self: &Arc<Self>) {
+        let node = Arc::downgrade(self);
+        self.log.check_serving_with(Box::new(move |shard_ref| {
+            node.upgrade().and_then(|node| node.replica(shard_ref)?.serving_index()).is_some()
+        }));
+    }
+
+    /// Whether the disk would take writes, and neither it nor the memory is known to be too small for a copy
+    /// of this shard. A move under way is not given up for memory that is short only for a moment.
     async fn has_room_for(&self, shard_ref: ShardRef) -> bool {
         let disk = self.env.disk.clone();
         let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await.unwrap_or(u64::MAX);
         let takes_writes = free_bytes >= self.space.room_to_keep(AMPLE_BYTES)
             || free_bytes >= self.space.room_to_keep(self.bytes_to_rewrite(..));
-        takes_writes && !self.replica(shard_ref).is_some_and(|replica| replica.lacks_room())
+        let could_begin = || self.env.memory.reserve(0, Purpose::Maintenance).is_ok();
+        takes_writes && self.replica(shard_ref).map_or_else(could_begin, |replica| !replica.lacks_room())
     }
 
     /// Of these shards, those whose replicas here would gain nothing if the parts up to their last purge were kept.

@@ -249,7 +249,7 @@ impl Replication {
             let cluster_state = changes.borrow_and_update().clone();
             let held = self.replica_table.borrow().replicas.keys().copied().collect::<Vec<_>>().into_iter();
             let keeping =
-                held.filter(|&it| cluster_state.shard(it).is_some_and(|it| it.keeps_purged_parts()));
+                held.filter(|&it| cluster_state.shard(it).is_some_and(|it| self.keeps_only_for_others(it)));
             kept_since =
                 keeping.map(|it| (it, kept_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
             let overdue = kept_since.iter().filter(|(_, since)| since.elapsed() > ASK_STRAGGLERS_AFTER);
@@ -260,8 +260,12 @@ impl Replication {
                 since.elapsed() > self.settings.keep_purged_for_copies
                     || !stragglers.any(|it| self.log.seems_alive(it) && !excused.contains(&(it, shard)))
             };
-            let due: Vec<_> =
-                kept_since.iter().filter(is_due).map(|it| *it.0).take(REPLICAS_PER_REPORT).collect();
+            let can_trim =
+                |it: &(&ShardRef, _)| cluster_state.shard(*it.0).is_some_and(|it| it.keeps_purged_parts());
+            let (due, stuck): (Vec<_>, Vec<_>) = kept_since.iter().filter(is_due).partition(can_trim);
+            let stuck = stuck.into_iter().filter(|(_, since)| since.elapsed() > ASK_STRAGGLERS_AFTER);
+            self.release_saved_parts(&cluster_state, stuck.map(|it| *it.0).collect()).await;
+            let due: Vec<_> = due.into_iter().map(|it| *it.0).take(REPLICAS_PER_REPORT).collect();
             if !due.is_empty()
                 && let Err(error) = self.log.commit(Command::TrimPurged(due)).await
             {
@@ -271,6 +275,26 @@ impl Replication {
             if kept_since.is_empty() && changes.changed().await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// Whether the queue has parts with purged documents, although a majority or this node have saved the purge.
+    fn keeps_only_for_others(&self, shard: &ShardState) -> bool {
+        let has_saved = shard.holder(self.me()).is_some_and(|me| me.durable >= Some(shard.last_purge));
+        shard.keeps_purged_parts() || shard.has_purged_parts() && has_saved
+    }
+
+    /// Gives up this node's parts up to the last purge of shards where too few have saved that for a trim. Its
+    /// checkpoint has those writes, so it still counts as a copy of each, and the others keep their own parts.
+    async fn release_saved_parts(&self, cluster_state: &ClusterState, shards: Vec<ShardRef>) {
+        let saved_purge = |shard_ref| {
+            let last_purge = cluster_state.shard(shard_ref)?.last_purge;
+            let index = self.replica(shard_ref)?.serving_index()?;
+            (index.durable() >= last_purge).then_some((shard_ref, last_purge))
+        };
+        let saved: BTreeMap<_, _> = shards.into_iter().filter_map(saved_purge).collect();
+        if !saved.is_empty() {
+            self.parts().release_saved(saved).await;
         }
     }
 

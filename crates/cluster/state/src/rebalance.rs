@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{NodeId, Version};
+use tideline_model::{NodeId, Snapshot, Version};
 
 use crate::placement::crowding;
 use crate::{ClusterState, Command, Move, Placer, ReplicaAssignment, ShardRef, ShardState};
@@ -93,7 +93,8 @@ pub fn plan_moves(
             commands.push(Command::CancelMove { shard: shard_ref, placed_at: shard.placed_at });
         } else {
             commands.extend(planner.redirect(shard_ref, shard, moving, is_refused));
-            under_way += usize::from(planner.has_source(shard));
+            let has_target = planner.health(moving.to.node) != Health::Dead;
+            under_way += usize::from(planner.has_source(shard) && has_target);
         }
     }
     let mut planned = BTreeSet::new();
@@ -182,24 +183,24 @@ impl<'a> Planner<'a> {
 
     /// Adding a replica is put off while a dead one needs replacing, since a majority of the larger set might
     /// be out of reach. A target without room counts against the majority of every write, so it is let go,
-    /// unless the replica that it replaces is gone and so counts against them too.
+    /// unless the replica that it replaces is gone and so counts against them too. No target is let go while
+    /// it may have the last copy of a write, because it would delete that.
     fn should_cancel(&self, shard: &ShardState, moving: Move, is_refused: bool) -> bool {
         let is_dead = |replica: &ReplicaAssignment| self.health(replica.node) == Health::Dead;
-        is_dead(&moving.to)
+        let is_pointless = is_dead(&moving.to)
             || is_leaving(self.state, moving.to.node)
-            || moving.from.is_none() && shard.replicas.iter().any(is_dead)
-            || is_refused && !self.replaces_a_gone_replica(moving) && self.can_spare_target(shard)
+            || moving.from.is_none() && shard.replicas.iter().any(is_dead);
+        let is_in_the_way = is_refused && !self.replaces_a_gone_replica(moving);
+        is_pointless && shard.last_write() == Snapshot(0)
+            || (is_pointless || is_in_the_way) && self.can_spare_target(shard)
     }
 
     fn replaces_a_gone_replica(&self, moving: Move) -> bool {
         moving.from.is_some_and(|from| self.is_gone(from))
     }
 
-    /// Whether live replicas have every write. Otherwise the target of the move may have the last copy of one.
     fn can_spare_target(&self, shard: &ShardState) -> bool {
-        let live = shard.replicas.iter().filter(|replica| self.health(replica.node) == Health::Alive);
-        let saved: Vec<_> = live.filter_map(|replica| replica.durable).collect();
-        2 * saved.len() > shard.replicas.len() || saved.iter().any(|&durable| durable >= shard.last_write())
+        shard.has_every_write_on(|node| self.health(node) == Health::Alive)
     }
 
     /// A move can't end while replicas that are gone leave the new set without a majority. It is then made to
@@ -289,8 +290,6 @@ fn is_leaving(state: &ClusterState, id: NodeId) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tideline_model::Snapshot;
-
     use super::*;
     use crate::{CheckpointProgress, CollectionSpec, NodeSpec};
 

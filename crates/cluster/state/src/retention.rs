@@ -32,7 +32,7 @@ impl Collection {
         let purged = self.shards.iter().filter(|shard| shard.last_purge > Snapshot(0));
         let former = purged.clone().flat_map(|shard| shard.former_holders.keys().copied());
         let owing = purged.flat_map(|shard| {
-            shard.holders().filter(|it| it.durable < Some(shard.last_purge) || shard.keeps_purged_parts())
+            shard.holders().filter(|it| it.durable < Some(shard.last_purge) || shard.has_purged_parts())
         });
         owing.map(|replica| replica.node).chain(former).collect()
     }

@@ -201,6 +201,14 @@ impl ShardState {
         is_majority(self.holders().filter(|replica| Some(replica.node) != moving.from), counts)
     }
 
+    /// Whether the replicas that count have every write between them, by what they have reported. Otherwise the
+    /// target of a move may have the last copy of one.
+    pub fn has_every_write_on(&self, counts: impl Fn(NodeId) -> bool) -> bool {
+        let counted = self.replicas.iter().filter(|replica| counts(replica.node));
+        let saved: Vec<_> = counted.filter_map(|replica| replica.durable).collect();
+        2 * saved.len() > self.replicas.len() || saved.iter().any(|&durable| durable >= self.last_write())
+    }
+
     pub(crate) fn holder_mut(&mut self, node: NodeId) -> Option<&mut ReplicaAssignment> {
         let newcomer = self.moving.iter_mut().map(|moving| &mut moving.to);
         self.replicas.iter_mut().chain(newcomer).find(|replica| replica.node == node)
@@ -255,9 +263,14 @@ impl ShardState {
         self.holders().filter(move |it| it.durable < Some(needed)).map(|it| it.node)
     }
 
+    /// Whether the queue has writes whose parts may hold purged documents.
+    pub fn has_purged_parts(&self) -> bool {
+        self.trimmed.number < self.last_purge
+    }
+
     /// Whether parts that may hold purged documents are kept only so that a straggler can catch up.
     pub fn keeps_purged_parts(&self) -> bool {
-        self.trimmed.number < self.last_purge && self.has_saved_last_purge()
+        self.has_purged_parts() && self.has_saved_last_purge()
     }
 
     fn has_saved_last_purge(&self) -> bool {

@@ -70,6 +70,8 @@ struct Catalog {
     has_copied_kept: bool,
     /// The cluster state's `discarded_at` when the files were last known to hold no purged documents.
     swept_at: Snapshot,
+    /// Whether parts with purged documents have been released since then.
+    has_released: bool,
     /// The position of the cluster state at the last garbage collection.
     reviewed_at: Snapshot,
     /// The file and the offset before which all parts so far are.
@@ -267,6 +269,18 @@ impl PartFiles {
         self.catalog.lock().entries.values().filter_map(write_of).collect()
     }
 
+    /// Forgets the parts of each shard's writes up to the given one, which the node's checkpoint must have. The
+    /// next garbage collection erases them.
+    pub fn release_saved(&self, saved: &BTreeMap<ShardRef, Snapshot>) {
+        let _no_collection = self.tail.lock();
+        let catalog = &mut *self.catalog.lock();
+        let is_saved = |entry: &Entry| match entry.lease {
+            Lease::Committed(number) => saved.get(&entry.shard).is_some_and(|&through| number <= through),
+            Lease::Until(_) => false,
+        };
+        catalog.has_released |= catalog.entries.extract_if(.., |_, entry| is_saved(entry)).count() > 0;
+    }
+
     /// Garbage collection: forgets the parts whose leases are over, and frees their files.
     ///
     /// `cluster_state` must include the registration of this start. Otherwise a commit could still count on a
@@ -275,7 +289,8 @@ impl PartFiles {
         let tail = &mut *self.tail.lock();
         let needed_bytes = self.catalog.lock().review(cluster_state);
         let files = self.catalog.lock().file_lengths.clone();
-        let must_sweep = self.catalog.lock().swept_at < cluster_state.discarded_at();
+        let has_released = self.catalog.lock().has_released;
+        let must_sweep = has_released || self.catalog.lock().swept_at < cluster_state.discarded_at();
         let unclaimed_bytes = self.catalog.lock().unclaimed_bytes();
         let mut sparse = None;
         let mut outlived = Vec::new();
@@ -295,7 +310,8 @@ impl PartFiles {
         }
         if must_sweep {
             self.sweep(tail, &tainted)?;
-            self.catalog.lock().swept_at = cluster_state.discarded_at();
+            let catalog = &mut *self.catalog.lock();
+            (catalog.swept_at, catalog.has_released) = (cluster_state.discarded_at(), false);
         }
         self.copy_kept(tail, cluster_state)?;
         sparse.map_or(Ok(()), |number| self.vacate(tail, number))?;

@@ -88,6 +88,12 @@ impl PartStore {
         self.env.blocking(move || files.collect(&cluster_state)).await
     }
 
+    /// See [`PartFiles::release_saved`].
+    pub async fn release_saved(&self, saved: BTreeMap<ShardRef, Snapshot>) {
+        let files = self.files.clone();
+        self.env.blocking(move || files.release_saved(&saved)).await
+    }
+
     /// See [`PartFiles::keep_all`].
     pub async fn keep_all(&self) -> io::Result<()> {
         let files = self.files.clone();

@@ -342,7 +342,8 @@ impl ReplicaDriver {
         }
         // A job that is running, or the deletion of outdated files, may yet make room.
         let has_waited = self.failures > FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
-        self.replica.set_lacks_room(error.code == ErrorCode::DiskFull && has_waited);
+        let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
+        self.replica.set_lacks_room(is_shortage && has_waited);
         // A part often reaches a peer a moment late, so the first few misses are not reported as failures.
         let is_routine = error.code == ErrorCode::ShardUnavailable && self.failures < FAILURES_BEFORE_COPY;
         if is_routine {

@@ -80,7 +80,7 @@ struct State {
     since: Option<Snapshot>,
     /// Why the last checkpoint failed, if it did.
     disk_error: Option<Error>,
-    /// For some seconds the replica has been unable to copy or replay, because the disk is too full.
+    /// For some seconds the replica has been unable to copy or replay, because the disk or the memory is too full.
     lacks_room: bool,
     /// The writes whose parts the replica has asked its peers for, and has not received yet.
     sought: BTreeSet<Snapshot>,

@@ -120,10 +120,34 @@ async fn peers_do_not_keep_purged_parts_for_a_replica_that_is_too_full_to_copy()
     purge_from_all_but(&mut cluster, 3).await;
 }
 
-/// A known issue: see the README.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waited in vain until the parts are gone")]
 async fn one_of_two_replicas_erases_a_purge_although_the_other_is_full() {
+    let (cluster, full, _) = purge_beside_a_full_fellow().await;
+    cluster.node(full).disk.set_capacity(None);
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn either_of_two_replicas_may_lose_its_disk_after_one_has_erased_a_purge_alone() {
+    for loses_full in [true, false] {
+        let (cluster, full, other) = purge_beside_a_full_fellow().await;
+        let disk = cluster.kill(full);
+        let kept = cluster.kill(other);
+        disk.set_capacity(None);
+        cluster.start(full, if loses_full { MemoryDisk::default() } else { disk });
+        cluster.start(other, if loses_full { kept } else { MemoryDisk::default() });
+        cluster.await_ready().await;
+        until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+        let shard = DocId::from("d0".to_string()).shard(2).0;
+        let chain = cluster.collection("cases").shards[shard as usize].head().chain;
+        for node in [full, other] {
+            assert_eq!(cluster.view(node, shard).await.unwrap().digest(), chain);
+        }
+    }
+}
+
+/// Returns the replica that is full, and the other, once that has deleted its parts.
+async fn purge_beside_a_full_fellow() -> (Cluster, u32, u32) {
     let mut cluster = patient_with_copies(2).await;
     let shard = DocId::from("d0".to_string()).shard(2);
     let replicas = cluster.collection("cases").shards[shard.0 as usize].replicas.clone();
@@ -135,7 +159,14 @@ async fn one_of_two_replicas_erases_a_purge_although_the_other_is_full() {
     cluster.try_write(purge(0), None).await.unwrap();
     disk.set_capacity(Some(0));
     cluster.release(full, 1..=VOTER, Service::Log);
-    until("the parts are gone", || cluster.node(other).replication.status().part_bytes == 0).await;
+    let has_parts = || cluster.node(other).replication.status().part_bytes > 0;
+    let is_named = || cluster.collection("cases").erasing().contains(&NodeId(other));
+    until("the parts are gone", || {
+        assert!(is_named() || !has_parts(), "`erasing` leaves out a node that has the content");
+        !has_parts()
+    })
+    .await;
+    (cluster, full, other)
 }
 
 async fn patient_with_copies(replicas: u32) -> Cluster {

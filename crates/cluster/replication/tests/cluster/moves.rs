@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tideline_model::NodeId;
-use tideline_replication::Settings;
+use tideline_replication::{ReplicaStatus, Settings};
+use tideline_runtime::{DiskFault, MemoryDisk};
 use tideline_state::Command;
 use tideline_transport::Service;
 use tokio::time::sleep;
@@ -121,5 +122,86 @@ async fn a_lost_replica_is_rebuilt_elsewhere_if_its_copy_does_not_fit_the_target
     drain(&cluster, VOTER, false).await;
     await_no_move(&cluster).await;
     assert_eq!(holders(&cluster), [1, 2, VOTER]);
+    cluster.check().await;
+}
+
+/// Of two replicas, one is down and the other is moving to the spare node, which has its copy. Returns the one
+/// that moves. The move can't end, since the other has not reported all that came before it.
+async fn with_a_copy_on_the_target() -> (Cluster, u32) {
+    let mut cluster = Cluster::with(settings(), 2).await;
+    let [moved, down] = holders(&cluster)[..] else { panic!("there are two replicas") };
+    cluster.write(5).await;
+    cluster.await_collection_of_parts().await;
+    cluster.write(1).await;
+    cluster.kill(down);
+    move_to_spare(&cluster, moved).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(cluster.collection("cases").shards[0].moving.is_some_and(|it| it.to.durable == Some(it.through)));
+    (cluster, moved)
+}
+
+async fn await_every_write_on(cluster: &Cluster, node: u32) {
+    let shard = cluster.collection("cases").shards[0].clone();
+    let has_saved =
+        |status: &ReplicaStatus| status.shard == cluster.shard(0) && status.durable == shard.last_write();
+    until("it has every write", || cluster.node(node).replication.status().replicas.iter().any(has_saved))
+        .await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.view(node, 0).await.unwrap().digest(), shard.head().chain);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_target_keeps_the_last_copy_until_a_replica_has_it_again() {
+    let (cluster, moved) = with_a_copy_on_the_target().await;
+    cluster.kill(moved);
+    sleep(Duration::from_secs(20)).await;
+    drain(&cluster, SPARE, true).await;
+    sleep(Duration::from_secs(20)).await;
+    cluster.start(moved, MemoryDisk::default());
+    await_every_write_on(&cluster, moved).await;
+    await_no_move(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_target_keeps_the_last_copy_for_when_it_returns() {
+    let (cluster, moved) = with_a_copy_on_the_target().await;
+    let disk = cluster.kill(SPARE);
+    cluster.kill(moved);
+    cluster.start(moved, MemoryDisk::default());
+    sleep(tideline_consensus::Settings::default().dead_after + Duration::from_secs(20)).await;
+    cluster.start(SPARE, disk);
+    await_every_write_on(&cluster, moved).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_target_keeps_the_last_copy_while_a_replica_with_an_empty_disk_has_yet_to_register() {
+    let (cluster, moved) = with_a_copy_on_the_target().await;
+    cluster.kill(moved);
+    // The node follows the log, but a disk that it can't read holds up its registration.
+    let disk = MemoryDisk::default();
+    disk.set_fault(DiskFault::NoDescriptors);
+    cluster.start(moved, disk);
+    sleep(Duration::from_secs(20)).await;
+    assert!(cluster.node(VOTER).log.seems_alive(NodeId(moved)));
+    assert!(cluster.collection("cases").shards[0].holder(NodeId(moved)).unwrap().durable.is_some());
+    drain(&cluster, SPARE, true).await;
+    sleep(Duration::from_secs(20)).await;
+    cluster.kill(moved);
+    cluster.start(moved, MemoryDisk::default());
+    await_every_write_on(&cluster, moved).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_target_that_lacks_the_memory_to_copy_is_not_waited_for() {
+    let mut cluster = Cluster::with(settings(), 2).await;
+    cluster.write(5).await;
+    cluster.await_collection_of_parts().await;
+    let before = holders(&cluster);
+    cluster.node(SPARE).env.memory.set_limit(1);
+    move_to_spare(&cluster, before[0]).await;
+    await_no_move(&cluster).await;
+    assert_eq!(holders(&cluster), before);
+    cluster.node(SPARE).env.memory.set_limit(u64::MAX);
+    cluster.write(1).await;
     cluster.check().await;
 }

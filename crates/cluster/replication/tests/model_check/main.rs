@@ -58,6 +58,7 @@ const QUIET: Scenario = Scenario {
     fails_by: &[Crash(NODES[0]), LoseDisk(NODES[0]), Crash(NODES[1]), LoseDisk(NODES[1])],
     moves: 0,
     adds_replica: false,
+    redirects: false,
     saves_at_once: false,
     late_report: false,
     trims_eagerly: true,
@@ -70,6 +71,7 @@ const MOVE: Scenario = Scenario { moves: 1, trims_eagerly: false, ..QUIET };
 const FAILING_MOVE: Scenario =
     Scenario { moves: 1, failures: 1, fails_by: &[LoseDisk(NODES[1])], saves_at_once: true, ..QUIET };
 const MOVE_AGAIN: Scenario = Scenario { moves: 2, late_report: true, saves_at_once: true, ..QUIET };
+const REDIRECTED_MOVE: Scenario = Scenario { redirects: true, saves_at_once: true, ..MOVE };
 const ADDITION: Scenario = Scenario { adds_replica: true, ..MOVE };
 const FAILING_ADDITION: Scenario = Scenario { adds_replica: true, ..FAILING_MOVE };
 
@@ -82,6 +84,7 @@ fn wider_moves_are_safe() {
         [LoseDisk(NODES[0]), LoseDisk(NODES[3]), Crash(NODES[0]), Crash(NODES[1]), Crash(NODES[3])];
     FAILURES.chunks(1).for_each(|fails_by| holds(Scenario { fails_by, ..FAILING_MOVE }));
     holds(Scenario { saves_at_once: false, ..FAILING_MOVE });
+    holds(Scenario { redirects: true, ..FAILING_MOVE });
 }
 
 macro_rules! checks {
@@ -100,6 +103,7 @@ checks! {
     a_move_is_safe: holds(MOVE);
     a_move_with_a_lost_disk_is_safe: holds(FAILING_MOVE);
     a_move_begun_again_is_safe: holds(MOVE_AGAIN);
+    a_redirected_move_is_safe: holds(REDIRECTED_MOVE);
     adding_a_replica_is_safe: holds(ADDITION);
     adding_a_replica_with_a_lost_disk_is_safe: holds(FAILING_ADDITION);
 

@@ -13,6 +13,7 @@ use tideline_state::{
 
 pub const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 const LEAVER: NodeId = NODES[0];
+const OTHER_LEAVER: NodeId = NODES[2];
 const NEWCOMER: NodeId = NODES[3];
 /// Created after the nodes have been added and have registered.
 const SHARD: ShardRef = ShardRef { collection: CollectionId(6), shard: ShardId(0) };
@@ -52,6 +53,8 @@ pub struct Scenario {
     pub moves: u8,
     /// Whether a move adds a fourth replica, and takes none away.
     pub adds_replica: bool,
+    /// Whether the move is replaced once, by one that keeps its target and takes another replica away.
+    pub redirects: bool,
     /// Whether a replica checkpoints each write as it applies it.
     pub saves_at_once: bool,
     /// Whether one report may be held up for any time.
@@ -84,6 +87,7 @@ pub enum Step {
     Register(NodeId),
     StartMove,
     CancelMove,
+    RedirectMove,
     Delete(NodeId),
 }
 
@@ -163,7 +167,8 @@ impl World {
     /// Whether all failures and moves have happened, and all writes have been trimmed and their parts deleted.
     pub fn is_finished(&self, scenario: &Scenario) -> bool {
         let has_moved = self.shard().replicas.iter().any(|replica| replica.node == NEWCOMER);
-        let has_left = self.shard().holder(LEAVER).is_none();
+        let leaver = if scenario.redirects { OTHER_LEAVER } else { LEAVER };
+        let has_left = self.shard().holder(leaver).is_none();
         (self.committed.len(), self.failures, self.moves)
             == (scenario.writes.into(), scenario.failures, scenario.moves)
             && has_moved == (scenario.moves > 0)
@@ -175,6 +180,7 @@ impl World {
     pub fn steps(&self, scenario: &Scenario) -> Vec<Step> {
         use Step::*;
         let mut steps = vec![Tick, DeliverLateReport, StartMove, CancelMove];
+        steps.extend(scenario.redirects.then_some(RedirectMove));
         steps.extend((0..scenario.writes).map(Commit));
         steps.extend((0..scenario.writes).filter(|_| scenario.ticks > 0).map(Expire));
         if scenario.late_report && self.late_report.is_none() {
@@ -222,6 +228,7 @@ impl World {
             Step::Register(node) if self.nodes[&node].incarnation.is_some() => return None,
             Step::Register(node) => next.register(node),
             Step::StartMove | Step::CancelMove => next.plan_move(scenario, step == Step::StartMove)?,
+            Step::RedirectMove => next.redirect_move()?,
             Step::Delete(node) => next.delete(scenario, node)?,
         }
         // Where parts never expire, collecting at once is the worst case, and saves many states.
@@ -412,6 +419,13 @@ impl World {
             true => Command::MoveReplica { shard, placed_at, from: LEAVER, to: NEWCOMER },
             false => Command::CancelMove { shard, placed_at },
         });
+        Some(())
+    }
+
+    fn redirect_move(&mut self) -> Option<()> {
+        self.shard().moving.filter(|moving| moving.from != Some(OTHER_LEAVER))?;
+        let placed_at = self.shard().placed_at;
+        self.log(Command::MoveReplica { shard: SHARD, placed_at, from: OTHER_LEAVER, to: NEWCOMER });
         Some(())
     }
 
