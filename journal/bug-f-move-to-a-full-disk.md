@@ -13,4 +13,4 @@ replaces a lost replica is sent elsewhere instead, and keeps or takes a full tar
 `a_lost_replica_is_rebuilt_elsewhere_if_its_copy_does_not_fit_the_target`.
 
 **Cost.** One new message, `HasRoom`, which earlier programs drop. A target that is full for a moment loses its half-made copy, and is left alone for 30 seconds.
-As when a node is silent, the node that is chosen instead may share a machine or a zone with another replica. A target that lacks memory is still waited for.
+As when a node is silent, the node that is chosen instead may share a machine or a zone with another replica.

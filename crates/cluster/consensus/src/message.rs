@@ -64,7 +64,7 @@ pub enum LogRequest {
     /// Asks what the receiver's log holds at these indexes. The reply is an `Outline`. Only the named process gives
     /// it, since a later one may have another disk.
     Outline(ProcessId, BTreeSet<u64>),
-    /// Asks whether the receiver's disk can take a replica of this shard. The reply is a `bool`. Programs up to
+    /// Asks whether the receiver can take a replica of this shard. The reply is a `bool`. Programs up to
     /// 0.4.0 drop this.
     HasRoom(ShardRef),
     /// Asks whether the receiver's replica of this shard is serving. The reply is a `bool`. Programs up to 0.4.0

@@ -73,7 +73,7 @@ fn without_a_leaver(
 }
 
 /// Returns the commands that cancel or redirect hopeless moves and start new ones, so that at most `limit` are under
-/// way. `without_room` has the nodes that have said that their disks can't take a shard, each with that shard.
+/// way. `without_room` has the nodes that have said that they can't take a shard, each with that shard.
 ///
 /// Moves off dead nodes come first, then moves off draining nodes, then new replicas for shards that have too
 /// few, and last moves from full nodes to emptier ones.
