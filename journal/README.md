@@ -143,17 +143,22 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
 - [A: A cluster below version 4 took the log of a foreign disk](bug-a-a-foreign-disk-before-the-name.md)
 - [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
+- [A: One voter of an earlier program outweighed the proof that a log was foreign](bug-a-an-earlier-voter-outweighs-a-contradiction.md)
 - [A: A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md)
 - [A: A cluster of two stopped for good when its voter's disk was lost](bug-a-cluster-of-two.md)
+- [A: Garbage collection dropped a damaged part in silence](bug-a-damage-that-only-a-sweep-saw.md)
 - [A: The roll of a deposed leader named a node that had been removed](bug-a-deposed-roll.md)
 - [A: A disk from more than 64 starts ago kept purged content](bug-a-disk-of-many-starts-ago.md)
 - [A: Documents that only the replicas still had could not be got out](bug-a-documents-only-in-replicas.md)
 - [A: Voters that went back whole served without writes that a draining node had seen](bug-a-draining-witness.md)
+- [A: Voters that had gone back served on after they had dropped the only witness](bug-a-dropped-witness.md)
 - [A: Below version 4, earlier programs and lone voters still take a foreign log (open)](bug-a-earlier-programs-take-a-foreign-log.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
+- [A: Unclaimed parts pinned their files for minutes](bug-a-files-pinned-by-unclaimed-parts.md)
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
 - [A: a force that was meant for a missing node gave up a paused voter](bug-a-force-gives-up-a-paused-voter.md)
 - [A: A force excused later roll calls, although the log that it had accepted was gone](bug-a-force-outlives-its-log.md)
+- [A: a force waited for a node that it never asked](bug-a-force-waits-for-a-node-it-never-asks.md)
 - [A: A forced fence could lose entries without a new lineage](bug-a-forced-fence.md)
 - [A: Forcing the last voter could end the others](bug-a-forced-twice.md)
 - [A: A foreign log without a name was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md)
@@ -164,6 +169,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
+- [A: Voters that were far behind took good logs for foreign ones](bug-a-laggards-outvote-good-logs.md)
 - [A: The parts of the last writes were deleted if the log and the marks lost nothing else](bug-a-last-second-of-the-log.md)
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A learner hid two old disks](bug-a-learner-hides-old-disks.md)
@@ -172,12 +178,14 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A voter behind a slow link never got commands with long descriptions of nodes](bug-a-long-descriptions-on-a-slow-link.md)
 - [A: A young cluster that had lost every log named no way out](bug-a-lost-logs-name-no-way-out.md)
 - [A: An upgraded voter could not start on a disk that had been enough](bug-a-mapped-journal-fills-the-disk.md)
+- [A: The mark of an earlier force let a shard serve without acknowledged writes](bug-a-mark-of-an-earlier-force.md)
 - [A: A move ended while the new replica had a write only in memory](bug-a-move-ends-without-a-copy.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A node that had moved never answered the roll call](bug-a-moved-node.md)
 - [A: A voter got one snapshot after another from a leader with a tight disk](bug-a-one-snapshot-after-another.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
+- [A: A part that was only in the page cache passed for stored](bug-a-part-only-in-the-page-cache.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
 - [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
@@ -186,13 +194,18 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: After a force, the last replica was of no use if it was ahead of its own log](bug-a-replica-ahead-of-its-log.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
+- [A: A running voter kept no copy of a log that a foreign one replaced](bug-a-running-voters-keep-no-copy.md)
+- [A: Salvage still missed some repeated writes, and listed no doubt](bug-a-salvage-misses-a-repeat-beside-an-old-copy.md)
 - [A: Salvage missed a repeated write that only nodes with older checkpoints had](bug-a-salvage-misses-a-repeat-on-lagging-nodes.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
 - [A: Salvage took a disk from before a forced recovery for one in use](bug-a-salvage-of-a-disk-from-before-the-force.md)
 - [A: Salvage let an old folder's parts undo later writes](bug-a-salvage-of-a-lagging-disk.md)
 - [A: Salvage passed a new collection's documents as those of a lost one](bug-a-salvage-of-a-number-used-twice.md)
+- [A: Salvage left out a lost document that a new collection had been sent, and had deleted](bug-a-salvage-of-a-write-that-was-sent-again.md)
+- [A: Salvage mixed two collections if the lost one's folders showed no force](bug-a-salvage-of-disks-that-show-no-force.md)
 - [A: Salvage passed a new collection's documents for those of a lost one that had no checkpoint](bug-a-salvage-of-parts-alone.md)
 - [A: Salvage mixed two clusters, and left out a history in silence](bug-a-salvage-of-two-histories.md)
+- [A: Salvage passed a new collection's documents beside the unclaimed parts of a lost one](bug-a-salvage-of-unclaimed-parts-of-another-collection.md)
 - [A: A second recovery called no roll, although the voter had never caught up](bug-a-second-recovery.md)
 - [A: A seed that went on alone aborted when the other voters reached it](bug-a-seed-that-went-on-alone.md)
 - [A: A voter whose old log named no other voter elected itself](bug-a-self-election.md)
@@ -203,6 +216,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
+- [A: An unclaimed part that couldn't be read kept purged documents on the disk](bug-a-unreadable-unclaimed-part.md)
 - [A: A witness of a single lost command never objected](bug-a-witness-of-one-command.md)
 - [A: A resumed copy blamed its peer for zeros on its own disk](bug-a-zeros-in-a-half-copy.md)
 - [B1: a resumed import wiped tags](bug-b1-resume-wipes-tags.md)
@@ -236,8 +250,10 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
+- [B: A formula after a space of no width got no apostrophe](bug-b-formula-after-a-space-of-no-width.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
+- [B: A joint of two mailboxes can read as ordinary mail](bug-b-joint-reads-as-ordinary-mail.md)
 - [B: A mailbox's last line was lost if it began with `From `](bug-b-last-line-taken-for-an-envelope.md)
 - [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
 - [B: A mailbox that ended in a colon took in the next one's first message](bug-b-mailbox-ends-in-a-colon.md)
@@ -270,7 +286,9 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: a resume mistook which records were in](bug-b-resume-of-moved-records.md)
 - [B: a resume from an older progress file, or with another key, wrote records again](bug-b-resume-without-its-keys.md)
 - [B: A later message with the same boundary was taken for a part of the first](bug-b-same-boundary-joins-messages.md)
+- [B: A message got words of the next sender's name](bug-b-senders-name-joins-a-message.md)
 - [B: An unusual envelope after a colon was taken for text](bug-b-short-envelope-after-a-colon.md)
+- [B: An import hung on a text path that named a pipe](bug-b-text-path-names-a-pipe.md)
 - [B: a message with an unusual envelope joined the one before it](bug-b-unusual-envelope.md)
 - [B: a uuencoded file was neither read nor marked](bug-b-uuencoded-files.md)
 - [C1: a backup that could not be restored](bug-c1-run-too-long.md)
@@ -351,9 +369,13 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: health checks lost their HTTP/2 connection](bug-d-health-checks-cut-off.md)
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
 - [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
+- [D: a search that could never fit was told to try again](bug-d-hopeless-search-told-to-retry.md)
 - [D: idle connections with a key made a node hang up on uploads](bug-d-idle-clients-evict-uploads.md)
+- [D: idle connections took all the room that documents had left](bug-d-idle-clients-of-a-full-node.md)
+- [D: a crowded node closed connections that the Python client was about to use](bug-d-idle-close-meets-the-python-client.md)
 - [D: idle connections without a key delayed new clients](bug-d-idle-connections.md)
 - [D: idle HTTP/2 connections kept all the room](bug-d-idle-http2-keeps-the-room.md)
+- [D: one large body or answer kept small requests out of a full node](bug-d-large-answers-lock-a-full-node.md)
 - [D: idle connections made a node hang up on HTTP/2 uploads](bug-d-large-frames-close-connections.md)
 - [D: HTTP/2 requests with few headers were counted too low](bug-d-requests-with-few-headers.md)
 - [D: single bytes of an HTTP/2 body kept whole buffers alive](bug-d-scattered-bodies.md)
@@ -385,17 +407,21 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E21: a hang-up went unnoticed if a byte followed the body](bug-e21-unnoticed-hang-up.md)
 - [E22: a pool of clients starved its own searches](bug-e22-pool-starves-its-searches.md)
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
+- [E: a cluster whose nodes had all moved never started](bug-e-all-nodes-move.md)
 - [E: the amendments of a nearly full list stay in memory](bug-e-amendments-of-a-full-list.md)
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
 - [E: the test of who may cancel a search failed after a slow sync](bug-e-cancellation-test-and-slow-syncs.md)
 - [E: the list of signers lacks the writes of shelved patches](bug-e-chains-of-shelved-patches.md)
 - [E: A list of versions had no bound](bug-e-countless-versions.md)
+- [E: a deep search takes a small, full node past its memory limit](bug-e-deep-search-on-a-small-full-node.md)
 - [E: a duplicate of a node took its address for good](bug-e-duplicate-takes-an-address.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
 - [E: many large searches at once passed the memory limit](bug-e-frames-without-room.md)
+- [E: a full node refuses its backup](bug-e-full-node-refuses-its-backup.md)
 - [E: A healthy replica copied its whole shard after a purge](bug-e-healthy-replica-copies.md)
 - [E: one user's deep searches got other users refused](bug-e-heavy-user-gets-others-refused.md)
 - [E: purges of absent ids stayed in memory](bug-e-idle-purges-fill-memory.md)
+- [E: a full node stays closed if its first start after an upgrade is interrupted](bug-e-interrupted-upgrade-stays-closed.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
 - [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
@@ -415,6 +441,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
 - [E: backups, erasures and lists of signers read saved patches without reserving memory](bug-e-shelves-read-without-room.md)
 - [E: A node that answered no peer after an early restart, not reproduced](bug-e-silent-after-an-early-restart.md)
+- [E: replicas that wait for a silent peer keep the others from serving](bug-e-silent-peer-holds-the-turn.md)
 - [E: A write with a slow check is refused beside frequent purges](bug-e-slow-check-beside-purges.md)
 - [E: small unsaved writes pass a lowered limit](bug-e-small-writes-under-a-lowered-limit.md)
 - [E: whether a sort was `too_large` depended on the layout](bug-e-sort-too-large.md)
@@ -426,16 +453,20 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: 143 writes that failed as `shard_unavailable`, not reproduced](bug-e-unexplained-shard-unavailable.md)
 - [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
 - [E: Requests for versions took a node past its memory limit](bug-e-versions-fill-memory.md)
+- [F: A cancelled move deleted the last copy of a shard](bug-f-cancelled-move-deletes-the-last-copy.md)
 - [F: One dead node stops a cluster whose voters have restarted together](bug-f-dead-node-stops-a-restart.md)
 - [F: A search with a short deadline didn't say that its node had no quorum](bug-f-deadline-hides-no-quorum.md)
 - [F: A drain outlasted the healing in one simulated run](bug-f-drain-outlasts-the-healing.md)
+- [F: `erasing` left out a replica that still had the purged parts](bug-f-erasing-leaves-out-a-holder-of-parts.md)
 - [F: The lab could not upgrade from 0.3.0 or 0.4.0](bug-f-lab-upgrades-only-across-versions.md)
 - [F: A move to a full disk was never planned anew](bug-f-move-to-a-full-disk.md)
+- [F: A move waited for ever for a target that lacked memory](bug-f-move-to-a-node-without-memory.md)
 - [F: A move never ended once its new set had lost its majority](bug-f-move-without-a-majority.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
-- [F: With two replicas, a full one keeps purged text on the other](bug-f-purge-beside-a-full-fellow.md)
+- [F: With two replicas, a full one kept purged text on the other](bug-f-purge-beside-a-full-fellow.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
+- [F: Targets that were too small could be tried in turn for ever](bug-f-small-targets-are-tried-in-turn.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)
