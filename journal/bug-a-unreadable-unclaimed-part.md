@@ -5,8 +5,8 @@ Each sweep failed to move it, and so kept the file, for up to 30 days.
 
 **Cause.** Such parts gave way to an erasure only if the disk was full.
 
-**Fix.** They give way whenever the disk fails to move them. A shortage of descriptors or memory is still waited out.
+**Fix.** A part that can't be read gives way too, but [no other](bug-a-erasure-gave-up-intact-parts.md). A shortage of descriptors or memory is still waited out.
 
 **Test.** `an_unclaimed_part_that_cannot_be_read_does_not_hold_up_an_erasure` fails without the fix.
 
-**Cost.** The other unclaimed parts of that file go too.
+**Cost.** The part is gone even if its block could have been read later.

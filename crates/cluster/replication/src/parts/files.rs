@@ -377,14 +377,26 @@ impl PartFiles {
         let mut outcome = Ok(());
         for &file in files {
             let moved = self.vacate(tail, file);
-            // Unclaimed parts must not keep an erasure waiting for room, or for a block that can't be read.
-            if moved.as_ref().is_err_and(|error| !is_shortage(error)) {
-                let Catalog { entries, unclaimed, .. } = &mut *self.catalog.lock();
-                unclaimed.retain(|name, _| entries.get(name).is_some_and(|entry| entry.file != file));
+            if let Err(error) = &moved {
+                self.make_way_for_erasure(file, error);
             }
             outcome = moved.and_then(|()| self.remove(tail, file)).and(outcome);
         }
         outcome
+    }
+
+    /// Unclaimed parts must not keep an erasure waiting for room, or for a block that can't be read. Any other
+    /// fault is waited out, since each may be the last copy of a write.
+    fn make_way_for_erasure(&self, file: u64, cause: &io::Error) {
+        let lacks_room = matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        for name in self.unclaimed().into_keys() {
+            let entry = self.catalog.lock().entries.get(&name).copied();
+            if let Some(entry) = entry.filter(|entry| entry.file == file)
+                && (lacks_room || self.read_entry(name, entry).is_err_and(|error| !is_shortage(&error)))
+            {
+                self.let_go(name);
+            }
+        }
     }
 
     /// Copies the parts of a file that are still needed to the end of the log, so that the file can be deleted.

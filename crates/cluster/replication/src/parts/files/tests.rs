@@ -221,6 +221,28 @@ fn an_unclaimed_part_that_cannot_be_read_does_not_hold_up_an_erasure() {
     assert_eq!(readable(&open(&disk.copy())), [0u8; 0]);
 }
 
+/// The file has the unclaimed parts 0 and 2, and part 1 of a collection that was dropped.
+#[test]
+fn an_erasure_gives_up_no_intact_unclaimed_part_while_there_is_room() {
+    let mut cluster_state = after_a_drop();
+    let create = Command::CreateCollection { spec: CollectionSpec::default(), seen: Snapshot(30) };
+    cluster_state.apply(Snapshot(40), &create).unwrap();
+    for (fault, bad_byte, survivors) in
+        [(DiskFault::FailingSync, None, &[0, 2][..]), (DiskFault::None, Some(HEADER_BYTES), &[2])]
+    {
+        let disk = MemoryDisk::default();
+        open(&disk).append(&[part(0, 40), part(1, 20), part(2, 40)], Instant::now()).unwrap();
+        let files = open(&disk);
+        files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
+        disk.set_fault(fault);
+        disk.set_unreadable(&path_of(1), bad_byte);
+        files.collect(&cluster_state).unwrap_err();
+        disk.set_fault(DiskFault::None);
+        files.collect(&cluster_state).unwrap();
+        assert_eq!(readable(&open(&disk.copy())), survivors);
+    }
+}
+
 /// Nothing has been dropped or purged, so no sweep is due.
 fn with_collection_40() -> ClusterState {
     let mut cluster_state = ClusterState::default();
