@@ -71,8 +71,15 @@ impl ReceiptSigner {
     }
 
     fn is_retired(&self, key: &SecretKey) -> bool {
-        let cluster_state = self.log.cluster_state();
-        cluster_state.signer(&key.public()).is_some_and(|signer| cluster_state.is_retired(signer))
+        let (cluster_state, key) = (self.log.cluster_state(), key.public());
+        match cluster_state.signer(&key) {
+            Some(signer) => cluster_state.is_retired(signer),
+            // This node may have missed a rotation in a lost log, of which only a restored archive tells.
+            None => {
+                let mut ends = cluster_state.collections().filter_map(|it| it.key_ends.get(&key));
+                ends.any(|end| end.retired_at.is_some())
+            }
+        }
     }
 
     /// Loads the saved key, or makes a new one if that is missing or retired.

@@ -200,6 +200,28 @@ async fn a_restore_retires_a_key_again_whose_rotation_was_lost_with_the_log() {
     }
 }
 
+/// A node that missed the rotation joins the new log only after the restore.
+#[tokio::test]
+async fn a_key_that_a_restored_archive_has_retired_is_not_taken_into_use() {
+    let ((folder, lost), (new, firm)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let [archive, newer] = ["archive", "newer"].map(|it| folder.path().join(it));
+    let seed = std::fs::read(folder.path().join("signing-key")).unwrap();
+    let (before, stolen, after) = rotate_between_answers(&lost, folder.path()).await;
+    back_up(&lost, &archive).await;
+    restore(&firm, &archive).await;
+    drop(firm);
+    std::fs::write(new.path().join("signing-key"), seed).unwrap();
+    let firm = Serve::spawn(new.path(), &[]);
+    with_retries(|| firm.client.ready()).await.unwrap();
+    let later = fill(&firm, "cases", "dinner").await;
+    back_up(&firm, &newer).await;
+    assert_says(verdict(&forged(&later, &stolen), &newer, &firm).await, "was retired");
+    assert_says(verdict(&forged(&after, &stolen), &newer, &firm).await, "was retired");
+    for honest in [&before, &after, &later] {
+        assert_says(verdict(honest, &newer, &firm).await, "VERIFIED: this");
+    }
+}
+
 #[tokio::test]
 async fn a_second_restore_refuses_no_receipt_from_a_lost_log_whose_archive_has_no_ends() {
     let (folder, lost) = Serve::in_new_folder().await;
