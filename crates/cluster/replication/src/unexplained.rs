@@ -283,7 +283,10 @@ impl Replication {
 
 /// The folders of all replicas, also of those that have been set aside.
 fn folders(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>> {
-    let is_replica = |name: &String| name.split('.').next().and_then(replica::shard_of).is_some();
+    let is_replica = |name: &String| {
+        let kept = name.split('.').next().filter(|_| name.ends_with(KEPT));
+        replica::shard_of(kept.unwrap_or(name)).is_some()
+    };
     let names = disk.list(replica::FOLDER)?.into_iter().filter(is_replica);
     Ok(names.map(|name| format!("{}/{name}", replica::FOLDER)))
 }

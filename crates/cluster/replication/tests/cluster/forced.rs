@@ -211,6 +211,19 @@ async fn files_that_were_kept_at_an_earlier_force_do_not_stand_in_for_later_ones
     assert_refuses(&cluster, &disk).await;
 }
 
+/// A real disk refuses to make a mark in a file, and the node would then never register.
+#[tokio::test(start_paused = true)]
+async fn a_file_that_an_operator_has_named_after_a_replica_is_not_taken_for_its_folder() {
+    let mut cluster = cluster().await;
+    let packed = format!("{}.tar", folders(&cluster)[0]);
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    disk.create(&packed).unwrap();
+    force(&cluster).await;
+    start_with_empty_peers(&cluster, &disk);
+    cluster.check().await;
+    assert_eq!(disk.list(&packed).unwrap(), [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rebuild_keeps_patches_and_purges_as_they_were() {
     let mut cluster = cluster().await;
