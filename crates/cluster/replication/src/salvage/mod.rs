@@ -295,28 +295,52 @@ impl Checkpoint {
         late
     }
 
-    /// The ids for which a node has another part than that of their last saved write, and has saved or stored that
-    /// write too. Such a part may be a repeat wherever it lies, since writes need not commit in the order of their parts.
-    /// Any two acknowledged writes have a node in common. The node's checkpoint ends at `own`.
-    ///
-    /// Only a part with purged content is judged by its place, or a sweep that is under way would list every purged id.
-    fn maybe_changed_by(&self, parts: &[StoredPart], own: Snapshot) -> BTreeSet<DocId> {
-        let (mut reached, mut doubted, mut by_place) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    /// The ids that a node's parts would change if they were committed after this checkpoint. Any part may be a repeat,
+    /// wherever it lies and whatever its node has saved, so this rests on no guess about their order.
+    /// Only whether a part with purged content brings a document back is left to [`Self::maybe_written_again`].
+    fn maybe_changed_by(&self, parts: &[StoredPart]) -> BTreeSet<DocId> {
+        let mut doubted = BTreeSet::new();
         for part in parts {
-            let is_purged =
-                !self.erased.is_empty() && part.changes.iter().any(|it| self.erased.contains(&it.digest()));
-            for id in part.changes.iter().map(Change::id) {
-                let Some(last) = self.last_write_to(id) else { continue };
-                let is_last = part.numbers.contains(&Some(last));
-                reached.extend((is_last || last <= own).then_some(id));
-                match (is_last, is_purged) {
-                    (true, _) => by_place.remove(id),
-                    (false, true) => reached.contains(id) && by_place.insert(id),
-                    (false, false) => doubted.insert(id),
-                };
+            let is_purged = self.has_erased(part);
+            for change in &part.changes {
+                let Some(last) = self.last_write_to(change.id()) else { continue };
+                if part.numbers.contains(&Some(last)) || doubted.contains(change.id()) {
+                    continue;
+                }
+                if change.document().is_some() && !is_purged || self.has_document(change.id()) {
+                    doubted.insert(change.id().clone());
+                }
             }
         }
-        doubted.intersection(&reached).chain(&by_place).map(|&id| id.clone()).collect()
+        doubted
+    }
+
+    /// The ids that are in a part with purged content which a node has stored after their removal. It has saved up to `own`.
+    /// This goes by a part's place, or an old copy and a sweep that is under way would list every purged id.
+    fn maybe_written_again(&self, parts: &[StoredPart], own: Snapshot) -> BTreeSet<DocId> {
+        let (mut removed, mut again) = (BTreeSet::new(), BTreeSet::new());
+        for part in parts {
+            let is_purged = self.has_erased(part);
+            for id in part.changes.iter().map(Change::id) {
+                let purge = self.purges_after(id, Snapshot(0)).next_back();
+                let Some(removal) = purge.or_else(|| self.last_write_to(id)) else { continue };
+                if part.numbers.contains(&Some(removal)) {
+                    removed.insert(id);
+                    again.remove(id);
+                } else if is_purged && (removal <= own || removed.contains(id)) {
+                    again.insert(id.clone());
+                }
+            }
+        }
+        again
+    }
+
+    fn has_erased(&self, part: &StoredPart) -> bool {
+        !self.erased.is_empty() && part.changes.iter().any(|change| self.erased.contains(&change.digest()))
+    }
+
+    fn has_document(&self, id: &DocId) -> bool {
+        matches!(self.view.document(id), Ok(Some(_)))
     }
 
     /// An id whose documents have all been erased is known only by its purges.
@@ -448,7 +472,8 @@ impl Verdicts {
     fn add(&mut self, stored: Vec<StoredPart>, own: Snapshot, best: Option<&Checkpoint>) {
         let saved: BTreeSet<Digest> = saved_among(&stored, own).collect();
         self.late.extend(best.iter().flat_map(|best| best.late_among(&stored)));
-        self.doubted.extend(best.iter().flat_map(|best| best.maybe_changed_by(&stored, own)));
+        self.doubted.extend(best.iter().flat_map(|best| best.maybe_changed_by(&stored)));
+        self.doubted.extend(best.iter().flat_map(|best| best.maybe_written_again(&stored, own)));
         self.orders.push((own, stored.iter().map(|part| part.name).collect()));
         for part in stored {
             self.in_parts.extend(part.numbers.iter().flatten());

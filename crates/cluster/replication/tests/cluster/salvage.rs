@@ -593,6 +593,58 @@ async fn a_repeat_that_is_stored_before_the_last_saved_write_and_committed_after
     assert_right_or_listed(&disks(&cluster), acknowledged(&cluster));
 }
 
+/// Node 1 saves `first` and `then`, which node 3 misses. `first` is repeated without node 1, and node 2's disk is lost.
+async fn repeat_on_a_node_that_missed_all(
+    first: Vec<Change>,
+    then: Vec<Change>,
+) -> ([MemoryDisk; 2], Cluster) {
+    let mut cluster = cluster().await;
+    write(&mut cluster, twenty("early")).await;
+    cluster.await_collection_of_parts().await;
+    let behind = cluster.node(3).disk.copy();
+    write(&mut cluster, [first.clone(), then].concat()).await;
+    cluster.await_collection_of_parts().await;
+    let furthest = cluster.node(1).disk.copy();
+    write(&mut cluster, first).await;
+    // A node that returns stores new parts before it has fetched those that it missed.
+    let disk = cluster.node(3).disk.copy();
+    for (path, _) in disk.files().into_iter().filter(|(path, _)| path.starts_with("parts/")) {
+        behind.replace(&path, &disk.read(&path).unwrap().unwrap()).unwrap();
+    }
+    ([furthest, behind], cluster)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_is_listed_although_its_node_knows_nothing_of_the_last_saved_write() {
+    for then in [vec![], vec![Change::Purge("a".into())]] {
+        let then = [then, vec![upsert("a", "")]].concat();
+        let (disks, cluster) = repeat_on_a_node_that_missed_all(vec![upsert("a", "privileged")], then).await;
+        assert_right_or_listed(&disks, acknowledged(&cluster));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "missing, and not listed")]
+async fn a_purged_document_that_is_written_again_is_listed_although_its_node_missed_the_purge() {
+    let (first, then) = (vec![upsert("a", "again")], vec![Change::Purge("a".into())]);
+    let (disks, cluster) = repeat_on_a_node_that_missed_all(first, then).await;
+    assert_right_or_listed(&disks, acknowledged(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_of_a_disk_lists_no_purged_id() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, [upsert("a", "secret"), Change::Delete("a".into())]).await;
+    let old = disks(&cluster);
+    write(&mut cluster, [Change::Purge("a".into())]).await;
+    cluster.await_collection_of_parts().await;
+    let mut salvage = Salvage::default();
+    [old, disks(&cluster)].concat().into_iter().for_each(|disk| salvage.add("disk", Arc::new(disk)).unwrap());
+    for shard in salvage.shards() {
+        salvage.read::<Error>(shard, |_| panic!("a purged id is listed")).unwrap();
+    }
+}
+
 /// Starts the nodes on empty disks, and gives the number of a lost collection to a new one.
 async fn go_on_without_the_disks(
     cluster: &mut Cluster,
