@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::CONNECTION;
-use axum::http::{HeaderValue, Request, Response, Version};
+use axum::http::{HeaderValue, Method, Request, Response, Version};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper::service::service_fn;
@@ -165,8 +165,9 @@ impl Connection {
 fn protocols(buffer_bytes: u64, allows_large_frames: bool) -> auto::Builder<TokioExecutor> {
     let mut protocols = auto::Builder::new(TokioExecutor::new());
     // With `writev`, hyper keeps the response's own buffer instead of copying it, so its memory
-    // stays reserved until it is sent.
-    protocols.http1().max_buf_size(buffer_bytes as usize).writev(true);
+    // stays reserved until it is sent. Without `half_close`, it would drop any request as soon as
+    // its client had gone, even a write that had arrived whole.
+    protocols.http1().max_buf_size(buffer_bytes as usize).writev(true).half_close(true);
     protocols
         .http2()
         .max_concurrent_streams(MAX_STREAMS)
@@ -176,6 +177,12 @@ fn protocols(buffer_bytes: u64, allows_large_frames: bool) -> auto::Builder<Toki
         .max_frame_size(if allows_large_frames { STREAM_WINDOW_BYTES } else { LEAST_BUFFER_BYTES as u32 })
         .max_pending_accept_reset_streams(MAX_CANCELLED_UNSEEN);
     protocols
+}
+
+/// A write needs no watching: if its client hangs up before the body's end, reading the body fails.
+fn is_write<B>(request: &Request<B>) -> bool {
+    request.method() == Method::POST
+        && matches!(request.uri().path().rsplit('/').next(), Some("write" | "patch" | "purge"))
 }
 
 /// Routes one request. If there is no room for it, the stream is reset with `REFUSED_STREAM`, which
@@ -190,6 +197,7 @@ async fn answer(
     reservation: Option<Reservation>,
 ) -> Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error>>, h2::Error> {
     let is_multiplexed = request.version() == Version::HTTP_2;
+    let ends_at_hang_up = !is_multiplexed && !is_write(&request);
     let stream =
         streams.open(is_multiplexed, charged_bytes, reservation).ok_or(h2::Reason::REFUSED_STREAM)?;
     let stranger = streams.stranger.clone();
@@ -200,7 +208,7 @@ async fn answer(
     let Ok(mut response) = tokio::select! {
         biased;
         response = router.call(request) => response,
-        () = socket.hung_up(), if !is_multiplexed => return Err(h2::Reason::CANCEL.into()),
+        () = socket.hung_up(), if ends_at_hang_up => return Err(h2::Reason::CANCEL.into()),
     };
     // Its seat or its room would otherwise keep the next client out.
     if !is_multiplexed && streams.stranger.lacks_room() {

@@ -23,9 +23,9 @@ impl Socket {
         Self(Arc::new(Mutex::new(stream)))
     }
 
-    /// Resolves once the client has closed its end. HTTP/1.1 reads nothing while it holds bytes that
-    /// followed the running request, so it would not find out by itself. This has to look again and
-    /// again, because a socket with unread bytes is always ready.
+    /// Resolves once the client has closed its end. HTTP/1.1 reads nothing beyond the running
+    /// request, so it would not find out by itself. This has to look again and again, because a socket
+    /// with unread bytes is always ready.
     pub async fn hung_up(&self) {
         loop {
             sleep(LOOK_EVERY).await;
