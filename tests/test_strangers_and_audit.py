@@ -429,12 +429,10 @@ def test_the_candidates_of_a_search_do_not_keep_its_own_answer_out(tmp_path):
             assert client.recv(12) == b"HTTP/1.1 200"
 
 
-@pytest.mark.xfail(
-    strict=False, raises=MemoryError, reason="hits count too little; the peak depends on timing"
-)
-def test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit(tmp_path):
-    """The program's own pages are left out of the peak. The node is filled as far as it allows."""
-    with Node(tmp_path, "--memory-limit", "56MiB", documents=False) as node:
+@pytest.mark.parametrize(("limit_mib", "statuses"), [(56, {200, 429}), (128, {200})])
+def test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit(tmp_path, limit_mib, statuses):
+    """The peak is that of the searches, without the program's own pages. The smaller node gets full."""
+    with Node(tmp_path, "--memory-limit", f"{limit_mib}MiB", documents=False) as node:
         first, refusals = 0, 0
         while first < 100_000 and refusals < 20:
             documents = [{"id": f"{number:0100}"} for number in range(first, first + 1000)]
@@ -443,12 +441,27 @@ def test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit(tmp_path)
             else:
                 refusals += 1
                 time.sleep(0.2)
-        for _ in range(20):
-            node.ask(node.key, f"POST {CASES}/search", {"k": 100_000})
-        status = Path(f"/proc/{node.process.pid}/status").read_text()
-        peak_mib = node.peak_mib() - (int(re.search(r"RssFile:\s+(\d+)", status)[1]) >> 10)
-        if peak_mib >= 56:
-            raise MemoryError(f"the node took {peak_mib} MiB")
+        process = Path(f"/proc/{node.process.pid}")
+        wait_until_idle(process)
+        (process / "clear_refs").write_text("5")
+        assert {node.ask(node.key, f"POST {CASES}/search", {"k": 100_000})[0] for _ in range(20)} <= statuses
+        files_mib = int(re.search(r"RssFile:\s+(\d+)", (process / "status").read_text())[1]) >> 10
+        assert node.peak_mib() - files_mib < limit_mib
+        assert node.ask(node.key, f"POST {CASES}/search", {"k": 1000})[0] == 200
+
+
+def wait_until_idle(process):
+    """Waits for a second in which the node takes hardly any new memory, so that its merges have ended."""
+
+    def page_faults():
+        return int((process / "stat").read_text().rsplit(")", 1)[1].split()[7])
+
+    def is_idle():
+        before = page_faults()
+        time.sleep(1)
+        return page_faults() - before < 256
+
+    eventually("the node to be idle", is_idle)
 
 
 def test_a_small_node_takes_4096_requests_at_once_on_one_connection(tmp_path):

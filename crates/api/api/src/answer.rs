@@ -11,9 +11,9 @@ use crate::score_bits::ScoreBits;
 use crate::sort::{converted_buckets, present};
 use crate::{After, Attribute, BucketBody, Receipt, Vector};
 
-/// Estimates of how long a receipt and a hit without content are in JSON.
+/// Estimates of how long a receipt and a hit are in JSON, without its id and content.
 const RECEIPT_BYTES: usize = 1024;
-const BARE_HIT_BYTES: usize = 88;
+const BARE_HIT_BYTES: usize = 72;
 
 /// The answer to a search. It is always complete and exact.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -79,8 +79,11 @@ impl SearchResponse {
         let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
-        let mut json =
-            Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + BARE_HIT_BYTES * hits.len());
+        // A buffer that has to grow is in memory twice.
+        let content_bytes = |hit: &Hit| hit.document.as_deref().map_or(0, Document::total_bytes);
+        let hits_bytes =
+            hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
+        let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
         append(&mut json, &Self { snapshot, hits: Vec::new(), count, facets, receipt, profile });
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
         if include == Include::default() && sorts.is_empty() {

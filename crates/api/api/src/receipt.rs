@@ -253,16 +253,13 @@ impl Receipt {
     }
 }
 
-/// The digest of a list of hits. They are copied into one buffer first, because BLAKE3 is fastest
-/// on long inputs.
+/// The digest of a list of hits.
 fn digest_of<'a>(hits: impl Iterator<Item = &'a RankKey>) -> Digest {
-    let mut bytes = Vec::with_capacity(hits.size_hint().0 * size_of::<RankKey>());
-    for RankKey { score, id } in hits {
+    Digest::of_each(hits, |RankKey { score, id }, bytes| {
         bytes.extend_from_slice(&score.bits().to_le_bytes());
         bytes.extend_from_slice(&(id.as_str().len() as u32).to_le_bytes());
         bytes.extend_from_slice(id.as_str().as_bytes());
-    }
-    Digest::of(&bytes)
+    })
 }
 
 impl From<StatedStatistics> for StatisticsBody {

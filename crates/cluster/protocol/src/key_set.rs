@@ -14,6 +14,11 @@ impl KeySet {
         &self.0
     }
 
+    /// Empties the set.
+    pub fn take(&mut self) -> Vec<RankKey> {
+        std::mem::take(&mut self.0)
+    }
+
     /// Adds a page of keys, which may be in any order and may repeat earlier ones.
     pub fn add(&mut self, mut page: Vec<RankKey>) {
         let last = self.0.len().saturating_sub(1);

@@ -33,17 +33,20 @@ pub enum ProofFailure {
 }
 
 /// Returns the best `k` hits of the whole corpus, best first, or the reason why they are not certain.
-/// `results` must have an entry for every shard of the collection.
-pub fn prove<'a>(
+/// `results` must have an entry for every shard of the collection. A hit is given by its place among
+/// those of all shards in turn, so that the caller need not copy it.
+pub fn prove(
     k: usize,
     snapshot: Snapshot,
     sums: &Statistics,
-    results: &'a BTreeMap<ShardId, ShardResult>,
-) -> Result<Vec<&'a RankKey>, ProofFailure> {
+    results: &BTreeMap<ShardId, ShardResult>,
+) -> Result<Vec<usize>, ProofFailure> {
     let basis = ScoringBasis::new(snapshot, sums);
     let sound = results.values().filter(|result| result.ending_on(basis).is_some());
-    let top = best(k, sound.flat_map(|result| result.hits.keys()).collect());
-    let kth = top.last().copied().filter(|_| top.len() == k);
+    let keys = Vec::from_iter(sound.flat_map(|result| result.hits.keys()));
+    let mut top = RankKey::order(&keys, |key| key);
+    top.truncate(k);
+    let kth = top.last().map(|&place| keys[place]).filter(|_| top.len() == k);
 
     let mut shares = Statistics::default();
     let mut shards = Vec::new();
@@ -82,9 +85,4 @@ impl ShardResult {
             self.hits.keys().partition_point(is_within) < ending.hits as usize
         })
     }
-}
-
-/// The best `k` of `keys`, best first.
-fn best(k: usize, keys: Vec<&RankKey>) -> Vec<&RankKey> {
-    RankKey::order(&keys, |key| key).into_iter().take(k).map(|index| keys[index]).collect()
 }

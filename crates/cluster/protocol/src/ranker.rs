@@ -98,6 +98,14 @@ impl Ranker {
         })
     }
 
+    /// Moves the proven hits out, since those of a deep search are too large to be held twice.
+    fn take_hits(&mut self, places: &[usize]) -> Vec<RankKey> {
+        let mut all = Vec::with_capacity(self.results.values().map(|result| result.hits.keys().len()).sum());
+        self.results.values_mut().for_each(|result| all.extend(result.hits.take()));
+        let take = |key: &mut RankKey| RankKey { score: key.score, id: std::mem::take(&mut key.id) };
+        places.iter().map(|&place| take(&mut all[place])).collect()
+    }
+
     /// Tries the proof, once every shard has ended. Returns `None` if the round has to go on.
     fn conclude(&mut self) -> Option<Ranked> {
         if self.waited_ticks < OVERTAKEN_TICKS && self.results.values().any(ShardResult::lacks_hits) {
@@ -106,10 +114,11 @@ impl Ranker {
         let k = self.goal.k as usize;
         let sums = self.sums();
         match prove(k, self.snapshot, &sums, &self.results) {
-            Ok(hits) => {
+            Ok(places) => {
+                let hits = self.take_hits(&places);
                 self.risen_to = hits.last().filter(|_| hits.len() == k).map(|kth| kth.score);
                 let count = self.endings().map(|ending| ending?.count).sum();
-                Some(Ranked::Proven { hits: hits.into_iter().cloned().collect(), count, sums })
+                Some(Ranked::Proven { hits, count, sums })
             }
             Err(ProofFailure::Shards { shards, cutoff }) if self.goal.sums.is_some() => {
                 self.repairs += shards.len() as u32;

@@ -49,7 +49,8 @@ impl ReplyChannel {
 
     /// Sends the replies in as few frames as `page` allows. See [`ReplyBatch::pack`].
     pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
-        ReplyBatch::pack(self.attempt, replies, page).iter().for_each(|frame| self.send_frame(frame));
+        // Each is dropped once it is sent, since a coordinator on this node makes its own copy.
+        ReplyBatch::pack(self.attempt, replies, page).into_iter().for_each(|frame| self.send_frame(&frame));
     }
 
     fn send_frame(&self, frame: &Frame) {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 const USUAL_FIELDS_BYTES: usize = 8 << 10;
 const LARGE_FIELD_BYTES: usize = 1 << 20;
+const PIECE_BYTES: usize = 64 << 10;
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,6 +15,21 @@ pub struct Digest(#[serde(with = "serde_bytes")] pub [u8; 32]);
 impl Digest {
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
+    }
+
+    /// The digest of all that `write` appends for the items. It is hashed in pieces that are long enough
+    /// for BLAKE3 to be fast, so that a long list is never copied whole.
+    pub fn of_each<T>(items: impl Iterator<Item = T>, write: impl Fn(T, &mut Vec<u8>)) -> Self {
+        let mut bytes = Vec::with_capacity(USUAL_FIELDS_BYTES);
+        let mut hasher = blake3::Hasher::new();
+        for item in items {
+            write(item, &mut bytes);
+            if bytes.len() >= PIECE_BYTES {
+                hasher.update(&bytes[..PIECE_BYTES]);
+                bytes.drain(..PIECE_BYTES);
+            }
+        }
+        Self(hasher.update(&bytes).finalize().into())
     }
 
     /// Hashes a list of fields. Each is preceded by its length, so two different lists never give
@@ -77,6 +93,15 @@ impl std::str::FromStr for Digest {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_that_is_hashed_in_pieces_has_the_digest_of_the_whole() {
+        for (count, length) in [(0, 0), (3, 10), (128, 1024), (2000, 109), (3, 3 * PIECE_BYTES)] {
+            let items = Vec::from_iter((0..count).map(|number| vec![number as u8; length]));
+            let in_pieces = Digest::of_each(items.iter(), |item, bytes| bytes.extend(item));
+            assert_eq!(in_pieces, Digest::of(&items.concat()));
+        }
+    }
 
     #[test]
     fn large_fields_are_hashed_like_any_others() {

@@ -22,6 +22,8 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const MIB: u64 = 1 << 20;
 /// However full a node is, its searches together may take a twentieth of its limit, and at least this.
 const LEAST_FOR_SEARCHES: u64 = 32 * MIB;
+/// A search that needs no more than a twentieth of the limit, or this, has it whatever the process uses.
+const SMALL_SEARCH_BYTES: u64 = 2 * MIB;
 /// A search is large while it holds more than this part of the limit, as its coordinator or for its shards.
 const LARGE_SEARCH_DIVISOR: u64 = 32;
 /// So many may go as far as any search, which is enough for both ends of one.
@@ -191,6 +193,7 @@ impl Memory {
         let counted = Mutex::new(Weak::new());
         Room::new(move |bytes| {
             let own_charge = own.charge(bytes as u64);
+            memory.check_room_for_search(bytes as u64, own.bytes())?;
             let is_large = own.bytes() > memory.limit_bytes() / LARGE_SEARCH_DIVISOR;
             let count = is_large.then(|| memory.count_as_large(&mut counted.lock()));
             let is_in_crowd = is_large && memory.large_searches.bytes() > FEW_LARGE_SEARCHES;
@@ -198,6 +201,27 @@ impl Memory {
                 if is_in_crowd { memory.limit_bytes() / 5 * 3 } else { memory.most_for_searches() };
             Ok(Box::new((memory.reserve_for_search(bytes as u64, allowed_bytes)?, own_charge, count)))
         })
+    }
+
+    /// Fails if a search, which needs `all_bytes` with these `bytes`, would take the process to its limit.
+    /// What searches are assured of can be more than a small node has left, so a large one must look.
+    pub fn check_room_for_search(&self, bytes: u64, all_bytes: u64) -> Result<()> {
+        let is_small = all_bytes <= (self.limit_bytes() / 20).max(SMALL_SEARCH_BYTES);
+        let Some(process) = self.process.get().filter(|_| !is_small) else { return Ok(()) };
+        let excess =
+            || anonymous_bytes(&process.statm).filter(|used| used + bytes > self.limit_bytes() / 20 * 19);
+        let excess_after_releasing = |_| {
+            (process.release_free_pages)();
+            excess()
+        };
+        excess().and_then(excess_after_releasing).map_or(Ok(()), |used| Err(self.search_refused(bytes, used)))
+    }
+
+    fn search_refused(&self, bytes: u64, used_bytes: u64) -> Error {
+        let [wanted, used, limit] = [bytes, used_bytes, self.limit_bytes()].map(|it| it.div_ceil(MIB));
+        let message =
+            format!("the search needs {wanted} MiB more of memory, and this node uses {used} of its {limit}");
+        Error::new(ErrorCode::Overloaded, message)
     }
 
     /// A search counts once, for as long as any of the results lives.
@@ -223,12 +247,7 @@ impl Memory {
             try_now()
         };
         let Some(charge) = try_now().or_else(try_after_releasing) else {
-            let [wanted, used, limit] =
-                [bytes, self.used_bytes(), self.limit_bytes()].map(|it| it.div_ceil(MIB));
-            let message = format!(
-                "the search needs {wanted} MiB more of memory, and this node uses {used} of its {limit}"
-            );
-            return Err(Error::new(ErrorCode::Overloaded, message));
+            return Err(self.search_refused(bytes, self.used_bytes()));
         };
         Ok([self.searches.charge(bytes), charge])
     }

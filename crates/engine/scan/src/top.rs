@@ -5,6 +5,9 @@ use tideline_model::{DocId, RankKey, Score};
 use crate::shards::{Segments, Shards};
 
 const IDS_AT_ONCE: usize = 128;
+const HITS_A_SAMPLE: usize = 251;
+/// While keys are sorted, each is held twice, beside its place in the order.
+const SORTED_KEY_BYTES: usize = 3 * size_of::<RankKey>();
 
 /// A scored document. Its id is looked up only to break a tie.
 #[derive(Clone, Copy)]
@@ -56,6 +59,15 @@ impl Top {
     pub fn cutoff(&mut self, advice: Option<RankKey>) -> Option<RankKey> {
         self.highest_advice = higher(self.highest_advice.take(), advice.clone());
         higher(self.last_kept.clone(), advice)
+    }
+
+    /// About how much memory [`Self::finish`] takes. Only a sample of the ids is looked up.
+    pub fn bytes_to_finish(&self, segments: &Segments) -> usize {
+        let sample = self.found.chunks_exact(HITS_A_SAMPLE).map(|some| some[0].place(segments).1.len());
+        let samples = sample.len().max(1);
+        // A short id lies within its key, and the allocator rounds a long one up.
+        let id_bytes = sample.filter(|&length| length > size_of::<DocId>()).sum::<usize>() / samples * 9 / 8;
+        self.found.len().min(self.limit) * (SORTED_KEY_BYTES + id_bytes)
     }
 
     /// Each shard's hits that the last `advice` lets through, and the floor.

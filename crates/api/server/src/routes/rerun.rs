@@ -102,6 +102,7 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
     // The answer's own share takes over. On a full node, both would not fit.
     drop(candidates);
     let bytes = answer_bytes(&answer, receipt.request.len());
+    app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     Ok(with_audited_snapshot(
         name,
         snapshot,

@@ -97,6 +97,7 @@ pub async fn search(
     // The answer's own share takes over. On a full node, both would not fit.
     drop(candidates);
     let bytes = answer_bytes(&answer, request_bytes);
+    app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);

@@ -168,7 +168,7 @@ impl Job {
 
     /// Sends the answer, once every turn has ended.
     pub fn finish(self) {
-        let answer = self.check_wanted().and_then(|()| self.shards.segments()).map(|segments| {
+        let answer = self.check_wanted().and_then(|()| self.shards.segments()).and_then(|segments| {
             let is_whole = self.plan.get().is_some_and(|plan| self.scanned.load(Relaxed) == plan.documents);
             assert!(
                 is_whole && self.rescore_queue.lock().is_settled(),
@@ -178,11 +178,15 @@ impl Job {
                 Ranking::Sorted(sort) => {
                     self.sorted.into_inner().finish(sort, self.query.limit, self.matches.len())
                 }
-                _ => self.top.into_inner().finish(self.advisor.cutoff(), &self.shards, segments),
+                _ => {
+                    let top = self.top.into_inner();
+                    let _keys = self.room.hold(top.bytes_to_finish(segments))?;
+                    top.finish(self.advisor.cutoff(), &self.shards, segments)
+                }
             };
             let counts = self.matches.into_iter().map(|it| self.query.count.then_some(it.into_inner()));
             let answer = |(hits, count)| ShardHits { hits, floor: floor.clone(), count };
-            hits.into_iter().zip(counts).map(answer).collect()
+            Ok(hits.into_iter().zip(counts).map(answer).collect())
         });
         drop(self.place);
         _ = self.reply.send(answer);
