@@ -10,6 +10,7 @@ import selectors
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -433,14 +434,7 @@ def test_the_candidates_of_a_search_do_not_keep_its_own_answer_out(tmp_path):
 def test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit(tmp_path, limit_mib, statuses):
     """The peak is that of the searches, without the program's own pages. The smaller node gets full."""
     with Node(tmp_path, "--memory-limit", f"{limit_mib}MiB", documents=False) as node:
-        first, refusals = 0, 0
-        while first < 100_000 and refusals < 20:
-            documents = [{"id": f"{number:0100}"} for number in range(first, first + 1000)]
-            if node.ask(node.key, f"POST {CASES}/write", {"upsert": documents})[0] == 200:
-                first, refusals = first + 1000, 0
-            else:
-                refusals += 1
-                time.sleep(0.2)
+        load_bare_documents(node)
         process = Path(f"/proc/{node.process.pid}")
         wait_until_idle(process)
         (process / "clear_refs").write_text("5")
@@ -448,6 +442,31 @@ def test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit(tmp_path,
         files_mib = int(re.search(r"RssFile:\s+(\d+)", (process / "status").read_text())[1]) >> 10
         assert node.peak_mib() - files_mib < limit_mib
         assert node.ask(node.key, f"POST {CASES}/search", {"k": 1000})[0] == 200
+
+
+@pytest.mark.xfail(strict=False, raises=MemoryError, reason="the load passes the limit in most runs")
+def test_a_load_of_bare_documents_keeps_a_very_small_node_within_its_memory_limit(tmp_path):
+    with Node(tmp_path, "--memory-limit", "56MiB", documents=False) as node, ThreadPoolExecutor() as pool:
+        load, status = pool.submit(load_bare_documents, node), Path(f"/proc/{node.process.pid}/status")
+        peak_mib = 0
+        while not load.done():
+            peak_mib = max(peak_mib, int(re.search(r"RssAnon:\s+(\d+)", status.read_text())[1]) >> 10)
+            time.sleep(0.002)
+        load.result()
+        if peak_mib >= 56:
+            raise MemoryError(f"the node took {peak_mib} MiB")
+
+
+def load_bare_documents(node):
+    """Writes 100,000 documents that have only a long id, or as many as the node takes."""
+    first, refusals = 0, 0
+    while first < 100_000 and refusals < 20:
+        documents = [{"id": f"{number:0100}"} for number in range(first, first + 1000)]
+        if node.ask(node.key, f"POST {CASES}/write", {"upsert": documents})[0] == 200:
+            first, refusals = first + 1000, 0
+        else:
+            refusals += 1
+            time.sleep(0.2)
 
 
 def wait_until_idle(process):
