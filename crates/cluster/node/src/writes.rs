@@ -154,7 +154,9 @@ impl Node {
         loop {
             let answer = self.searcher.search(collection, page.clone(), Options::default()).await;
             let answer = answer.map_err(|error| match error.code {
-                ErrorCode::SnapshotPurged if is_fresh => Error { code: ErrorCode::Incomplete, ..error },
+                ErrorCode::SnapshotPurged if is_fresh && page.snapshot.is_some() => {
+                    Error { code: ErrorCode::Incomplete, ..error }
+                }
                 _ => error,
             })?;
             let count = answer.count.expect("the count was asked for");

@@ -37,6 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use tideline_consensus::Log;
 use tideline_model::{
     Answer, DocId, Document, Error, ErrorCode, Filter, Grant, NodeId, Report, ReportResult, Result, Search,
@@ -218,8 +219,7 @@ impl Searcher {
     /// `search` is as the client sent it. It is admitted here, under the schema of the collection
     /// that is really searched, since a name can be dropped and used again at any time.
     pub async fn search(&self, collection: &str, search: Search, options: Options) -> Result<Answer> {
-        let asked = search.snapshot;
-        self.run(collection, search, options, None).await.map_err(|error| past::overtaken(error, asked))
+        self.run(collection, search, options, None).await
     }
 
     /// Searches what purges have left of a snapshot. This is not that snapshot's answer unless the
@@ -245,6 +245,7 @@ impl Searcher {
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes, ..Trace::default() };
         let grant = options.grant.take();
         let is_rerun = options.is_rerun;
+        let (asked, began) = (search.snapshot, self.log.cluster_state().position());
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
@@ -258,6 +259,7 @@ impl Searcher {
             coordinator.is_rerun = is_rerun;
             Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
         };
+        let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
         let answer = self.supervise(&trace, options, work).await;
         let profile = trace.into_profile();
         self.totals.add(&profile);
@@ -266,10 +268,7 @@ impl Searcher {
 
     /// The exact figures, or an error. `report` is as the client sent it, and is admitted here.
     pub async fn report(&self, collection: &str, report: Report, options: Options) -> Result<ReportResult> {
-        let asked = report.snapshot;
-        self.run_report(collection, report, options, None)
-            .await
-            .map_err(|error| past::overtaken(error, asked))
+        self.run_report(collection, report, options, None).await
     }
 
     /// Makes a report from what purges have left of a snapshot, as [`Self::salvage`] does for a search.
@@ -291,6 +290,7 @@ impl Searcher {
     ) -> Result<ReportResult> {
         let grant = options.grant.take();
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
+        let (asked, began) = (report.snapshot, self.log.cluster_state().position());
         let work = async {
             // A report takes seconds by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;
@@ -304,6 +304,7 @@ impl Searcher {
             coordinator.salvage = salvage;
             Box::pin(coordinator.report(report)).await
         };
+        let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
         self.supervise(&trace, options, work).await
     }
 
@@ -324,9 +325,9 @@ impl Searcher {
     ) -> Result<(Snapshot, Option<Document>)> {
         let trace = Trace::default();
         let work = async { Coordinator::begin(self, &trace, collection, snapshot).await?.document(id).await };
-        self.supervise(&trace, Options::default(), Box::pin(work))
-            .await
-            .map_err(|error| past::overtaken(error, snapshot))
+        let began = self.log.cluster_state().position();
+        let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, snapshot, began)));
+        self.supervise(&trace, Options::default(), Box::pin(work)).await
     }
 
     /// Those of the documents that exist now, with attributes only, and the snapshot that was read.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::TryFutureExt;
 use serde::de::DeserializeOwned;
 use tideline_model::{DocId, Error, ErrorCode, Filter, Presence, Result, ShardId, Snapshot};
 use tideline_protocol::Task;
@@ -9,7 +10,7 @@ use tideline_state::ClusterState;
 
 use crate::coordinator::Coordinator;
 use crate::trace::Trace;
-use crate::{Options, Searcher, past};
+use crate::{Options, Searcher};
 
 /// Keeps a long list of ids from filling the streams that searches share.
 const IDS_A_ROUND: usize = 16_384;
@@ -28,7 +29,9 @@ impl Searcher {
             let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
             Ok((coordinator.snapshot, coordinator.ask_about(&Task::Presence(filter.cloned()), ids).await?))
         };
-        self.supervise(&trace, Options::default(), work).await.map_err(|error| past::overtaken(error, None))
+        let began = cluster_state.position();
+        let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, None, began)));
+        self.supervise(&trace, Options::default(), work).await
     }
 
     /// How many changes the write `number` made.

@@ -13,6 +13,7 @@ use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::Lane;
 
+use crate::Searcher;
 use crate::coordinator::{Coordinator, Salvage, Winners};
 
 /// A salvage first asks each shard for this many times its even share of the hits, and some more.
@@ -20,6 +21,8 @@ const SHARE_FACTOR: u32 = 2;
 const SPARE_HITS: u32 = 64;
 /// The memory that a shard needs for each change to an id while it lists the id's versions.
 pub(crate) const LISTED_CHANGE_BYTES: usize = 64;
+const LOST_PURGE: &str = "a document of the newest snapshot was erased by a purge that the log lacks: repeat that purge. \
+                          See \"After a forced recovery\" in the runbook";
 
 /// When a collection had any of some documents.
 #[derive(Debug, Default)]
@@ -133,13 +136,30 @@ pub(crate) async fn scan_remains(
     Ok(Remains { found: engine.search(view, query, Arc::new(NoAdvice)).await?, share, purged })
 }
 
-/// If a purge overtakes a request for the newest snapshot, the client need only send it again. So this
-/// turns the error into one that invites a retry.
-pub(crate) fn overtaken(error: Error, asked: Option<Snapshot>) -> Error {
-    match (error.code, asked) {
-        (ErrorCode::SnapshotPurged, None) => {
-            Error::new(ErrorCode::Incomplete, "the search was cut off by a purge")
+impl Searcher {
+    /// Says why a request for the newest snapshot has met a purged document. `began` is a position of the log
+    /// from before the request chose its snapshot.
+    ///
+    /// If a purge has overtaken the request, the client need only send it again, so the error invites a retry.
+    /// If the log has no such purge, every retry would fail too.
+    pub(crate) async fn explain_purged<T>(
+        &self,
+        error: Error,
+        collection: &str,
+        asked: Option<Snapshot>,
+        began: Snapshot,
+    ) -> Result<T> {
+        if error.code != ErrorCode::SnapshotPurged || asked.is_some() {
+            return Err(error);
         }
-        _ => error,
+        let is_lost = self.log.read_index().await.is_ok_and(|now| {
+            now.collection(collection).is_ok_and(|collection| {
+                collection.id.0 <= began.0 && collection.shards.iter().all(|shard| shard.last_purge <= began)
+            })
+        });
+        Err(match is_lost {
+            true => Error::new(ErrorCode::SnapshotPurged, LOST_PURGE),
+            false => Error::new(ErrorCode::Incomplete, "the search was cut off by a purge"),
+        })
     }
 }

@@ -141,6 +141,47 @@ async fn a_purge_between_the_pages_of_a_patch_by_filter_is_retryable() {
     assert_eq!(tag_all(&node, 1, None).await, Ok(Search::MAX_K.into()));
 }
 
+/// A forced recovery that has lost a purge leaves such a write. No retry helps, so the error must not invite one.
+#[tokio::test(start_paused = true)]
+async fn what_is_erased_without_a_purge_is_refused_with_its_cure() {
+    let (_cluster, node) = cluster_with_mail().await;
+    add(&node, [empty("kept"), empty("purged")]).await;
+    node.purge(MAIL, ["purged".into()].into()).await.unwrap();
+    let erased = Change::Erased { id: "a".into(), content: Digest::default(), scope: Default::default() };
+    node.replication.write(MAIL, Write { changes: vec![erased] }, None).await.unwrap();
+    let search = || node.searcher.search(MAIL, Search::top(9, Ranking::Listing), Options::default());
+    let document = node.searcher.document(MAIL, "a".into(), None).await;
+    for error in
+        [search().await.unwrap_err(), document.unwrap_err(), tag_all(&node, 1, None).await.unwrap_err()]
+    {
+        assert_eq!(error.code, ErrorCode::SnapshotPurged, "{error}");
+        assert!(error.message.contains("repeat that purge"), "{error}");
+    }
+    node.purge(MAIL, ["a".into()].into()).await.unwrap();
+    assert_eq!(search().await.unwrap().hits.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_a_purge_overtakes_is_retryable() {
+    let (cluster, node) = cluster_with_mail().await;
+    add(&node, [empty("a")]).await;
+    cluster.tamper(|packet| match packet.content() {
+        Frame::Order(_, Order::Ask(_)) => packet.after(Duration::from_millis(100)),
+        _ => packet.pass(),
+    });
+    let shard = DocId::from("a").shard(3).0 as usize;
+    let holder = node.collection(MAIL).await.unwrap().shards[shard].holders().next().unwrap().node;
+    let searcher = &cluster.nodes[holder.0 as usize % 3].searcher;
+    let search = searcher.search(MAIL, Search::top(9, Ranking::Listing), Options::default());
+    let (outcome, purge) = tokio::join!(search, node.purge(MAIL, ["a".into()].into()));
+    purge.unwrap();
+    let error = outcome.unwrap_err();
+    assert_eq!(
+        (error.code, error.message.as_str()),
+        (ErrorCode::Incomplete, "the search was cut off by a purge")
+    );
+}
+
 /// A node with the small settings has 64 MiB for all answers. It holds each value twice, with 16 bytes beside it.
 #[tokio::test(start_paused = true)]
 async fn the_values_of_related_count_against_the_memory_for_answers() {
