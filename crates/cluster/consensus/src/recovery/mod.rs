@@ -186,7 +186,11 @@ impl Recovery {
             |forced| best.configs.iter().all(|voters| is_quorum(voters, request, reports, forced));
         let has_gone_back = self.has_gone_back(reports);
         let needs_force = has_gone_back || !has_quorum(false);
-        if needs_force && !(self.forced && has_quorum(true) && self.fallen_silent(reports).is_empty()) {
+        // A voter refuses a fence if a leader reaches it at that very moment, and grants the next. So it is no
+        // more given up than one that has paused.
+        let mut answers = best.configs.iter().flatten().filter_map(|voter| reports.get(voter));
+        let is_complete = self.fallen_silent(reports).is_empty() && answers.all(|it| it.has_done(request));
+        if needs_force && !(self.forced && has_quorum(true) && is_complete) {
             return None;
         }
         // The voters are forced one after another. If this one has waited through the force of the others, it

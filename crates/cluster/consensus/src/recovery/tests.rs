@@ -55,6 +55,13 @@ fn a_learner_needs_only_a_majority_of_sound_voters_and_sets_no_target() {
 }
 
 #[test]
+fn a_force_asks_again_a_voter_that_has_answered_without_granting_the_fence() {
+    let fenced = report(3, Unverified, 7);
+    let unfenced = VoterReport { fenced: Era(0), ..fenced.clone() };
+    assert_eq!(step(FENCE, true, [fenced.clone(), fenced, unfenced]), None);
+}
+
+#[test]
 fn a_shorter_log_does_not_reach_the_target() {
     assert_eq!(
         [None, tip(6), tip(7), tip(8)].map(|log| RecoveryTarget(tip(7)).is_reached_by(log)),

@@ -13,6 +13,7 @@ use tideline_model::{NodeId, Result, Snapshot, Version, VersionRange};
 use tideline_runtime::{Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Network, NoReply, Service};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 const LATENCY: Duration = Duration::from_millis(1);
@@ -38,6 +39,9 @@ struct NetworkState {
     hidden_field: Option<&'static str>,
     /// The only node from whose replies it is left out, if not from all.
     hidden_by: Option<NodeId>,
+    /// The calls of these nodes that have these fields wait in `held`.
+    to_hold: Vec<(u32, &'static str)>,
+    held: Vec<oneshot::Sender<()>>,
     /// Where each node would call each other one. Calls arrive whatever this says.
     addresses: BTreeMap<(NodeId, NodeId), String>,
 }
@@ -62,6 +66,21 @@ impl TestNetwork {
         let per_byte = self.network_state.lock().slow_links.get(&to).copied();
         if let Some(per_byte) = per_byte {
             sleep(per_byte * bytes as u32).await;
+        }
+    }
+
+    async fn wait_if_held(&self, request: &[u8]) {
+        let has_field = |field: &str| request.windows(field.len()).any(|it| it == field.as_bytes());
+        if self
+            .network_state
+            .lock()
+            .to_hold
+            .iter()
+            .any(|&(from, field)| from == self.me.0 && has_field(field))
+        {
+            let (release, released) = oneshot::channel();
+            self.network_state.lock().held.push(release);
+            _ = released.await;
         }
     }
 
@@ -97,6 +116,7 @@ impl Network for TestNetwork {
         let exchange = async {
             sleep(self.latency(self.me)).await;
             self.carry(to, request.len()).await;
+            self.wait_if_held(&request).await;
             let Some((start, log)) = self.reach(to) else { return std::future::pending().await };
             let from = self.me;
             let reply = tokio::spawn(async move { log.handle(from, request).await }).await.unwrap();
@@ -220,6 +240,24 @@ impl Cluster {
     pub fn hide_field_of(&self, node: u32, field: &'static str) {
         self.hide_field(field);
         self.network_state.lock().hidden_by = Some(NodeId(node));
+    }
+
+    /// Holds back the calls of `nodes` that have this field, and returns once there is one.
+    pub async fn hold_calls(&self, nodes: &[u32], field: &'static str) {
+        self.network_state.lock().to_hold.extend(nodes.iter().map(|&node| (node, field)));
+        let count = || self.network_state.lock().held.len();
+        let (before, began) = (count(), Instant::now());
+        while count() == before {
+            assert!(began.elapsed() < Duration::from_secs(60), "no call has the field {field}");
+            sleep(LATENCY).await;
+        }
+    }
+
+    /// Delivers all the held calls at one moment, the last first.
+    pub fn release_calls(&self) {
+        let mut network_state = self.network_state.lock();
+        network_state.to_hold.clear();
+        network_state.held.drain(..).rev().for_each(|release| _ = release.send(()));
     }
 
     pub fn record_calls(&self) {

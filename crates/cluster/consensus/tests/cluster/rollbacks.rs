@@ -565,6 +565,23 @@ async fn a_force_gives_up_no_voter_that_has_answered_and_then_pauses() {
     }
 }
 
+/// The fence of the voter that is forced last reaches a follower together with the new leader's first request.
+#[tokio::test(start_paused = true)]
+async fn a_force_that_meets_an_election_begins_no_lineage() {
+    let mut cluster = named(3, 4, 0).await;
+    cluster.crash_all(1..=4);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+    (1..=2).for_each(|node| cluster.log(node).force_recovery());
+    cluster.hold_calls(&[1, 2], "Append").await;
+    cluster.log(3).force_recovery();
+    cluster.hold_calls(&[3], "Fence").await;
+    cluster.release_calls();
+    sleep(MARKING).await;
+    cluster.expect_collections(1).await;
+    assert!(cluster.logs().iter().all(|log| log.lineage() == Lineage(0)), "a lineage has begun");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_has_answered_and_is_gone_is_named_and_a_restart_gives_it_up() {
     let mut cluster = named(3, 4, 0).await;
