@@ -227,7 +227,7 @@ impl Store {
     /// would stop the recovery of the third, which has everything.
     pub async fn abandon(&self) {
         let _guard = self.0.saving_snapshot.lock().await;
-        self.persist(|disk| copy_aside(disk, "abandoned")).await;
+        self.persist(copy_abandoned).await;
         {
             let mut state = self.0.state.lock();
             let Image { vote, reserved, whole, .. } = state.image;
@@ -249,7 +249,7 @@ impl Store {
         }
         tracing::warn!("the leader's log may be of another history; this one is kept as log/*.abandoned");
         let disk = self.0.env.disk.clone();
-        if let Err(error) = self.0.env.blocking(move || copy_aside(&*disk, "abandoned")).await {
+        if let Err(error) = self.0.env.blocking(move || copy_abandoned(&*disk)).await {
             tracing::error!(%error, "can't keep a copy of the log");
         }
         self.0.state.lock().has_kept_copy = true;
@@ -453,8 +453,20 @@ fn load(disk: &dyn Disk, most_bytes: u64) -> io::Result<Image> {
     Ok(image)
 }
 
+/// An earlier copy may be all that is left of its history, so later ones are numbered.
+fn copy_abandoned(disk: &dyn Disk) -> io::Result<()> {
+    let names = disk.list("log")?;
+    let (mut suffix, mut number) = ("abandoned".to_string(), 1);
+    while names.contains(&format!("journal.{suffix}")) {
+        number += 1;
+        suffix = format!("{number}.abandoned");
+    }
+    copy_aside(disk, &suffix)
+}
+
+/// The journal comes last, so that its copy shows that both are complete.
 fn copy_aside(disk: &dyn Disk, suffix: &str) -> io::Result<()> {
-    for path in [JOURNAL, SNAPSHOT] {
+    for path in [SNAPSHOT, JOURNAL] {
         if let Some(content) = disk.read(path)? {
             disk.replace(&format!("{path}.{suffix}"), &content)?;
         }
