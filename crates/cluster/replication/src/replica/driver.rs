@@ -140,7 +140,12 @@ impl ReplicaDriver {
         let mut index = match self.open(goal, Files::Unchecked).await? {
             Some(index) if index.applied() >= goal.shard.trimmed.number => index,
             _ => {
-                let index = self.copy(goal, goal.shard.trimmed.number).await?;
+                let index = match self.fetch_released_parts(goal).await {
+                    Some(missing) => {
+                        self.copy(goal, missing.number).await.map_err(|error| missing.qualify(error))?
+                    }
+                    None => self.copy(goal, goal.shard.trimmed.number).await?,
+                };
                 // Once the replica serves, its peers stop keeping extra writes for it. So if the goal has
                 // moved during the copy, it first catches up with the new one.
                 if self.replica.goal().is_some_and(|newest| !Arc::ptr_eq(&newest.shard, &goal.shard)) {

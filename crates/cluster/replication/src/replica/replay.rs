@@ -136,6 +136,29 @@ impl ReplicaDriver {
         Ok(missing)
     }
 
+    /// A replica may have deleted its parts up to a purge, so files that seem damaged may be the last copy of those
+    /// writes. This gets the parts back before a copy replaces the files. The copy must include the write that it returns.
+    pub(super) async fn fetch_released_parts(&self, goal: &Goal) -> Option<Missing> {
+        if !self.replica.state.borrow().is_damaged {
+            return None;
+        }
+        let pending = goal.shard.pending_after(Snapshot(0)).copied();
+        let mut lacking: Vec<_> = pending.take_while(|it| it.link.number <= goal.shard.last_purge).collect();
+        lacking.retain(|write| !self.node.parts().has(write.part));
+        for write in lacking.into_iter().rev() {
+            let number = write.link.number;
+            match self.seek(goal, write).await {
+                // If there is no room for the part, the peer still has it for the replay.
+                Supply::Here((_, part)) => {
+                    _ = self.node.parts().put(vec![part], Lease::Committed(number)).await
+                }
+                Supply::Unknown => return Some(Missing { number, everywhere: false }),
+                Supply::Absent => return Some(Missing { number, everywhere: true }),
+            }
+        }
+        None
+    }
+
     /// Fetches and indexes the first writes that come `after` a checkpoint which is being copied, so that the
     /// replay after the copy need not wait for a peer each time.
     ///

@@ -146,6 +146,55 @@ async fn either_of_two_replicas_may_lose_its_disk_after_one_has_erased_a_purge_a
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_erased_a_purge_alone_is_mended_by_its_full_fellow() {
+    let (cluster, _, other) = purge_beside_a_full_fellow().await;
+    let disk = cluster.kill(other);
+    let files = disk.files().into_iter().filter(|(path, length)| path.starts_with("shards") && *length > 0);
+    files.for_each(|(path, length)| disk.flip_bit(&path, length * 4));
+    cluster.start(other, disk);
+    sleep(Duration::from_secs(60)).await;
+    let shard = DocId::from("d0".to_string()).shard(2).0;
+    let chain = cluster.collection("cases").shards[shard as usize].head().chain;
+    assert_eq!(cluster.view(other, shard).await.unwrap().digest(), chain);
+    assert_eq!(cluster.node(other).replication.status().part_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_alone_have_the_writes_before_a_purge_outlast_a_passing_fault() {
+    let mut cluster = patient_with_copies(2).await;
+    let shard = DocId::from("d0".to_string()).shard(2).0;
+    let replicas = cluster.collection("cases").shards[shard as usize].replicas.clone();
+    let (lagging, other) = (replicas[0].node.0, replicas[1].node.0);
+    let old_disk = cluster.node(lagging).disk.copy();
+    cluster.hold(lagging, 1..=VOTER, Service::Log);
+    sleep(Duration::from_secs(1)).await;
+    let changes = (0..10).flat_map(|id| upsert(id).changes).collect();
+    cluster.try_write(Write { changes }, None).await.unwrap();
+    cluster.try_write(purge(0), None).await.unwrap();
+    cluster.kill(lagging);
+    cluster.release(lagging, 1..=VOTER, Service::Log);
+    sleep(Duration::from_secs(30)).await;
+
+    // A power loss could bring back the file that the erasure has replaced, which is the largest.
+    let disk = cluster.node(other).disk.copy();
+    cluster.kill(other);
+    let folder = format!("shards/{}-{shard}/", cluster.collection("cases").id);
+    let files = disk.files().into_iter().filter(|(path, _)| path.starts_with(&folder));
+    let (path, length) = files.max_by_key(|&(_, length)| length).unwrap();
+    disk.flip_bit(&path, length * 4);
+    cluster.start(other, disk.clone());
+    cluster.start(lagging, old_disk);
+    sleep(Duration::from_secs(30)).await;
+    assert!(disk.files().contains(&(path.clone(), length)), "the only copy of a write is deleted");
+    disk.flip_bit(&path, length * 4);
+    sleep(Duration::from_secs(30)).await;
+    let chain = cluster.collection("cases").shards[shard as usize].head().chain;
+    for node in [lagging, other] {
+        assert_eq!(cluster.view(node, shard).await.unwrap().digest(), chain);
+    }
+}
+
 /// Returns the replica that is full, and the other, once that has deleted its parts.
 async fn purge_beside_a_full_fellow() -> (Cluster, u32, u32) {
     let mut cluster = patient_with_copies(2).await;
