@@ -8,8 +8,9 @@ The scan's reservation left the ids out too. And searches were assured of 32 MiB
 
 **The fix.** Pages are dropped as they are sent, the winners are moved, the digest is hashed in pieces, and the JSON's buffer counts ids and content. The scan reserves for its keys before it makes them.
 A search that needs over a twentieth of the limit measures the process at each reservation and before its answer is encoded. If it would pass 95% even after the allocator has returned its free pages, it is `overloaded`.
-The node above now serves the same hits and peaks at about 110 MiB.
+The node above now serves the same hits and usually peaks at about 110 MiB.
 
-**The test.** `test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit`. It now leaves out the peak of the load before the searches, and has a second node, which must serve them.
+**The test.** `test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit`. It now leaves out the peak of the load before the searches, and has a second node, which must serve one.
+[Many in a row](bug-e-deep-searches-in-a-row.md) can still fail, rarely.
 
 **The cost.** A large search reads the size of its process at each reservation. One that used to be served by passing 95% of the limit is refused, and so is its rerun, until the node has more room.
