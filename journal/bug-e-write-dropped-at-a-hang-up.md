@@ -8,7 +8,7 @@ read on to the end of the stream meanwhile, and then dropped the request.
 **The fix.** The library no longer looks for the end of the stream during a request. The node's [own watch](bug-e21-unnoticed-hang-up.md) does that alone, and leaves out writes, patches and purges.
 One whose body is cut short still fails when that is read.
 
-HTTP/2 is as it was: a reset cancels a write until it has its task. [The API](../docs/reference/api.md) now says so.
+HTTP/2 needed [a fix of its own](bug-e-http2-write-dropped-at-a-hang-up.md).
 
 **The test.** `test_a_write_that_was_sent_whole_lands_although_its_client_hangs_up_at_once`.
 

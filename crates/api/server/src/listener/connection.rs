@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Method, Request, Response, Version};
+use futures::future::OptionFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper::service::service_fn;
@@ -149,17 +150,40 @@ impl Connection {
         let pause = streams.stranger.pause();
         let must_reserve = streams.stranger.is_admitted() && request.version() == Version::HTTP_2;
         let reservation = must_reserve.then(|| intake.reserve(&mut request)).flatten();
+        let is_multiplexed = request.version() == Version::HTTP_2;
+        let outlives_stream = is_multiplexed && is_write(&request);
+        let watched = (!is_multiplexed && !is_write(&request)).then(|| socket.clone());
         let request = (reservation.is_some() || !must_reserve).then_some(request);
-        let (router, streams, socket) = (self.router.clone(), streams.clone(), socket.clone());
+        let (router, streams) = (self.router.clone(), streams.clone());
         let decoded_at = Instant::now();
         async move {
             let mut request = request.ok_or(h2::Reason::REFUSED_STREAM)?;
             request.extensions_mut().insert(ThreadWait(decoded_at.elapsed()));
             // The request is now counted or refused, so the next ones may be decoded.
             drop(pause);
-            answer(router, streams, socket, request, charged_bytes, reservation).await
+            let stranger = streams.stranger.clone();
+            let answer = answer(router, streams, watched, request, charged_bytes, reservation);
+            if outlives_stream { detached(answer, &stranger).await } else { answer.await }
         }
     }
+}
+
+/// Runs an answer in a task of its own, since HTTP/2 drops a request at a reset or a hang-up. The task
+/// keeps the request's permit and memory, so resets make no room for more. It ends with an eviction,
+/// which takes a stranger's memory back.
+async fn detached<T: Send + 'static>(
+    answer: impl Future<Output = Result<T, h2::Error>> + Send + 'static,
+    stranger: &Stranger,
+) -> Result<T, h2::Error> {
+    let evicted = stranger.evicted();
+    let task = tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            () = evicted => Err(h2::Reason::CANCEL.into()),
+            answer = answer => answer,
+        }
+    });
+    task.await.unwrap_or_else(|_| Err(h2::Reason::INTERNAL_ERROR.into()))
 }
 
 fn protocols(buffer_bytes: u64, allows_large_frames: bool) -> auto::Builder<TokioExecutor> {
@@ -187,17 +211,16 @@ fn is_write<B>(request: &Request<B>) -> bool {
 
 /// Routes one request. If there is no room for it, the stream is reset with `REFUSED_STREAM`, which
 /// tells the client that it had no effect. An error in JSON would not do, because the node would
-/// have to hold it until the client read it.
+/// have to hold it until the client read it. A hang-up of the `watched` socket ends the request.
 async fn answer(
     mut router: Router,
     streams: Arc<Streams>,
-    socket: Socket,
+    watched: Option<Socket>,
     request: axum::extract::Request,
     charged_bytes: u64,
     reservation: Option<Reservation>,
 ) -> Result<Response<impl Body<Data = AnswerBytes, Error = axum::Error>>, h2::Error> {
     let is_multiplexed = request.version() == Version::HTTP_2;
-    let ends_at_hang_up = !is_multiplexed && !is_write(&request);
     let stream =
         streams.open(is_multiplexed, charged_bytes, reservation).ok_or(h2::Reason::REFUSED_STREAM)?;
     let stranger = streams.stranger.clone();
@@ -208,7 +231,7 @@ async fn answer(
     let Ok(mut response) = tokio::select! {
         biased;
         response = router.call(request) => response,
-        () = socket.hung_up(), if ends_at_hang_up => return Err(h2::Reason::CANCEL.into()),
+        Some(()) = OptionFuture::from(watched.as_ref().map(Socket::hung_up)) => return Err(h2::Reason::CANCEL.into()),
     };
     // Its seat or its room would otherwise keep the next client out.
     if !is_multiplexed && streams.stranger.lacks_room() {

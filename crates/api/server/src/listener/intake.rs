@@ -54,6 +54,7 @@ pub(super) struct Intake {
 
 struct State {
     turn_bytes: usize,
+    has_arrivals: bool,
     has_refused: bool,
     requests: u64,
     /// Nothing tells when trailers are freed, so they stay charged for as long as the open requests could hold them.
@@ -82,8 +83,13 @@ impl RequestMemory {
 
 impl Intake {
     pub fn new(memory: RequestMemory, buffers: Buffers) -> Arc<Self> {
-        let state =
-            State { turn_bytes: 0, has_refused: false, requests: 0, trailers: memory.budget.nothing() };
+        let state = State {
+            turn_bytes: 0,
+            has_arrivals: false,
+            has_refused: false,
+            requests: 0,
+            trailers: memory.budget.nothing(),
+        };
         Arc::new(Self { memory, state: Mutex::new(state), unread: Mutex::new(UnreadBodies::new(buffers)) })
     }
 
@@ -97,6 +103,7 @@ impl Intake {
             let polled = connection.as_mut().poll(cx);
             self.unread.lock().end_turn();
             let mut state = self.state.lock();
+            state.has_arrivals = false;
             let has_refused = std::mem::take(&mut state.has_refused);
             if std::mem::take(&mut state.turn_bytes) < TURN_BYTES || polled.is_ready() {
                 return polled;
@@ -107,6 +114,15 @@ impl Intake {
                 return Poll::Pending;
             }
         }
+    }
+
+    pub fn note_arrival(&self) {
+        self.state.lock().has_arrivals = true;
+    }
+
+    /// Whether anything has been read in this turn, even from a stranger.
+    pub fn has_arrivals(&self) -> bool {
+        self.state.lock().has_arrivals
     }
 
     /// How much more may be read in this turn.

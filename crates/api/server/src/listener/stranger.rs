@@ -5,6 +5,7 @@
 //! dealt with the slices before. What it has sent counts against its seat in the lobby, unless it is
 //! known to have been freed.
 
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::{self, IoSlice};
 use std::mem::take;
 use std::pin::Pin;
@@ -74,6 +75,10 @@ impl Stranger {
             taken_body_bytes: 0.into(),
             reader,
         })
+    }
+
+    pub(super) fn evicted(&self) -> impl Future<Output = ()> + use<> {
+        self.seat.evicted()
     }
 
     pub(super) fn is_admitted(&self) -> bool {
@@ -185,9 +190,15 @@ impl<S> Metered<S> {
         }
     }
 
-    fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
+    /// What an HTTP/2 client has hung up on counts as written in `full`. The error would end the
+    /// connection before the requests that it still holds have been read.
+    fn note_write<T>(&mut self, written: Poll<io::Result<T>>, full: T) -> Poll<io::Result<T>> {
         self.blocked = if written.is_pending() { self.stranger.pause() } else { None };
-        written
+        let has_hung_up = |error: &io::Error| matches!(error.kind(), BrokenPipe | ConnectionReset);
+        Poll::Ready(match ready!(written) {
+            Err(error) if has_hung_up(&error) && !self.stranger.speaks_http1.load(SeqCst) => Ok(full),
+            written => written,
+        })
     }
 }
 
@@ -200,7 +211,15 @@ impl<S: AsyncRead + Unpin> Metered<S> {
         most: usize,
     ) -> Poll<io::Result<(usize, Found)>> {
         let mut slice = ReadBuf::new(buffer.initialize_unfilled_to(most.min(buffer.remaining())));
-        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut slice))?;
+        let outcome = ready!(Pin::new(&mut self.stream).poll_read(cx, &mut slice));
+        // HTTP/2 hands over nothing once it has seen the end, so that waits for a turn of its own.
+        if !slice.filled().is_empty() {
+            self.intake.note_arrival();
+        } else if self.intake.has_arrivals() {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        outcome?;
         let (bytes, found) = (slice.filled().len(), self.trailers.count(slice.filled()));
         buffer.advance(bytes);
         Poll::Ready(Ok((bytes, found)))
@@ -253,7 +272,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(cx, pieces);
-        self.note_write(written)
+        self.note_write(written, pieces.iter().map(|piece| piece.len()).sum())
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -262,7 +281,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let flushed = Pin::new(&mut self.stream).poll_flush(cx);
-        self.note_write(flushed)
+        self.note_write(flushed, ())
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
