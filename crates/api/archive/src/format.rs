@@ -112,6 +112,7 @@ impl Run {
         schema: &Schema,
     ) -> Result<Vec<(ChainHead, Write)>> {
         ensure!(self.is_in(file), "its checksum is not the one in the manifest");
+        ensure!(file.len() as u64 == self.bytes, "its length is not the one in the manifest");
         let mut lines = String::new();
         zstd::Decoder::new(file)?.take(MAX_RUN_BYTES as u64 + 1).read_to_string(&mut lines)?;
         ensure!(lines.len() <= MAX_RUN_BYTES, "it is longer than any backup writes");
@@ -194,7 +195,7 @@ mod tests {
         let mut blanks = Vec::new();
         zstd::stream::copy_encode(std::io::repeat(b' ').take(length as u64), &mut blanks, 1).unwrap();
         let file = [blanks, line].concat();
-        let run = Run { digest: Digest::of(&file).to_string(), ..run };
+        let run = Run { digest: Digest::of(&file).to_string(), bytes: file.len() as u64, ..run };
         assert_eq!(run.decode(&file, ChainHead::default(), &Schema::default()).unwrap().len(), 1);
     }
 }

@@ -1,0 +1,51 @@
+"""What `verify` makes of changes to the parts of a manifest that its seal does not sign."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from support import PROGRAM
+from test_strangers_and_audit import CASES, Node
+
+
+@pytest.fixture
+def verify_after(tmp_path):
+    """Gives a function that edits the manifest of a sound archive, and then runs `verify`."""
+    archive, answer = tmp_path / "archive", tmp_path / "answer.json"
+    with Node(tmp_path) as node:
+        answer.write_bytes(node.ask(node.key, f"POST {CASES}/search", {"k": 1})[1])
+        url = f"http://127.0.0.1:{node.port}"
+        environment = {**os.environ, "TIDELINE_KEY": node.root}
+        subprocess.run([PROGRAM, "backup", "--archive", archive, "--url", url], env=environment, check=True)
+    command = [PROGRAM, "verify", answer, "--archive", archive]
+    subprocess.run(command, check=True)
+
+    def verify_after(edit):
+        path = archive / "cases/manifest.json"
+        manifest = json.loads(path.read_text())
+        edit(manifest)
+        path.write_text(json.dumps(manifest))
+        return subprocess.run(command, capture_output=True, text=True)
+
+    return verify_after
+
+
+def test_a_false_length_of_a_run_is_not_verified(verify_after):
+    outcome = verify_after(lambda manifest: manifest["runs"][0].update(bytes=1))
+    assert outcome.returncode == 1 and "its length is not the one in the manifest" in outcome.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signature covers these changes")
+@pytest.mark.parametrize(
+    "edit",
+    [
+        lambda manifest: manifest["seal"]["settings"].update(shards=2),
+        lambda manifest: manifest["seal"]["settings"].update(replicas=2),
+        lambda manifest: manifest.pop("key_ends"),
+    ],
+    ids=["shards", "replicas", "key_ends"],
+)
+def test_a_change_to_an_unsigned_part_of_a_manifest_is_not_verified(verify_after, edit):
+    assert verify_after(edit).returncode == 1
