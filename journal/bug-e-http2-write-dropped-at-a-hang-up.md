@@ -14,3 +14,4 @@ Rapid resets gain nothing: the task keeps the request's permit and its reserved 
 `test_rapid_resets_of_writes_keep_a_node_within_its_memory_limit` guards the bound.
 
 **The cost.** One more task for each HTTP/2 write. A write that waits for its turn keeps its place and memory after a reset, as if its client had stayed, even if its body is incomplete.
+So clients that hang up can now cause [the same burst of writes](bug-e-burst-of-writes-passes-the-limit.md) as clients that stay.

@@ -2,6 +2,7 @@
 
 import json
 import socket
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -71,11 +72,25 @@ def test_a_reset_drops_an_http2_write_only_if_its_body_has_not_ended(tmp_path):
 
 
 def test_rapid_resets_of_writes_keep_a_node_within_its_memory_limit(tmp_path):
-    with Node(tmp_path, "--memory-limit", "128MiB") as node, node.connect() as client:
+    with Node(tmp_path, "--memory-limit", "256MiB") as node, node.connect() as client:
         frames = log_in(node, client)
         for first in range(1, 30_000, 200):
             numbers = range(first, first + 200)
             client.sendall(b"".join(http2_write(number, "same") + cancel(number) for number in numbers))
             client.sendall(frame(PING, 0, 0, bytes(8)))
             next(kind for kind, _ in frames if kind == PING)
-        assert node.peak_mib() <= 128
+        assert node.peak_mib() <= 256
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst of writes takes more than it reserves")
+def test_a_burst_of_thousands_of_writes_keeps_a_small_node_within_its_memory_limit(tmp_path):
+    """No client hangs up. Each burst has been enough, and there are ten so that scheduling can't hide it."""
+    writes = b"".join(http2_write(number, "same", 6000) for number in range(1, 50))
+    for attempt in range(10):
+        (folder := tmp_path / str(attempt)).mkdir()
+        with Node(folder, "--memory-limit", "128MiB") as node, ExitStack() as clients:
+            for _ in range(300):
+                with suppress(OSError, StopIteration):
+                    log_in(node, client := clients.enter_context(node.connect())).close()
+                    client.sendall(writes)
+            assert node.peak_mib() <= 128
