@@ -35,6 +35,10 @@ impl SpaceReservations {
     /// Reserves both disk space and memory, or fails with `disk_full` or `memory_full`. A job that needs no
     /// more disk only has to find the margin free, or two that both fit could keep ending each other.
     pub fn reserve(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
+        // During a load, the last measurement can be too old to show whether a large job fits.
+        if needs.memory_bytes > self.memory.limit_bytes() / 20 {
+            self.memory.refresh();
+        }
         let memory = self.memory.reserve(needs.memory_bytes, Purpose::Maintenance)?;
         if needs.disk_bytes == 0 {
             require_free_space(&*self.disk, self.margin_bytes)?;

@@ -9,6 +9,8 @@
 //! formats can't be confused. The prefix is also too long for a 64-bit varint, so a program that knows only
 //! format 1 refuses a newer log where it might otherwise read it as empty.
 
+use std::io::{self, BufWriter, Write};
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,6 +19,7 @@ use crate::DecodeError;
 const PREFIX: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\0";
 /// The number of the newest format. It rises only if the encoding itself changes. New fields and variants don't need that.
 const FORMAT: u8 = 2;
+const PIECE_BYTES: usize = 16 << 10;
 
 /// A type that is the whole content of a file, a frame or a section.
 pub trait Stored: DeserializeOwned {
@@ -42,6 +45,38 @@ pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     let mut bytes = [PREFIX, &[FORMAT]].concat();
     crate::append(value, &mut bytes);
     bytes
+}
+
+/// Gives `write` the bytes of [`encode`] in pieces, so that they need not all be in memory. It gets no more
+/// once it has failed.
+pub fn encode_in_pieces<E>(
+    value: &(impl Serialize + ?Sized),
+    mut write: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut outcome = write(&[PREFIX, &[FORMAT]].concat());
+    let take = |piece: &[u8]| {
+        if outcome.is_ok() {
+            outcome = write(piece);
+        }
+    };
+    let mut pieces = BufWriter::with_capacity(PIECE_BYTES, Pieces(take));
+    rmp_serde::encode::write_named(&mut pieces, value).expect("taking a piece can't fail");
+    pieces.flush().expect("taking a piece can't fail");
+    drop(pieces);
+    outcome
+}
+
+struct Pieces<F>(F);
+
+impl<F: FnMut(&[u8])> Write for Pieces<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        (self.0)(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes a value of any format that this program knows.
@@ -132,6 +167,26 @@ mod tests {
             let grown = Grown { added: None, salt, name: Some("a".into()) };
             assert_eq!(decode(&in_format_1(salt)).as_ref(), Ok(&grown));
             assert_eq!(decode(&encode(&grown)), Ok(grown));
+        }
+    }
+
+    #[test]
+    fn the_pieces_of_a_value_are_its_encoding_and_end_at_the_first_failure() {
+        let value = ("a".repeat(3 * PIECE_BYTES), Vec::from_iter(0..50_000));
+        let mut pieces = Vec::new();
+        let keep = |piece: &[u8]| {
+            pieces.push(piece.to_vec());
+            Ok::<_, ()>(())
+        };
+        assert_eq!(encode_in_pieces(&value, keep), Ok(()));
+        assert_eq!(pieces.concat(), encode(&value));
+        for failing in 1..=pieces.len() {
+            let mut calls = 0;
+            let fail = |_: &[u8]| {
+                calls += 1;
+                if calls == failing { Err(()) } else { Ok(()) }
+            };
+            assert_eq!((encode_in_pieces(&value, fail), calls), (Err(()), failing));
         }
     }
 

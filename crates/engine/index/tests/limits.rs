@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
-use tideline_index::{Settings, ShardStore, memory_to_prepare, prepare};
+use tideline_index::{RewriteCost, Settings, ShardStore, memory_to_prepare, prepare};
 use tideline_model::{
     Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Snapshot, Value, Write,
 };
@@ -233,6 +233,26 @@ fn the_checkpoint_of_a_text_of_distinct_words_does_not_build_its_index_again() {
     assert!(bytes < index_bytes / 2, "{bytes} bytes on top of {index_bytes}");
     let view = shard.view(shard.applied());
     assert!(view.is_in_memory(), "the first search would have to read the file");
+}
+
+#[test]
+fn a_merge_of_documents_that_have_only_a_long_id_stays_within_what_it_reserves() {
+    let _turn = TURN.lock();
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(folder.path().to_owned()).unwrap());
+    let shard = ShardStore::open(disk, "shard", Schema::default(), Settings::default()).unwrap();
+    for ids in [0..20_000, 20_000..40_000] {
+        apply(&shard, &Vec::from_iter(ids.map(|id| upsert(format!("{id:0100}"), []))));
+        shard.checkpoint().unwrap();
+    }
+    let costs = Mutex::new(Vec::new());
+    let reserve = |cost: RewriteCost| {
+        costs.lock().push(cost.memory_bytes as usize);
+        Ok(())
+    };
+    let bytes = peak_bytes(|| assert!(shard.merge_once_within(reserve).unwrap()));
+    let reserved = costs.lock()[0];
+    assert!(bytes < reserved, "{bytes} bytes against {reserved}");
 }
 
 #[test]

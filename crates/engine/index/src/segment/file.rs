@@ -122,8 +122,10 @@ impl<'a> FileSink<'a> {
 }
 
 impl Sink for FileSink<'_> {
-    fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        for piece in bytes.chunks(WRITE_BYTES) {
+    fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let piece;
+            (piece, bytes) = bytes.split_at(bytes.len().min(WRITE_BYTES.saturating_sub(self.buffer.len())));
             self.section.0 += piece.len();
             self.section.1.update(piece);
             self.buffer.extend_from_slice(piece);
@@ -145,7 +147,7 @@ impl Sink for FileSink<'_> {
     /// Finishes the file and then opens it as a restart would, so that what is served is known to
     /// be what was stored.
     fn finish(mut self, rows: Rows) -> Result<Segment> {
-        self.write(&tideline_codec::stored::encode(&rows))?;
+        tideline_codec::stored::encode_in_pieces(&rows, |piece| self.write(piece))?;
         // They are about to be read back, and need not be in memory twice.
         drop(rows);
         self.end_section()?;
@@ -153,6 +155,7 @@ impl Sink for FileSink<'_> {
         self.footer.extend(crc32fast::hash(&self.footer).to_le_bytes());
         self.buffer.append(&mut self.footer);
         self.flush(true)?;
+        drop(self.buffer);
         let listed = SegmentFile { digest: Digest(self.whole.finalize().into()), length: self.whole.count() };
         Segment::open(self.disk, self.path, listed, false)
     }

@@ -145,6 +145,8 @@ impl<'a> Merge<'a> {
 
     fn rows(&self) -> Rows {
         let mut rows = Rows::new(self.schema.dimensions);
+        let id_bytes = self.sources.iter().map(|it| self.inputs[it.input].rows.id(it.ordinal).len()).sum();
+        rows.reserve(self.sources.len(), id_bytes);
         for (new, source @ &Source { input, ordinal }) in (0..).zip(&self.sources) {
             let old = &self.inputs[input].rows;
             rows.push(old.id(ordinal), old.number(ordinal), old.digests[ordinal as usize]);

@@ -109,6 +109,15 @@ impl Rows {
         Self { dimensions, ..Self::default() }
     }
 
+    /// Makes room for exactly these rows. Lists that grow by doubling leave their smaller copies behind, and
+    /// the allocator keeps those for a while.
+    pub fn reserve(&mut self, count: usize, id_bytes: usize) {
+        self.ids.reserve_exact(id_bytes);
+        self.id_ends.reserve_exact(count);
+        self.numbers.reserve_exact(count);
+        self.digests.reserve_exact(count);
+    }
+
     pub fn push(&mut self, id: &str, number: Snapshot, digest: Digest) {
         self.ids.push_str(id);
         self.id_ends.push(self.ids.len());
