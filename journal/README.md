@@ -142,6 +142,9 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A12: Removed nodes kept their votes](bug-a12-removed-voters.md)
 - [A13: Nodes could not join once the seeds were gone](bug-a13-seeds-gone.md)
 - [A: A cluster below version 4 took the log of a foreign disk](bug-a-a-foreign-disk-before-the-name.md)
+- [A: after a lost purge, searches were told to retry for ever](bug-a-a-lost-purge-invites-retries.md)
+- [A: a refused fence let a force begin a new lineage](bug-a-a-refused-fence-begins-a-lineage.md)
+- [A: A later copy of an abandoned log replaced the earlier one](bug-a-abandoned-copy-is-overwritten.md)
 - [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
 - [A: One voter of an earlier program outweighed the proof that a log was foreign](bug-a-an-earlier-voter-outweighs-a-contradiction.md)
 - [A: A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md)
@@ -154,6 +157,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Voters that had gone back served on after they had dropped the only witness](bug-a-dropped-witness.md)
 - [A: Below version 4, earlier programs and lone voters still take a foreign log (open)](bug-a-earlier-programs-take-a-foreign-log.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
+- [A: One failed sync during an erasure deleted intact unclaimed parts](bug-a-erasure-gave-up-intact-parts.md)
+- [A: A file named after a replica kept a node from registering after a force](bug-a-file-taken-for-a-replica.md)
 - [A: Unclaimed parts pinned their files for minutes](bug-a-files-pinned-by-unclaimed-parts.md)
 - [A: A new folder was not synced again after a failure](bug-a-folder-not-synced.md)
 - [A: a force that was meant for a missing node gave up a paused voter](bug-a-force-gives-up-a-paused-voter.md)
@@ -195,7 +200,9 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: A running voter kept no copy of a log that a foreign one replaced](bug-a-running-voters-keep-no-copy.md)
+- [A: Salvage can miss a purged document that is written again exactly as it was (open)](bug-a-salvage-misses-a-purged-document-written-again.md)
 - [A: Salvage still missed some repeated writes, and listed no doubt](bug-a-salvage-misses-a-repeat-beside-an-old-copy.md)
+- [A: Salvage gave an old version as certain if the repeat's node had missed the last saved write](bug-a-salvage-misses-a-repeat-on-a-node-that-missed-all.md)
 - [A: Salvage missed a repeated write that only nodes with older checkpoints had](bug-a-salvage-misses-a-repeat-on-lagging-nodes.md)
 - [A: Salvage wrote a purged document, and missed a later version](bug-a-salvage-misses-a-repeat.md)
 - [A: Salvage took a disk from before a forced recovery for one in use](bug-a-salvage-of-a-disk-from-before-the-force.md)
@@ -332,6 +339,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
+- [C: a retired key was in use again if its node joined after the restore](bug-c-retired-key-joins-after-the-restore.md)
 - [C: a retired key was in use again after its rotation was lost with the log](bug-c-rotation-lost-with-the-log.md)
 - [C: a retired key signed for later snapshots in a cluster that had restored the archive](bug-c-rotations-that-a-list-lacks.md)
 - [C: a backup that raced a rotation was sealed by a retired key](bug-c-seal-races-a-rotation.md)
@@ -409,21 +417,25 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
 - [E: a cluster whose nodes had all moved never started](bug-e-all-nodes-move.md)
 - [E: the amendments of a nearly full list stay in memory](bug-e-amendments-of-a-full-list.md)
+- [E: a burst of writes takes a small node past its memory limit (open)](bug-e-burst-of-writes-passes-the-limit.md)
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
 - [E: the test of who may cancel a search failed after a slow sync](bug-e-cancellation-test-and-slow-syncs.md)
 - [E: the list of signers lacks the writes of shelved patches](bug-e-chains-of-shelved-patches.md)
 - [E: A list of versions had no bound](bug-e-countless-versions.md)
-- [E: a deep search takes a small, full node past its memory limit](bug-e-deep-search-on-a-small-full-node.md)
+- [E: a deep search took a small, full node past its memory limit](bug-e-deep-search-on-a-small-full-node.md)
+- [E: deep searches in a row are refused, or pass a small node's limit, now and then (open)](bug-e-deep-searches-in-a-row.md)
 - [E: a duplicate of a node took its address for good](bug-e-duplicate-takes-an-address.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
 - [E: many large searches at once passed the memory limit](bug-e-frames-without-room.md)
 - [E: a full node refuses its backup](bug-e-full-node-refuses-its-backup.md)
 - [E: A healthy replica copied its whole shard after a purge](bug-e-healthy-replica-copies.md)
 - [E: one user's deep searches got other users refused](bug-e-heavy-user-gets-others-refused.md)
+- [E: an HTTP/2 write that had been sent whole was dropped at a hang-up or a reset](bug-e-http2-write-dropped-at-a-hang-up.md)
 - [E: purges of absent ids stayed in memory](bug-e-idle-purges-fill-memory.md)
 - [E: a full node stays closed if its first start after an upgrade is interrupted](bug-e-interrupted-upgrade-stays-closed.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
+- [E: a load took a very small node past its memory limit](bug-e-load-on-a-very-small-node.md)
 - [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
 - [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
@@ -453,11 +465,14 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: 143 writes that failed as `shard_unavailable`, not reproduced](bug-e-unexplained-shard-unavailable.md)
 - [E: A file of parts that could not be read was deleted](bug-e-unreadable-file-deleted.md)
 - [E: Requests for versions took a node past its memory limit](bug-e-versions-fill-memory.md)
+- [E: a write that had been sent whole was dropped if its client hung up at once](bug-e-write-dropped-at-a-hang-up.md)
 - [F: A cancelled move deleted the last copy of a shard](bug-f-cancelled-move-deletes-the-last-copy.md)
+- [F: An older copy replaced the only files that had the writes before a purge](bug-f-copy-replaces-the-last-files-with-a-write.md)
 - [F: One dead node stops a cluster whose voters have restarted together](bug-f-dead-node-stops-a-restart.md)
 - [F: A search with a short deadline didn't say that its node had no quorum](bug-f-deadline-hides-no-quorum.md)
 - [F: A drain outlasted the healing in one simulated run](bug-f-drain-outlasts-the-healing.md)
 - [F: `erasing` left out a replica that still had the purged parts](bug-f-erasing-leaves-out-a-holder-of-parts.md)
+- [F: `verify` accepted a false length of a file in a manifest](bug-f-false-length-in-a-manifest.md)
 - [F: The lab could not upgrade from 0.3.0 or 0.4.0](bug-f-lab-upgrades-only-across-versions.md)
 - [F: A move to a full disk was never planned anew](bug-f-move-to-a-full-disk.md)
 - [F: A move waited for ever for a target that lacked memory](bug-f-move-to-a-node-without-memory.md)
@@ -469,4 +484,5 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: Targets that were too small could be tried in turn for ever](bug-f-small-targets-are-tried-in-turn.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
+- [F: `verify` accepts changes to the unsigned parts of a manifest (open)](bug-f-unsigned-parts-of-a-manifest.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)
