@@ -79,8 +79,10 @@ impl LostDisks {
             };
             let is_misplaced = reason.starts_with("its own disk");
             // An old log may be from before its node voted, and then it is an empty one.
-            let is_needed =
-                reason.contains("none has all the changes") || reason.contains("2 of them with an empty");
+            // The count may also include a node that is about to get a vote.
+            let are_both_empty =
+                ["2", "3"].iter().any(|it| reason.contains(&format!("{it} of them with an empty")));
+            let is_needed = reason.contains("none has all the changes") || are_both_empty;
             if let Some(own) = taken.take_if(|_| is_misplaced || is_needed) {
                 let disk = if is_misplaced { own } else { with_log(&cluster.machines[&id].disk, &own) };
                 restart_on(cluster, id, disk, None);

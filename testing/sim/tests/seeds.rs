@@ -127,3 +127,9 @@ fn a_replica_that_is_ahead_of_its_own_log_serves_again_after_a_force() {
 fn a_dropped_collection_is_made_again_after_a_drain() {
     run(8_030_922, Scenario::RefusedDrops).unwrap();
 }
+
+/// See `journal/bug-f-operator-misreads-a-count.md`.
+#[test]
+fn two_emptied_voters_beside_a_new_learner_serve_once_their_logs_are_back() {
+    run(10_120_415, Scenario::LostDisks).unwrap();
+}
