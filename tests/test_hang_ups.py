@@ -82,7 +82,7 @@ def test_rapid_resets_of_writes_keep_a_node_within_its_memory_limit(tmp_path):
         assert node.peak_mib() <= 256
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the peak of a burst depends on scheduling")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst of writes takes more than it reserves")
 def test_a_burst_of_thousands_of_writes_keeps_a_small_node_within_its_memory_limit(tmp_path):
     """No client hangs up. Each burst has been enough, and there are ten so that scheduling can't hide it."""
     writes = b"".join(http2_write(number, "same", 6000) for number in range(1, 50))
