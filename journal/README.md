@@ -435,7 +435,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a full node stays closed if its first start after an upgrade is interrupted](bug-e-interrupted-upgrade-stays-closed.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
-- [E: a load took a very small node past its memory limit](bug-e-load-on-a-very-small-node.md)
+- [E: a load took a very small node past its memory limit (partly open)](bug-e-load-on-a-very-small-node.md)
 - [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
 - [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)

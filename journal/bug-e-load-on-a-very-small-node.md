@@ -1,4 +1,4 @@
-# E: a load took a very small node past its memory limit
+# E: a load took a very small node past its memory limit (partly open)
 
 **How it showed.** While [deep searches](bug-e-deep-search-on-a-small-full-node.md) were measured, a node of 56 MiB was filled with documents that had only an id of 100 bytes.
 It peaked at 54 to 62 MiB before any search, and then fell to 38. 0.4.0 does the same. Nodes of 128 MiB peaked at 118 to 126, and one at 129 under texts and searches together.
@@ -11,7 +11,10 @@ A rewrite that needs over a twentieth of the limit measures the process first. T
 In 48 loads on a busy machine the node of 56 MiB peaked at 42 to 54. With 0.4.0, six of eight loads passed the limit, by up to 9 MiB.
 Six nodes of 128 MiB that were filled peaked at 100 to 109, against 122 to 141 with 0.4.0.
 
-**The test.** `a_merge_of_documents_that_have_only_a_long_id_stays_within_what_it_reserves` counts allocations. It replaces the test that watched a whole node, whose peak depends on timing.
+**The test.** `a_merge_of_documents_that_have_only_a_long_id_stays_within_what_it_reserves` counts allocations.
 No test covers the new measurement by itself.
 
 **The cost.** Before a large rewrite, a node that is over half full makes its allocator return the free pages.
+
+**What is left.** On a busy machine, 2 of 32 more loads at 56 MiB still passed the limit, at 57 and 60 MiB. We have not traced those. So
+`test_a_load_of_bare_documents_keeps_a_very_small_node_within_its_memory_limit`, which watches a whole node, is still expected to fail now and then.

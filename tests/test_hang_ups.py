@@ -71,15 +71,21 @@ def test_a_reset_drops_an_http2_write_only_if_its_body_has_not_ended(tmp_path):
         assert node.ask(node.key, f"GET {CASES}/documents/unended")[0] == 404
 
 
-def test_rapid_resets_of_writes_keep_a_node_within_its_memory_limit(tmp_path):
-    with Node(tmp_path, "--memory-limit", "256MiB") as node, node.connect() as client:
+NEAR_THE_LIMIT = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="this too is a burst of writes"
+)
+
+
+@pytest.mark.parametrize("limit_mib", [pytest.param(128, marks=NEAR_THE_LIMIT), 256])
+def test_rapid_resets_of_writes_keep_a_node_within_its_memory_limit(tmp_path, limit_mib):
+    with Node(tmp_path, "--memory-limit", f"{limit_mib}MiB") as node, node.connect() as client:
         frames = log_in(node, client)
         for first in range(1, 30_000, 200):
             numbers = range(first, first + 200)
             client.sendall(b"".join(http2_write(number, "same") + cancel(number) for number in numbers))
             client.sendall(frame(PING, 0, 0, bytes(8)))
             next(kind for kind, _ in frames if kind == PING)
-        assert node.peak_mib() <= 256
+        assert node.peak_mib() <= limit_mib
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst of writes takes more than it reserves")
