@@ -480,6 +480,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: The simulated operator put no logs back beside an empty learner](bug-f-operator-misreads-a-count.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
 - [F: With two replicas, a full one kept purged text on the other](bug-f-purge-beside-a-full-fellow.md)
+- [F: The last two nodes wait for good after a restart right after a removal (open)](bug-f-restart-right-after-a-removal.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
