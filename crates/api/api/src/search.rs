@@ -69,9 +69,15 @@ pub struct SearchRequest {
     #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u32>,
+    // Gains: the answer says where its time went; what that costs wasn't measured. Off because most callers
+    // have no use for it. Turn it on to look into a slow search. No journal entry is about it;
+    // journal/http2.md has a use of its phases.
     /// Also return what the search cost.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub profile: bool,
+    // Gains: a picture of how the cutoff rose, and no speed. Off because reports on short scans cost work and
+    // save none; that wasn't measured for this switch. Turn it on to show or debug cutoffs. See
+    // journal/the-slowest-node.md.
     /// Make nodes report their progress even when that saves no work, so that `profile` shows how
     /// the cutoff rose.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

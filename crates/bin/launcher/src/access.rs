@@ -9,21 +9,36 @@ use serde::{Deserialize, Serialize};
 #[serde(default, deny_unknown_fields)]
 #[command(next_help_heading = "Access")]
 pub struct Access {
+    // Gains: each request needs a key, and is audited. With TLS and the audit log, a small search took 1.7 to
+    // 2.0 ms of CPU, against 1.8 to 2.1 without. Off because somebody must first make and keep the key. Set
+    // it whenever others can reach the port, as `cluster init` does. See journal/access.md.
     /// Require API keys. The key with this hash may do anything; `tideline key root` creates one
     #[arg(long, env = "TIDELINE_ROOT_KEY_HASH", value_name = "HASH", hide_env_values = true)]
     pub root_key_hash: Option<String>,
+    // Gains: metrics can be read during an outage without the root key; there is nothing to measure. Off
+    // because somebody must first make the key. Set it if a cluster with keys is monitored. See
+    // journal/access.md.
     /// The key with this hash may read /metrics and /v1/cluster, even without a quorum
     #[arg(long, env = "TIDELINE_MONITOR_KEY_HASH", value_name = "HASH", hide_env_values = true)]
     pub monitor_key_hash: Option<String>,
+    // Gains: keys and documents can't be read on the way; the cost for a search was below the noise. Off
+    // because it needs a certificate. Set it, with `tls_key`, whenever clients are on other machines. See
+    // journal/access.md, and journal/the-door.md for the cost of many handshakes.
     /// Serve HTTPS, with this chain of certificates in PEM
     #[arg(long, env = "TIDELINE_TLS_CERTIFICATE", value_name = "FILE")]
     pub tls_certificate: Option<PathBuf>,
     /// That certificate's private key in PEM
     #[arg(long, env = "TIDELINE_TLS_KEY", value_name = "FILE")]
     pub tls_key: Option<PathBuf>,
+    // Gains: a record of who asked for what, at 210 bytes for a search. Without keys it is off, since no
+    // request then proves who sent it, and a log that can't be written refuses requests. Set it to have that
+    // record all the same, or to put it on another disk. See journal/access.md.
     /// Where to keep the audit log [default: with keys, `audit` beside node.toml or in the data folder]
     #[arg(long, env = "TIDELINE_AUDIT", value_name = "FOLDER")]
     pub audit: Option<PathBuf>,
+    // Gains: other machines can use a node that has no keys. It gains no speed that we could measure. Off
+    // because it gives everything to strangers. Turn it on only in a closed network, for data that doesn't
+    // matter. See journal/access.md.
     /// Allow listening beyond loopback without API keys. Anyone who can reach the port may then do
     /// anything
     #[arg(long, env = "TIDELINE_INSECURE")]

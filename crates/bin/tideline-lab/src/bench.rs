@@ -78,6 +78,9 @@ struct CorpusArguments {
     /// all of it
     #[arg(long, value_name = "I/N", value_parser = slice, conflicts_with = "skip_load")]
     load_only: Option<(u64, u64)>,
+    // Gains: a loader's write has one part instead of one for each shard; no figure was recorded, and no
+    // journal entry is about it. Off because real clients don't sort their writes so. Turn it on to fill a
+    // cluster of many shards from several loaders.
     /// Slice by the hash of the id. If N is the number of shards, each write then goes to a single
     /// shard
     #[arg(long, requires = "load_only")]

@@ -59,14 +59,22 @@ pub struct LoadArguments {
 
 #[derive(clap::Args)]
 pub struct Extras {
+    // Gains: keys, holds and purges are checked under faults too; no gain was measured. Off so that earlier
+    // seeds keep their load. Turn it on after a change to access or retention. No journal entry is about it;
+    // see docs/reference/faults.md, and journal/fault-runs.md for the runs without it.
     /// Require API keys, and add drills: keys that are confined and revoked, legal holds that are
     /// released, and purges of live documents
     #[arg(long)]
     drills: bool,
+    // Gains: it meets the faults behind journal/bug-a5-two-old-disks.md; no gain was measured. Off because it
+    // changes the faults and replicas of earlier seeds. Turn it on after a change to recovery.
     /// Also take a disk while a node that lost one is not yet ready: that node's own or, with five
     /// nodes or more, another's. Collections then have five replicas
     #[arg(long, conflicts_with = "upgrade_from")]
     overlap_disk_losses: bool,
+    // Gains: it finds a node that catches up only when the load stops; no gain was measured. Off so that
+    // earlier seeds keep their load. Turn it on after a change to copies or replay. No journal entry is about
+    // it; journal/rejoin.md has copying under load.
     /// Keep the load going after the faults, and require that every node recovers under it
     #[arg(long)]
     recover_under_load: bool,

@@ -12,6 +12,9 @@ const DEFAULT_MAX_CHARACTERS: usize = 2000;
 
 #[derive(clap::Args)]
 pub struct ModelFlags {
+    // Gains: searches by a typed sentence, and vectors for imported texts. How much better those searches are
+    // wasn't measured. Off because it needs a model's endpoint, which is sent the texts. Set it if you have
+    // no vectors of your own. See journal/search-by-meaning.md.
     /// A model and its OpenAI-compatible endpoint, such as all-minilm=http://localhost:11434/v1/embeddings
     #[arg(long, env = "TIDELINE_EMBEDDINGS", value_name = "MODEL=URL", value_delimiter = ',')]
     embeddings: Vec<EmbeddingSettings>,

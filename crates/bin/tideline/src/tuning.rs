@@ -27,9 +27,15 @@ pub struct Tuning {
     /// [default: 1000]
     #[arg(long, env = "TIDELINE_LATENCY_GOAL_MS")]
     latency_goal_ms: Option<NonZeroU64>,
+    // Gains: a test meets checkpoints, merges, compaction and copies within seconds. Off because that work is
+    // then done far more often than it pays; the cost wasn't measured. Turn it on only in tests and fault
+    // runs. See journal/simulation.md and journal/fault-runs.md.
     /// For tests: checkpoint, merge and compact every few writes
     #[arg(long, env = "TIDELINE_SMALL_THRESHOLDS", hide = true)]
     small_thresholds: bool,
+    // Gains: it shows that no answer depends on a cutoff, and what cutoffs save. Off because a top 10 on 24
+    // nodes then took 38.4 ms of CPU instead of 28.7. Turn it on only to test or measure that. See
+    // journal/cutoff-measurements.md.
     /// For tests: drop every cutoff that a coordinator sends
     #[arg(long, hide = true)]
     lose_cutoffs: bool,

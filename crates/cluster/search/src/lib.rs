@@ -87,6 +87,8 @@ pub struct Settings {
     pub reporting_work: Duration,
     /// A short round sends backup requests once no more than one in this many of its nodes have yet to answer.
     pub nodes_per_backup: usize,
+    // Gains: a check that no answer depends on a cutoff. Off because cutoffs save a quarter of the CPU of a
+    // top 10. Turn it on only to test or measure that. See journal/cutoff-measurements.md.
     /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
     pub loses_cutoffs: bool,
     /// How many values each shard first sends for a facet, and how many all shards send in a page.

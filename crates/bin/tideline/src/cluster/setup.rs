@@ -23,6 +23,8 @@ pub struct Arguments {
 pub struct Init {
     #[command(flatten)]
     arguments: Arguments,
+    // Gains: clients need no key or certificate. It gains no speed that we could measure. Off because it
+    // gives everything to strangers. Turn it on only for a trial in a closed network. See journal/access.md.
     /// Use neither API keys nor HTTPS. Anyone who can reach a node may then do anything
     #[arg(long)]
     insecure: bool,

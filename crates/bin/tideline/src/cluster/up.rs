@@ -17,6 +17,9 @@ pub struct Arguments {
     /// The folder for every node's configuration, log and data
     #[arg(long, env = "TIDELINE_DATA", default_value = "tideline-cluster")]
     data: PathBuf,
+    // Gains: keys, HTTPS and the audit log, at a cost below the noise. Off because this cluster listens only
+    // on loopback, and every client would need the key and the certificate. Turn it on to try keys, or if
+    // others use the machine. See journal/access.md.
     /// Create the cluster with API keys and HTTPS
     #[arg(long)]
     secure: bool,

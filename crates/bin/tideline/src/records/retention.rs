@@ -21,6 +21,9 @@ pub struct Purge {
     /// Really purge, which can't be undone. Without this, the command only shows what would be lost
     #[arg(long)]
     yes: bool,
+    // Gains: the command doesn't wait for files to be rewritten, or for a node that is down; the time wasn't
+    // measured. Off because the content is then still on some disks. Turn it on if you watch `erasing`
+    // yourself. See journal/purges.md.
     /// Return as soon as nobody can read the documents, without waiting for every node to erase
     /// them
     #[arg(long)]

@@ -34,9 +34,14 @@ pub struct Arguments {
     output: PathBuf,
     #[command(flatten)]
     content: Content,
+    // Gains: whole families, whatever their marks; there is nothing to measure. Off because it can hand over
+    // a privileged relative. Turn it on if you have decided to produce those too. See journal/productions.md.
     /// With --families: also export relatives that are marked as privileged, or that a --where excludes
     #[arg(long, requires = "by")]
     all_relatives: bool,
+    // Gains: an old export comes out as it did then; there is nothing to measure. Off because it can hand
+    // over what has since been marked. Turn it on only to make such an export again. See
+    // journal/bug-b10-marked-since-the-search.md.
     /// Also export documents that have been marked as privileged, or have come under a --withhold, since the
     /// snapshot that is exported
     #[arg(long)]

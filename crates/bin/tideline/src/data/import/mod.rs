@@ -62,6 +62,9 @@ pub struct Arguments {
     /// Give every document this value, such as custodian=lay
     #[arg(long, value_name = "ATTRIBUTE=VALUE", value_parser = pair)]
     set: Vec<(String, String)>,
+    // Gains: a mailbox can be imported again; there is nothing to measure. Off because another custodian's
+    // copies would be taken for mail that is there, and left out. Turn it on for the same custodian's mail.
+    // See journal/bug-b2-custodians-merged.md.
     /// The collection has some of this very mail, and not another custodian's copies. Add only what
     /// it lacks
     #[arg(long)]
@@ -95,6 +98,9 @@ pub struct Arguments {
     /// The field that holds each document's text
     #[arg(long, value_name = "NAME", default_value = "text")]
     text_field: String,
+    // Gains: a load file of attributes alone can be imported; there is nothing to measure. Off because a
+    // column that wasn't recognised would leave every document empty. Turn it on if the file really has no
+    // texts. See journal/bug-b9-text-column.md.
     /// Import a .dat or .csv file although it has no column of texts
     #[arg(long, conflicts_with = "text_field")]
     no_text: bool,
