@@ -486,5 +486,6 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: Targets that were too small could be tried in turn for ever](bug-f-small-targets-are-tried-in-turn.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
-- [F: `verify` accepts changes to the unsigned parts of a manifest (open)](bug-f-unsigned-parts-of-a-manifest.md)
+- [F: `verify` accepts changes to an archive's idempotency keys (open)](bug-f-unsigned-idempotency-keys.md)
+- [F: `verify` accepted changes to the unsigned parts of a manifest](bug-f-unsigned-parts-of-a-manifest.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)

@@ -1,4 +1,4 @@
-# F: `verify` accepts changes to the unsigned parts of a manifest (open)
+# F: `verify` accepted changes to the unsigned parts of a manifest
 
 **How it showed.** Of 279 alterations of a manifest and a saved answer, `verify` accepted 17.
 
@@ -10,10 +10,14 @@
 | 4 | `shards` or `replicas` was changed or left out | No, since answers don't depend on the layout. But a restore without flags may make fewer replicas than the collection had. |
 | 1 | `key_ends` was removed | No answer, and no verdict with a given list. But a cluster that restores the archive gives out a list that knows less, so `VERIFIED` or `NOT VERIFIED` can become `VERIFIED ONLY IF`. |
 
-**Why it is open.** Nothing else in an archive says how many shards or replicas there were. Without `key_ends`, a manifest is byte for byte what 0.4.0 writes for the same seal, and
-those must go on verifying, so no check of the archive can refuse one and pass the other. A second signature over the layout could be removed in the same way.
+**Found by** the check of the promises (P49).
 
-Only a mark within what the seal signs would stay. Programs up to 0.4.0 would refuse such a seal, so they could no longer restore a new archive, and archives that exist would gain nothing.
-That change of format was not attempted. [The reference](../docs/reference/receipts.md#what-verify-covers) lists what is covered, and names the idempotency keys, which are unsigned too.
+**Cause.** The seal signs neither the layout nor `key_ends`. A second signature beside it could simply be removed, and the manifest would be byte for byte one that 0.4.0 writes.
 
-**The test.** `test_a_change_to_an_unsigned_part_of_a_manifest_is_not_verified` is expected to fail.
+**Fix.** A *cover* signs them, and the seal says that it has one. A new field would have kept earlier programs from restoring any new archive, also in the middle of an upgrade.
+So the seal says it in its time, which is signed and which no program parses: it ends in `+00:00` and not in `Z`. Both are RFC 3339 for UTC.
+
+**Test.** `test_a_change_to_an_unsigned_part_of_a_manifest_is_not_verified` was expected to fail, and now passes. The tests' forgers now make seals that need no cover, so that each is still refused for its own reason.
+
+**Cost.** A manifest has one more field, which earlier programs skip. Editing `shards` in a new archive now stops its restore: use `--shards`. Archives that exist gain the cover at their next backup.
+[The idempotency keys](bug-f-unsigned-idempotency-keys.md) are still unsigned.

@@ -37,15 +37,27 @@ def test_a_false_length_of_a_run_is_not_verified(verify_after):
     assert outcome.returncode == 1 and "its length is not the one in the manifest" in outcome.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signature covers these changes")
+def pass_off_as_older(manifest):
+    del manifest["key_ends"], manifest["cover"]
+    manifest["seal"]["sealed_at"] = manifest["seal"]["sealed_at"].replace("+00:00", "Z")
+
+
 @pytest.mark.parametrize(
     "edit",
     [
         lambda manifest: manifest["seal"]["settings"].update(shards=2),
         lambda manifest: manifest["seal"]["settings"].update(replicas=2),
         lambda manifest: manifest.pop("key_ends"),
+        lambda manifest: manifest.pop("cover"),
+        pass_off_as_older,
     ],
-    ids=["shards", "replicas", "key_ends"],
+    ids=["shards", "replicas", "key_ends", "cover", "older"],
 )
 def test_a_change_to_an_unsigned_part_of_a_manifest_is_not_verified(verify_after, edit):
     assert verify_after(edit).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signature covers the idempotency keys")
+def test_a_change_to_the_idempotency_keys_of_an_archive_is_not_verified(verify_after, tmp_path):
+    (tmp_path / "archive/cases/idempotency-keys").write_bytes(b"other keys")
+    assert verify_after(lambda manifest: None).returncode == 1

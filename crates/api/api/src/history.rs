@@ -128,6 +128,9 @@ pub struct Seal {
     /// Present only if the header `Tideline-Key-Ends` asked for it. `signature` doesn't cover it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_ends: Option<SealedKeyEnds>,
+    /// Present only if the header `Tideline-Cover` asked for it. It signs `shards`, `replicas` and `key_ends`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cover: Option<String>,
 }
 object!(Seal);
 
@@ -269,8 +272,8 @@ impl Seal {
         self.key_ends.as_ref().filter(|ends| ends.seal == self.signature && ends.signer == self.signer)
     }
 
-    /// The digest that is signed. It leaves out the numbers of shards and replicas, which are only
-    /// for information.
+    /// The digest that is signed. It leaves out the numbers of shards and replicas, which only
+    /// the cover signs.
     fn message(&self) -> Digest {
         let CollectionSettings { dimensions, metric, attributes, cluster_by, model, .. } = &self.settings;
         let Self {

@@ -10,6 +10,7 @@ mod answer;
 mod attribute;
 mod cluster;
 mod collection;
+mod cover;
 mod document;
 mod embed;
 mod error;
@@ -40,6 +41,7 @@ pub use cluster::{
     ReplicasBody, ShardBody, UsageBody,
 };
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
+pub use cover::COVER_HEADER;
 pub use document::{DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
 pub use error::{ErrorBody, ErrorDetail};

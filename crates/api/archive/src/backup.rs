@@ -67,7 +67,7 @@ pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Res
         notes: PurgeNotes::default(),
         copied: BackupSummary::default(),
     };
-    let seal = with_retries(|| client.seal_with_key_ends(collection)).await?;
+    let seal = with_retries(|| client.seal_for_archive(collection)).await?;
     if let Some(old) = &claim.manifest {
         backup.require_sequel(old, &seal).await?;
     }
@@ -143,9 +143,10 @@ impl Backup<'_> {
         for _ in 0..MAX_SEALS {
             runs.extend(self.copy(head_of(&runs)?, seal.last_write, &seal.chain).await?);
             let Some(id) = self.notes.unexplained.first() else {
-                return Ok(ArchiveManifest { version: VERSION, key_ends: seal.key_ends.take(), seal, runs });
+                let (key_ends, cover) = (seal.key_ends.take(), seal.cover.take());
+                return Ok(ArchiveManifest { version: VERSION, seal, key_ends, cover, runs });
             };
-            let newer = with_retries(|| self.client.seal_with_key_ends(self.collection)).await?;
+            let newer = with_retries(|| self.client.seal_for_archive(self.collection)).await?;
             ensure!(newer.created == seal.created, "{} was replaced during the backup", self.collection);
             ensure!(
                 newer.chain != seal.chain,

@@ -37,6 +37,9 @@ pub struct ArchiveManifest {
     /// The seal's `key_ends`. They lie beside it, because programs up to 0.4.0 skip them only here.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key_ends: Option<SealedKeyEnds>,
+    /// The seal's `cover`, which lies beside it for the same reason.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cover: Option<String>,
     /// The files of writes, oldest first.
     pub runs: Vec<Run>,
 }
@@ -78,6 +81,7 @@ impl ArchiveManifest {
         );
         manifest.seal.check()?;
         manifest.key_ends.iter().try_for_each(SealedKeyEnds::check)?;
+        manifest.seal.check_cover(manifest.cover.as_deref(), manifest.key_ends.as_ref())?;
         let chain = head_of(&manifest.runs)?.chain.to_string();
         ensure!(chain == manifest.seal.chain, "its runs do not end with the hash chain in its seal");
         Ok(manifest)

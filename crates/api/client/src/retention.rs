@@ -4,9 +4,9 @@
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, KEY_ENDS_HEADER, PurgePreview, PurgeRequest,
-    Receipt, RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, VersionsRequest,
-    VersionsResponse, WriteResponse,
+    BeginRestore, COVER_HEADER, CollectionBody, HistoryBody, IdempotencyKeys, KEY_ENDS_HEADER, PurgePreview,
+    PurgeRequest, Receipt, RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList,
+    VersionsRequest, VersionsResponse, WriteResponse,
 };
 use tideline_model::{DocId, Snapshot};
 
@@ -62,10 +62,10 @@ impl Client {
         read(self.request(Method::GET, &["v1", "collections", collection, "seal"])).await
     }
 
-    /// Like [`Self::seal`], with `key_ends` unless the node is of 0.4.0 or earlier.
-    pub async fn seal_with_key_ends(&self, collection: &str) -> Result<Seal> {
+    /// Like [`Self::seal`], with `key_ends` and `cover` unless the node is too old to give them.
+    pub async fn seal_for_archive(&self, collection: &str) -> Result<Seal> {
         let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
-        read(request.header(KEY_ENDS_HEADER, "true")).await
+        read(request.header(KEY_ENDS_HEADER, "true").header(COVER_HEADER, "true")).await
     }
 
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {

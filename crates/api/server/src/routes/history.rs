@@ -10,8 +10,8 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use tideline_api::{
-    ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, KEY_ENDS_HEADER,
-    KeyEndBody, MAX_RESTORE_BYTES, RestoreRequest, Seal, SealedKeyEnds, parse,
+    ArchivedWrite, BeginRestore, COVER_HEADER, CollectionBody, CollectionSettings, Done, HistoryBody,
+    KEY_ENDS_HEADER, KeyEndBody, MAX_RESTORE_BYTES, RestoreRequest, Seal, SealedKeyEnds, parse,
 };
 use tideline_model::{Error, HistoryPage, Result, Snapshot};
 use tideline_scheduler::Demand;
@@ -29,6 +29,7 @@ use crate::responses::document_bytes;
 ///
 /// Returns a signed statement of the collection's current settings and hash chain. Every backup
 /// begins with one. With the header `Tideline-Key-Ends`, it also says how long each key was in use.
+/// With `Tideline-Cover`, a second signature covers that and the numbers of shards and replicas.
 #[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
     responses((status = 200, body = Seal)))]
 pub async fn seal(State(app): Shared, Path(name): Path<String>, headers: HeaderMap) -> HandlerResult {
@@ -60,13 +61,13 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>, headers: HeaderM
         sealed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
         ..Seal::default()
     };
-    let seal = seal.signed(&key);
+    let seal = if headers.contains_key(COVER_HEADER) { seal.demanding_cover() } else { seal }.signed(&key);
     let key_ends = headers.contains_key(KEY_ENDS_HEADER).then(|| {
         let ends = cluster_state.key_ends_for(collection).into_iter();
         let ends = ends.map(|(key, end)| (key.to_string(), end_body(end))).collect();
         SealedKeyEnds::signed(ends, &seal.signature, &key)
     });
-    Ok(json(&Seal { key_ends, ..seal }))
+    Ok(json(&Seal { key_ends, ..seal }.covered(&key)))
 }
 
 fn end_body(KeyEnd { last_write, chain, in_use_through, retired_at }: KeyEnd) -> KeyEndBody {

@@ -38,9 +38,17 @@ fn edit_manifest(archive: &Path, edit: impl FnOnce(&mut Value)) {
     std::fs::write(path, manifest.to_string()).unwrap();
 }
 
-/// Makes the archive one as 0.4.0 and earlier wrote them.
 fn strip_ends(archive: &Path) {
     edit_manifest(archive, |manifest| _ = manifest.as_object_mut().unwrap().remove("key_ends"));
+}
+
+/// Makes an archive as 0.4.0 and earlier wrote them.
+async fn back_up_without_ends(serve: &Serve, archive: &Path) {
+    back_up(serve, archive).await;
+    let seal = serve.client.seal("cases").await.unwrap();
+    edit_manifest(archive, |manifest| {
+        *manifest = json!({"version": 1, "seal": seal, "runs": manifest["runs"]})
+    });
 }
 
 /// Returns an answer from before a rotation, the key that signed it, and an answer from after.
@@ -93,8 +101,7 @@ async fn an_archive_without_ends_shows_only_its_sealer_to_have_been_in_use() {
     let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
     let archive = folder.path().join("archive");
     let (before, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
-    back_up(&firm, &archive).await;
-    strip_ends(&archive);
+    back_up_without_ends(&firm, &archive).await;
     restore(&other, &archive).await;
     assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "VERIFIED ONLY IF");
     assert_says(verdict(&after, &archive, &other).await, "VERIFIED: this");
@@ -234,8 +241,7 @@ async fn a_second_restore_refuses_no_receipt_from_a_lost_log_whose_archive_has_n
     let honest = lost.ok("POST /v1/collections/cases/search", search).await;
     let (_kept, firm) = with_key_of(folder.path()).await;
     lost.client.rotate_signers().await.unwrap();
-    back_up(&lost, &archive).await;
-    strip_ends(&archive);
+    back_up_without_ends(&lost, &archive).await;
     firm.client.rotate_signers().await.unwrap();
     for place in 0..3 {
         restore(&firm, &archive).await;
@@ -254,8 +260,7 @@ async fn a_verdict_on_a_condition_still_says_that_documents_have_been_purged() {
     firm.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": "b", "text": "tea"}]})).await;
     let (before, ..) = rotate_between_answers(&firm, folder.path()).await;
     firm.ok("POST /v1/collections/cases/purge", json!({"ids": ["b"]})).await;
-    back_up(&firm, &archive).await;
-    strip_ends(&archive);
+    back_up_without_ends(&firm, &archive).await;
     restore(&other, &archive).await;
     let verdict = verdict(&before, &archive, &other).await;
     assert_says(verdict.clone(), "VERIFIED ONLY IF");

@@ -16,11 +16,12 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tempfile::TempDir;
-use tideline_api::{SearchRequest, SearchResponse};
+use tideline_api::{Seal, SearchRequest, SearchResponse};
 use tideline_client::{Client, SearchOptions};
 use tideline_corpus::Adversary;
 use tideline_launcher::{LocalCluster, Security};
 use tideline_model::Search;
+use tideline_signature::SecretKey;
 use tokio::process::Command;
 
 use crate::support::{PROGRAM, Record, with_retries};
@@ -94,6 +95,11 @@ async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result
 }
 
 /// All files below a folder, sorted. It tolerates files that appear or disappear meanwhile.
+/// Signs a seal as a forger would, who makes it one that needs no cover.
+fn forged_seal(seal: Seal, key: &SecretKey) -> serde_json::Value {
+    json!(Seal { sealed_at: seal.sealed_at.replace("+00:00", "Z"), ..seal }.signed(key))
+}
+
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut files: Vec<_> =

@@ -8,7 +8,7 @@ use tideline_api::{Confirmation, Receipt, Seal, SignerList};
 use tideline_model::{Change, DocId, Document, Schema, Snapshot, Write};
 use tideline_signature::SecretKey;
 
-use super::{save, small_cluster, tideline};
+use super::{forged_seal, save, small_cluster, tideline};
 use crate::support::{Record, Serve, eventually, with_retries};
 
 /// Makes the collection, with one document that has this text, and returns the answer to a search for it.
@@ -84,7 +84,7 @@ async fn a_retired_key_vouches_only_for_what_it_could_have_signed() {
     ] {
         let seal =
             Seal { through: Snapshot(through), signers: vec![stolen.public().to_string()], ..seal.clone() };
-        manifest["seal"] = json!(seal.signed(&stolen));
+        manifest["seal"] = forged_seal(seal, &stolen);
         std::fs::write(&manifest_path, manifest.to_string()).unwrap();
         let receipt = Receipt { snapshot: Snapshot(snapshot), ..receipt.clone() }.signed(&stolen);
         let refusal = verify(&json!(receipt), &invented, &list).await.unwrap_err();
@@ -109,7 +109,7 @@ async fn a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old() {
     let stolen = SecretKey::from_seed(&stolen.try_into().unwrap());
     firm.client.rotate_signers().await.unwrap();
 
-    manifest["seal"] = json!(Seal { signers: vec![stolen.public().to_string()], ..seal }.signed(&stolen));
+    manifest["seal"] = forged_seal(Seal { signers: vec![stolen.public().to_string()], ..seal }, &stolen);
     std::fs::write(&manifest_path, manifest.to_string()).unwrap();
     let receipt: Receipt = serde_json::from_value(answer["receipt"].clone()).unwrap();
     let verdict = verify(&json!(receipt.signed(&stolen)), &invented, &signers(&firm).await).await;
@@ -127,7 +127,7 @@ pub(super) fn reseal(archive: &Path, key: &SecretKey, change: impl FnOnce(&mut S
     let mut seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
     seal.signers.push(key.public().to_string());
     change(&mut seal);
-    manifest["seal"] = json!(seal.signed(key));
+    manifest["seal"] = forged_seal(seal, key);
     std::fs::write(path, manifest.to_string()).unwrap();
 }
 

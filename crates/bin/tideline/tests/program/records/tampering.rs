@@ -7,7 +7,7 @@ use tideline_api::{ArchivedWrite, Seal, SearchResponse};
 use tideline_model::{Digest, Document, Ranking, Search, TextQuery};
 use tideline_signature::SecretKey;
 
-use super::{ask, copy_folder, files_under, save, tideline, verify};
+use super::{ask, copy_folder, files_under, forged_seal, save, tideline, verify};
 use crate::support::Serve;
 
 type Edit = fn(&mut Vec<Value>);
@@ -53,7 +53,7 @@ fn forge(archive: &Path, edit: Edit, care: Care) {
     }
     if care >= Care::NewSeal {
         let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
-        manifest["seal"] = json!(seal.signed(&SecretKey::from_seed(&[7; 32])));
+        manifest["seal"] = forged_seal(seal, &SecretKey::from_seed(&[7; 32]));
     }
     std::fs::write(manifest_path, manifest.to_string()).unwrap();
 }
