@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_model::{
-    Change, DocId, Error, ErrorCode, Pacer, Patch, Presence, Result, Snapshot, ValidatedAccessFilter,
-    Version, Write,
+    Change, CollectionId, DocId, Error, ErrorCode, Pacer, Patch, Presence, Result, Snapshot,
+    ValidatedAccessFilter, Version, Write,
 };
 use tideline_replication::Checked;
 use tideline_state::ClusterState;
@@ -34,11 +34,19 @@ pub(crate) struct Preconditions<'a> {
     /// The patches that change an attribute which the access filter tests, and so could move a document
     /// outside the filter.
     moving: BTreeMap<DocId, Patch>,
-    /// The documents that a filter chose after this snapshot. They may have been deleted since, but not purged.
-    chosen: Option<(Snapshot, Vec<DocId>)>,
+    /// The documents that a filter chose. They may have been deleted since, but not purged.
+    chosen: Option<(Choice, Vec<DocId>)>,
     last_check: Mutex<Option<PassedCheck>>,
     /// Without an access filter, a snapshot up to which all the documents were found and none was purged.
     found_at: Mutex<Option<Snapshot>>,
+}
+
+/// Where a filter chose its documents.
+#[derive(Clone, Copy)]
+pub(crate) struct Choice {
+    pub collection: CollectionId,
+    /// The collection's last write before the choice.
+    pub after: Snapshot,
 }
 
 /// A check at whose snapshot every document passed the access filter, apart from those that didn't exist.
@@ -92,10 +100,11 @@ impl<'a> Preconditions<'a> {
         Ok(this)
     }
 
-    /// Adds the condition that no document of the write has been purged after the snapshot `after`.
-    pub fn unless_purged(self, write: &Write, after: Option<Snapshot>) -> Self {
+    /// Adds the condition that neither the collection has been dropped since the choice, nor a document of the
+    /// write purged.
+    pub fn unless_purged(self, write: &Write, choice: Option<Choice>) -> Self {
         let ids = || write.changes.iter().map(|change| change.id().clone()).collect();
-        Self { chosen: after.map(|after| (after, ids())), ..self }
+        Self { chosen: choice.map(|choice| (choice, ids())), ..self }
     }
 
     /// Checks the documents at the newest snapshot of `cluster_state`, and returns what must still be true at
@@ -183,9 +192,13 @@ impl<'a> Preconditions<'a> {
 
     /// The refusal is that of a purge during the choice, after which a retry chooses again.
     async fn require_chosen_unpurged(&self, cluster_state: &ClusterState) -> Result<()> {
-        let Some((after, ids)) = &self.chosen else { return Ok(()) };
-        let purged =
-            self.node.replication.purged_after(cluster_state.collection(self.collection)?, *after).await?;
+        let Some((choice, ids)) = &self.chosen else { return Ok(()) };
+        let collection = cluster_state.collection(self.collection)?;
+        if collection.id != choice.collection {
+            let message = format!("{} was replaced after the filter had chosen", self.collection);
+            return Err(Error::new(ErrorCode::ShardUnavailable, message));
+        }
+        let purged = self.node.replication.purged_after(collection, choice.after).await?;
         if purged.is_empty() || !ids.iter().any(|id| purged.contains(id)) {
             return Ok(());
         }

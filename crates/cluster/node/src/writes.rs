@@ -14,7 +14,7 @@ use tideline_scheduler::Lane;
 use tideline_search::Options;
 
 use crate::Node;
-use crate::preconditions::Preconditions;
+use crate::preconditions::{Choice, Preconditions};
 
 /// The most documents that one patch by filter may choose.
 pub const MAX_PATCHED_DOCUMENTS: u64 = 1 << 20;
@@ -81,9 +81,9 @@ impl Node {
         let name = target.key();
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, patch.request));
         let number = match self.resolve(target, patch).await {
-            Ok((write, chosen_after, _memory)) => {
+            Ok((write, choice, _memory)) => {
                 let count = write.changes.len() as u64;
-                let number = self.commit_write(target, write, key, Vec::new(), Some(chosen_after)).await?;
+                let number = self.commit_write(target, write, key, Vec::new(), Some(choice)).await?;
                 if key.is_none() {
                     return Ok((number, count));
                 }
@@ -113,13 +113,13 @@ impl Node {
         if is_quick { salt() } else { self.env.compute_in(Lane::Long, salt).await }
     }
 
-    /// Builds a write with a salted patch for each document that the filter chooses. It also returns the
-    /// collection's last write before the choice, and the memory that was reserved for coordinating the patches.
+    /// Builds a write with a salted patch for each document that the filter chooses. It also returns where
+    /// the choice was made, and the memory that was reserved for coordinating the patches.
     async fn resolve(
         &self,
         target: WriteTarget<'_>,
         patch: PatchByFilter,
-    ) -> Result<(Write, Snapshot, Vec<Charge>)> {
+    ) -> Result<(Write, Choice, Vec<Charge>)> {
         let collection = target.collection;
         if let Some(snapshot) = patch.listing.snapshot {
             // Otherwise the count, or the refusal of a hidden document, would tell what that document holds.
@@ -139,7 +139,7 @@ impl Node {
             let changes = ids.into_iter().map(|id| Change::Patch(Patch::new(id, patch.edit.clone())));
             let mut write = Write { changes: changes.collect() };
             write.salt(seed);
-            Ok((write, before.last_write, memory))
+            Ok((write, Choice { collection: before.id, after: before.last_write }, memory))
         };
         self.env.compute_in(Lane::Long, patches).await
     }
@@ -194,17 +194,17 @@ impl Node {
     }
 
     /// Commits the write, provided that the documents in `required` exist and that the access filter allows it.
-    /// If a filter chose its documents, none may have been purged after the snapshot `chosen_after`.
+    /// If a filter chose its documents, the collection must be the same, and none may have been purged since.
     async fn commit_write(
         &self,
         target: WriteTarget<'_>,
         write: Write,
         key: Option<IdempotencyKey<'_>>,
         required: Vec<DocId>,
-        chosen_after: Option<Snapshot>,
+        choice: Option<Choice>,
     ) -> Result<Snapshot> {
         let WriteTarget { collection, access_filter, .. } = target;
-        if access_filter.is_none() && required.is_empty() && chosen_after.is_none() {
+        if access_filter.is_none() && required.is_empty() && choice.is_none() {
             return self.replication.write_if(collection, write, key, None).await;
         }
         let schema;
@@ -216,7 +216,7 @@ impl Node {
             None => None,
         };
         let preconditions = Preconditions::new(self, collection, &write, required, access_filter).await?;
-        let preconditions = preconditions.unless_purged(&write, chosen_after);
+        let preconditions = preconditions.unless_purged(&write, choice);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         self.replication.write_if(collection, write, key, Some(&check)).await
     }

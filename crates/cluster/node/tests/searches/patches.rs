@@ -299,3 +299,28 @@ async fn a_search_reserves_the_memory_to_replay_old_patches() {
     cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(u64::MAX));
     assert_eq!(count(100).await, Ok(1));
 }
+
+/// The patch is left waiting at each of its steps in turn, as it would be on a paused node.
+#[tokio::test(start_paused = true)]
+async fn a_patch_by_filter_reaches_no_later_collection_of_the_same_name() {
+    for polls in 1.. {
+        let (_cluster, node) = node_with_mail().await;
+        let mut patch = std::pin::pin!(patch_m1(&node, ANYONE, setting("note", keyword("x")), None));
+        for _ in 0..polls {
+            if futures::poll!(&mut patch).is_ready() {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let schema = Schema::clone(&node.collection(MAIL).await.unwrap().schema);
+        node.drop_collection(MAIL).await.unwrap();
+        let spec = CollectionSpec { name: MAIL.into(), schema, ..CollectionSpec::default() };
+        node.create_collection(spec).await.unwrap();
+        write(&node, ANYONE, [upsert("a", "m2"), upsert("b", "m2")]).await.unwrap();
+        _ = patch.await;
+        let filter = Filter::In { attribute: "note".into(), values: [keyword("x")].into() };
+        let search = Search { filter: Some(filter), ..Search::top(5, Ranking::Listing) };
+        let answer = node.searcher.search(MAIL, search, Default::default()).await.unwrap();
+        assert!(answer.hits.is_empty(), "after {polls} polls");
+    }
+}
