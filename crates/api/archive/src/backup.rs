@@ -92,6 +92,9 @@ impl Backup<'_> {
     /// writes are read once just for this.
     async fn require_sequel(&self, old: &ArchiveManifest, seal: &Seal) -> Result<()> {
         ensure!(old.seal.created == seal.created && old.seal.through <= seal.through, self.other_history());
+        if let Some(record) = record_missing_from(seal, old) {
+            bail!("{}: only the archive has {record}. Back up into a new one", self.other_history());
+        }
         let mut head = head_of(&old.runs)?;
         let mut after = head.number;
         while after < seal.last_write {
@@ -273,6 +276,24 @@ impl Backup<'_> {
         let collection = self.collection;
         format!("{location} holds another history of {collection} than the cluster, and was left as it was")
     }
+}
+
+/// Describes something that an archive records beside the writes, and that would be lost with its manifest. A
+/// cluster forgets none of these, unless its log has gone back.
+fn record_missing_from(seal: &Seal, old: &ArchiveManifest) -> Option<String> {
+    if let Some(key) = old.seal.signers.iter().find(|key| !seal.signers.contains(key)) {
+        return Some(format!("the signing key {key}"));
+    }
+    let attributes = seal.settings.clone().into_schema().attributes;
+    if let Some((name, _)) =
+        old.schema().attributes.iter().find(|(name, kind)| attributes.get(*name) != Some(kind))
+    {
+        return Some(format!("the attribute {name}"));
+    }
+    let (old_ends, ends) = (&old.key_ends.as_ref()?.ends, &seal.key_ends.as_ref()?.ends);
+    let mut retired = old_ends.iter().filter(|(_, end)| end.retired_at.is_some());
+    let (key, _) = retired.find(|(key, _)| ends.get(*key).is_some_and(|end| end.retired_at.is_none()))?;
+    Some(format!("the retirement of the signing key {key}"))
 }
 
 impl PurgeNotes {

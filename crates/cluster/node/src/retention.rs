@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Change, CollectionId, DocId, Error, Result, Snapshot, Version, Write};
+use tideline_model::{Change, CollectionId, DocId, Error, Lineage, Result, Snapshot, Version, Write};
 use tideline_signature::PublicKey;
 use tideline_state::{
     ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
@@ -86,6 +86,17 @@ impl Node {
         };
         _ = timeout(NEW_KEYS_WITHIN, self.log.changes().wait_for(is_complete)).await;
         Ok(())
+    }
+
+    /// Whether a restore may take the idempotency keys of the dropped collection that had the name at `through`.
+    ///
+    /// If the log has gone back, other writes have taken the archive's numbers, and their keys would swallow
+    /// those writes when they are sent again. So it may only if the archive can't have brought its own keys, and
+    /// never after a force. A program that writes `key_ends` also writes the keys, from version 4 on.
+    pub async fn may_inherit_keys(&self, through: Snapshot, has_key_ends: bool) -> Result<bool> {
+        let moment = self.log.read_index().await?.moment_at(through);
+        let was_below_4 = moment.is_some_and(|moment| moment.reign.is_none());
+        Ok(self.log.lineage() == Lineage::default() && (was_below_4 || !has_key_ends))
     }
 
     /// Creates the collection that an archive is restored into. If a restore of the same archive was

@@ -130,8 +130,10 @@ pub async fn begin_restore(
     let sealed_by = seal.check()?;
     let origin = origin_of(&seal)?;
     let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
+    let may_inherit_keys = app.node.may_inherit_keys(origin.through, seal.own_key_ends().is_some()).await?;
+    let sealed_by = may_inherit_keys.then_some(sealed_by);
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, Some(sealed_by), key_ends).await?)))
+    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, sealed_by, key_ends).await?)))
 }
 
 /// Restore writes

@@ -1,0 +1,87 @@
+"""An archive that is ahead of its cluster, because the cluster's log has gone back since the backup."""
+
+import json
+import shutil
+
+import pytest
+
+from support import Cluster
+from test_archives import Case
+from test_runbook import force_recovery, replace_disks
+
+
+@pytest.fixture
+def case(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        case = Case(cluster)
+        case.write("first")
+        restart(cluster, lambda: shutil.copytree(cluster.folder / "n1", "earlier"))
+        yield case
+
+
+def restart(cluster, meanwhile):
+    cluster.stop(0)
+    meanwhile()
+    cluster.start(0)
+    cluster.wait_until_ready()
+
+
+def go_back(cluster):
+    def put_back():
+        shutil.rmtree(cluster.folder / "n1")
+        shutil.copytree("earlier", cluster.folder / "n1")
+
+    restart(cluster, put_back)
+
+
+def require_writes_to_outlast_a_restore(case):
+    names = [f"since-{number}" for number in range(40)]
+    for name in names:
+        case.write(name, idempotency_key=name)
+    case.drop_and_restore()
+    for name in names:
+        case.write(name, idempotency_key=name)
+    assert set(names) <= set(case.found())
+
+
+def test_writes_that_took_the_numbers_of_a_restored_archive_can_be_sent_again(case):
+    for number in range(20):
+        case.write(f"lost-{number}")
+    case.backup()
+    go_back(case.cluster)
+    require_writes_to_outlast_a_restore(case)
+
+
+def test_the_same_goes_for_an_older_archive_after_a_force(own_cluster):
+    case = Case(own_cluster)
+    own_cluster.stop(0)
+    for number in range(20):
+        own_cluster.client().collection(case.name).write([{"id": f"lost-{number}"}])
+    case.backup()
+    seal = own_cluster.http.get(f"{own_cluster.urls[1]}/v1/collections/{case.name}/seal").json()
+    path = case.folder / "manifest.json"
+    path.write_text(json.dumps({"version": 1, "seal": seal, "runs": json.loads(path.read_text())["runs"]}))
+    replace_disks(own_cluster, 1, 2)
+    own_cluster.start(0)
+    force_recovery(own_cluster)
+    require_writes_to_outlast_a_restore(case)
+
+
+@pytest.mark.parametrize("lost", ["signing key", "attribute", "retirement"])
+def test_a_backup_replaces_no_manifest_that_has_what_the_cluster_has_lost(case, lost):
+    cluster = case.cluster
+    if lost == "attribute":
+        cluster.client().collection(case.name).add_attributes({"note": "keyword"})
+    else:
+        cluster.run("signers", "--rotate")
+    case.backup()
+    manifest = (case.folder / "manifest.json").read_bytes()
+    if lost == "retirement":
+        [key] = (cluster.folder / "n1").rglob("signing-key")
+        shutil.copy(key, "earlier" / key.relative_to(cluster.folder / "n1"))
+    go_back(cluster)
+    other = Case(cluster)
+    for _ in range(20):
+        other.write("a")
+    assert f"only the archive has the {lost}" in cluster.refuse("backup", case.name, "--archive", "archive")
+    assert (case.folder / "manifest.json").read_bytes() == manifest
