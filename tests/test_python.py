@@ -1,6 +1,7 @@
 """The Python client, against running clusters."""
 
 import json
+import multiprocessing
 import os
 import re
 import shutil
@@ -15,7 +16,7 @@ import pyarrow as pa
 import pytest
 
 import tideline
-from support import ROOT, SCHEMA, Proxy, corpus
+from support import ROOT, SCHEMA, TIMEOUT_S, Proxy, corpus
 from tideline.errors import BY_CODE
 
 VECTOR = np.arange(8.0)
@@ -204,3 +205,22 @@ def test_it_fails_over(own_cluster, fault):
     finally:
         if fault == signal.SIGSTOP:
             os.kill(in_use["pid"], signal.SIGCONT)
+
+
+@pytest.mark.parametrize("http2", [False, True])
+def test_forked_processes_get_their_own_answers(cluster, empty, http2):
+    empty.write([{"id": str(number)} for number in range(4)])
+    shared = cluster.client(http2=http2, retry_for_s=0).collection(empty.name)
+
+    def read(name):
+        assert all(shared.document(name).id == name for _ in range(100))
+
+    read("0")
+    fork = multiprocessing.get_context("fork")
+    children = [fork.Process(target=read, args=(str(number),), daemon=True) for number in range(4)]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join(TIMEOUT_S)
+    assert [child.exitcode for child in children] == [0] * 4
+    read("0")

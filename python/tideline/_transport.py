@@ -1,11 +1,13 @@
 """Sends a request to one node after another, for as long as that is safe and may help."""
 
 import json
+import os
 import random
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import date
+from functools import partial
 from typing import Any
 from urllib.parse import quote
 
@@ -45,11 +47,19 @@ class Transport:
         headers |= {"Tideline-User": user} if user else {}
         trust = ssl.create_default_context(cafile=ca)
         kind = Http2Client if http2 else httpx.Client
-        self._http: Http2Client | httpx.Client = kind(
-            headers=httpx.Headers(headers, encoding="utf-8"),
-            verify=trust,
-            trust_env=False,
+        self._new_pool: Callable[[], Http2Client | httpx.Client] = partial(
+            kind, headers=httpx.Headers(headers, encoding="utf-8"), verify=trust, trust_env=False
         )
+        self._pools = {os.getpid(): self._new_pool()}
+
+    @property
+    def _http(self) -> Http2Client | httpx.Client:
+        """This process's connections. On those that it got by a fork, it would read other processes' answers.
+
+        They are left open, since closing them could end them for the parent too.
+        """
+        pid = os.getpid()
+        return self._pools.get(pid) or self._pools.setdefault(pid, self._new_pool())
 
     def close(self) -> None:
         self._http.close()
