@@ -191,6 +191,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
 - [A: A part that was only in the page cache passed for stored](bug-a-part-only-in-the-page-cache.md)
+- [A: A patch by filter changed a later collection of the same name](bug-a-patch-reaches-a-later-namesake.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
 - [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
@@ -257,6 +258,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
+- [B: After a fork, the Python client returned another process's answer](bug-b-forked-clients-swap-answers.md)
 - [B: A formula after a space of no width got no apostrophe](bug-b-formula-after-a-space-of-no-width.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
@@ -281,9 +283,11 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: of two Parquet columns with one name, the last won](bug-b-parquet-repeated-column.md)
 - [B: Parquet files were read unchecked](bug-b-parquet-unchecked.md)
 - [B: A pasted envelope cost a plain message some words](bug-b-pasted-envelope-loses-words.md)
+- [B: `tideline patch` reported a refusal for a patch that had taken effect](bug-b-patch-in-doubt-is-called-refused.md)
 - [B: a private header was taken for the start of the body](bug-b-private-header.md)
 - [B: A purged mailbox came back if it had changed and was given as new](bug-b-purged-mailbox-given-as-new.md)
 - [B: `--rejects` truncated any file](bug-b-rejects-truncates.md)
+- [B: An export produced a relative that was excluded by its id](bug-b-relative-excluded-by-its-id.md)
 - [B: A key with a filter or scopes adds removed mail again](bug-b-removed-mail-and-confined-keys.md)
 - [B: A mailbox that was purged as one document came back](bug-b-removed-mailbox-comes-back.md)
 - [B: a repeat doubled an attachment](bug-b-renumbered-attachment.md)
@@ -315,6 +319,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C15: a search near 64 MiB got a receipt that could not be rerun](bug-c15-receipt-too-large.md)
 - [C: an archive's idempotency keys could stop all writes for a day](bug-c-archive-keys-stop-writes.md)
 - [C: a restored archive moved a retired key's end for every collection](bug-c-archive-revives-a-key.md)
+- [C: A backup deleted signing keys from an archive](bug-c-backup-forgets-signing-keys.md)
 - [C: a basis outlasted the purge of vectors that it was fitted on](bug-c-basis-after-a-purge.md)
 - [C: a verdict on a condition didn't mention a purge at its head](bug-c-condition-hides-a-purge.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
@@ -339,6 +344,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
+- [C: After a force and a restore, writes that were sent again were acknowledged and not applied](bug-c-restore-inherits-keys-of-a-forced-log.md)
 - [C: a retired key was in use again if its node joined after the restore](bug-c-retired-key-joins-after-the-restore.md)
 - [C: a retired key was in use again after its rotation was lost with the log](bug-c-rotation-lost-with-the-log.md)
 - [C: a retired key signed for later snapshots in a cluster that had restored the archive](bug-c-rotations-that-a-list-lacks.md)
@@ -389,6 +395,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: single bytes of an HTTP/2 body kept whole buffers alive](bug-d-scattered-bodies.md)
 - [D: several full budgets passed the memory limit together](bug-d-separate-budgets.md)
 - [D: connections that had sent nothing took seats in the lobby](bug-d-silent-connections-take-seats.md)
+- [D: Every local user could read the texts of an exported load file](bug-d-texts-of-a-load-file-are-public.md)
 - [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
 - [D: a large upload with a wrong key was reset](bug-d-upload-with-a-wrong-key-reset.md)
 - [D: A key learned an id's hidden past by writing it](bug-d-versions-of-a-hidden-past.md)

@@ -3,6 +3,7 @@
 import csv
 import hashlib
 import json
+import subprocess
 import uuid
 from datetime import UTC, date, datetime, timedelta, timezone
 from pathlib import Path
@@ -12,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import tideline
-from support import Proxy
+from support import PROGRAM, Proxy
 from test_import_again import new_key
 
 ATTRIBUTES = {"family": "keyword", "to": "keywords", "sent": "date", "subject": "text"}
@@ -311,3 +312,28 @@ def test_an_export_of_a_scope_stops_at_a_document_that_was_marked_and_moved_out_
     cases.write([{"id": "a", "matter": "vault", "privileged": True}])
     for key in [[], [new_key(cluster, scopes=["acme", "vault"])]]:
         assert "a has come under" in cluster.refuse("export", cases.name, *flags, *key, "-o", "late.jsonl")
+
+
+def test_a_relative_that_is_excluded_by_its_id_stops_the_export(cluster, coded):
+    flags = ["--match=bid", "--families=family", "--withhold=privileged=true", "--where=_id!=d"]
+    assert "with _id=d" in cluster.refuse("export", coded.name, *flags, "-o", "out.csv")
+    assert exported(cluster, coded, *flags, "--withhold=_id=d") == "ac"
+
+
+def test_only_their_owner_can_read_the_texts_of_a_load_file(cluster, coded):
+    assert cluster.spawn("export", coded.name, "-o", "out.dat", umask=0).wait() == 0
+    paths = [Path("out_TEXT"), *Path("out_TEXT").rglob("*")]
+    assert len(paths) > 2 and not any(path.stat().st_mode & 0o077 for path in paths)
+
+
+def test_a_patch_whose_answer_was_lost_is_not_reported_as_refused(cluster, coded):
+    answers = [None, "forbidden"]
+    with Proxy(
+        cluster, lambda path, _, answer: answers.pop(0) if path.endswith("/write") else answer
+    ) as proxy:
+        child = subprocess.run(
+            [PROGRAM, "patch", coded.name, "a", "--add=tags=hot", "--url", proxy.url],
+            capture_output=True,
+            text=True,
+        )
+    assert child.returncode == 1 and "it may have taken effect" in child.stderr

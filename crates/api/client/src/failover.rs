@@ -6,6 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
+use futures::TryFutureExt;
+use tideline_model::{Error, ErrorCode};
+
 use crate::{Client, Failure, Result};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -49,6 +52,10 @@ impl Failure {
     fn after(self, earlier: Option<Failure>) -> Failure {
         earlier.filter(|_| matches!(self, Failure::NotSent(_))).unwrap_or(self)
     }
+
+    fn leaves_doubt(&self) -> bool {
+        matches!(self, Failure::NoAnswer(_)) || self.code() == Some(ErrorCode::OutcomeUnknown)
+    }
 }
 
 impl Client {
@@ -90,6 +97,24 @@ impl Failover {
             may
         };
         retry(|_| self.ask_each(&send), should_retry).await
+    }
+
+    /// Like [`Self::with_retries`], for a request that changes something. If all tries fail and any of them may
+    /// have taken effect, the failure is `outcome_unknown`, whatever the last one was told.
+    pub async fn change<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let is_in_doubt = AtomicBool::new(false);
+        let note = |failure: &Failure| _ = is_in_doubt.fetch_or(failure.leaves_doubt(), Relaxed);
+        let outcome = self.with_retries(|node| send(node).inspect_err(note)).await;
+        outcome.map_err(|last| match is_in_doubt.load(Relaxed) {
+            true => {
+                let message = format!("it may have taken effect; the last try said: {last}");
+                Failure::Refused(Error::new(ErrorCode::OutcomeUnknown, message))
+            }
+            false => last,
+        })
     }
 
     async fn ask_each<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>

@@ -1,7 +1,8 @@
 //! A Concordance load file in UTF-8, with each document's text in a file of its own.
 
-use std::fs::File;
+use std::fs::{DirBuilder, File, Permissions};
 use std::io::{BufWriter, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -75,7 +76,10 @@ impl Texts {
         let stem = load_file.file_stem().unwrap_or_default().display();
         let path = std::path::absolute(load_file)?.with_file_name(format!("{stem}_TEXT"));
         ensure!(!path.exists(), "{} is in the way of this export's texts", path.display());
-        let draft = TempDir::with_suffix_in(".partial", path.parent().unwrap_or(Path::new("/")))?;
+        let draft = tempfile::Builder::new()
+            .suffix(".partial")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in(path.parent().unwrap_or(Path::new("/")))?;
         Ok(Self { draft, path, count: 0 })
     }
 
@@ -84,9 +88,11 @@ impl Texts {
         let folder = format!("{:04}", self.count / TEXTS_PER_FOLDER + 1);
         self.count += 1;
         let name = format!("{:08}.txt", self.count);
-        std::fs::create_dir_all(self.draft.path().join(&folder))?;
+        DirBuilder::new().recursive(true).mode(0o700).create(self.draft.path().join(&folder))?;
+        let path = self.draft.path().join(&folder).join(&name);
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         // The byte order mark tells every reader the encoding, even of a text that is all zero bytes.
-        std::fs::write(self.draft.path().join(&folder).join(&name), format!("\u{feff}{text}"))?;
+        file.write_all(format!("\u{feff}{text}").as_bytes())?;
         Ok(format!(r"{}\{folder}\{name}", self.path.file_name().unwrap_or_default().display()))
     }
 

@@ -100,12 +100,12 @@ pub async fn run(command: Command) -> Result<()> {
             let name = &name;
             let attributes = &each_once(attributes)?;
             let add = |node: Client| async move { node.add_attributes(name, attributes.clone()).await };
-            output.print(output.connection.failover()?.with_retries(add).await?)
+            output.print(output.connection.failover()?.change(add).await?)
         }
         Command::RaiseReplicas { name, replicas, output } => {
             let name = &name;
             let raise = |node: Client| async move { node.raise_replicas(name, replicas).await };
-            output.print(output.connection.failover()?.with_retries(raise).await?)
+            output.print(output.connection.failover()?.change(raise).await?)
         }
         Command::List(Output { json, connection }) => {
             let all =
@@ -133,7 +133,7 @@ async fn create(arguments: Create) -> Result<()> {
     let name = &name;
     let settings = &CollectionSettings::new(schema, shards, replicas);
     let create = |node: Client| async move { node.create_collection(name, settings).await };
-    output.print(output.connection.failover()?.with_retries(create).await?)
+    output.print(output.connection.failover()?.change(create).await?)
 }
 
 fn each_once(attributes: Vec<(String, AttributeKind)>) -> Result<BTreeMap<String, AttributeKind>> {

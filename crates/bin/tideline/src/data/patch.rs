@@ -62,8 +62,7 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, connection 
             request.snapshot = listing.snapshot;
             request.idempotency_key = Some(key.clone());
             let request = &request;
-            let reply =
-                remote.nodes.with_retries(|node| async move { node.patch(name, request).await }).await?;
+            let reply = remote.nodes.change(|node| async move { node.patch(name, request).await }).await?;
             (reply.count, reply.snapshot)
         }
         None if !ids.is_empty() && listing.snapshot.is_none() && listing.scope.is_none() => {
@@ -73,8 +72,7 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, connection 
             );
             let patches = ids.iter().map(|id| Change::Patch(Patch::new(id.as_str().into(), edit.clone())));
             let write = &Write { changes: patches.collect() };
-            let number =
-                remote.nodes.with_retries(|node| async move { node.write(name, write, Some(key)).await });
+            let number = remote.nodes.change(|node| async move { node.write(name, write, Some(key)).await });
             (ids.len() as u64, number.await?)
         }
         _ => bail!(

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{FilterBody, SearchRequest};
-use tideline_model::{AttributeKind, Schema};
+use tideline_model::{AttributeKind, Filter, Schema};
 
 use crate::data::Remote;
 use crate::data::condition::{all_of, condition};
@@ -11,7 +11,8 @@ use crate::data::condition::{all_of, condition};
 /// and being marked as privileged.
 pub fn unwanted(conditions: &[String], schema: &Schema) -> Vec<String> {
     let excluded = conditions.iter().filter_map(|text| text.split_once("!="));
-    let excluded = excluded.filter(|(name, _)| schema.attributes.contains_key(name.trim()));
+    let is_name = |name: &str| name == Filter::ID_SPELLING || schema.attributes.contains_key(name);
+    let excluded = excluded.filter(|(name, _)| is_name(name.trim()));
     let excluded = excluded.map(|(name, value)| format!("{}={}", name.trim(), value.trim()));
     let booleans = schema.attributes.iter().filter(|(_, kind)| **kind == AttributeKind::Boolean);
     let privilege_flags = booleans.map(|(name, _)| name).filter(|name| is_privilege(name));
