@@ -165,15 +165,16 @@ impl<'a> Preconditions<'a> {
             return Ok(None);
         }
         let (searcher, filter) = (&self.node.searcher, access_filter.filter());
-        let (is_any_hidden, (at, presence)) = futures::try_join!(
+        let (is_any_hidden, (now, presence)) = futures::try_join!(
             searcher.hides_any_of(cluster_state, self.collection, at, filter),
             searcher.presence(cluster_state, self.collection, &absent, Some(filter)),
         )?;
         if is_any_hidden || presence.contains(&Presence::Fails) {
             return Ok(None);
         }
+        // The next check starts from the full one too, since `absent` lacks what has been deleted after that.
         *self.last_check.lock() = Some(PassedCheck { at, absent });
-        Ok(Some(Checked { at, attributes: access_filter.attributes() }))
+        Ok(Some(Checked { at: now, attributes: access_filter.attributes() }))
     }
 
     /// Whether an earlier check found all the documents, and none has been purged since. This is quick enough

@@ -220,6 +220,38 @@ async fn a_repeated_check_misses_no_document_that_was_hidden_since_the_first() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_repeated_check_misses_no_document_that_was_deleted_and_then_written_hidden() {
+    let last = Cell::new(0);
+    _ = tag_beside_a_load(async |_, batch| last.set(batch)).await;
+    for moment in last.get().saturating_sub(4)..=last.get() {
+        for pause_ms in [3, 6] {
+            // The steady writes make the check come round again between the two steps.
+            let write_steadily = async |node: &Node, ms| {
+                let end = Instant::now() + Duration::from_millis(ms);
+                while Instant::now() < end {
+                    write(node, ANYONE, [upsert("z", "m2")]).await.unwrap();
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let hide = async |node: &Node, batch| {
+                if batch == moment {
+                    write(node, ANYONE, [Change::Delete("a".into())]).await.unwrap();
+                    write_steadily(node, 20 * pause_ms).await;
+                    write(node, ANYONE, [upsert("a", "m2")]).await.unwrap();
+                }
+            };
+            let (node, _cluster, _) = tag_beside_a_load(hide).await;
+            let (_, found) = node.searcher.attributes(MAIL, &["a".into()]).await.unwrap();
+            let is_hidden = |it: &&Document| it.attributes["matter"] == keyword("m2");
+            assert!(
+                found.iter().filter(is_hidden).all(|it| !it.attributes.contains_key("note")),
+                "{moment} {pause_ms}"
+            );
+        }
+    }
+}
+
 /// Each document's copy of the edit would be made on an async thread.
 #[tokio::test(start_paused = true)]
 async fn a_patch_that_is_too_large_to_try_on_every_document_is_refused() {
