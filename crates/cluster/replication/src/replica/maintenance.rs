@@ -129,18 +129,39 @@ impl Replication {
             replica.update_memory();
             self.choose_layout(&index);
             if index.erased_through() < index.durable() {
-                self.erase(replica, index).await;
-                continue;
-            }
-            let bytes = index.export().listing().bytes();
-            let space = self.space.clone();
-            let merge = move || index.merge_once_within(|needs| space.reserve(needs));
-            if !self.run_limited(&self.work_limits.merges, bytes, merge).await? {
+                let began = Instant::now();
+                self.erase_through(replica, index.durable()).await;
+                // While purges keep coming, merges get as much time as the erasure, or files would pile up.
+                let end = Instant::now() + began.elapsed();
+                let overtaken = || replica.serving_index().filter(|it| it.erased_through() < it.durable());
+                while let Some(index) = overtaken().filter(|_| Instant::now() < end)
+                    && self.merge_once(index).await?
+                {}
+            } else if !self.merge_once(index).await? {
                 break;
             }
-            self.merges.fetch_add(1, Relaxed);
         }
         Ok(())
+    }
+
+    /// Returns whether there was anything to merge.
+    async fn merge_once(&self, index: Arc<Index>) -> Result<bool> {
+        let bytes = index.export().listing().bytes();
+        let space = self.space.clone();
+        let merge = move || index.merge_once_within(|needs| space.reserve(needs));
+        let has_merged = self.run_limited(&self.work_limits.merges, bytes, merge).await?;
+        self.merges.fetch_add(has_merged.into(), Relaxed);
+        Ok(has_merged)
+    }
+
+    async fn erase_through(&self, replica: &Replica, goal: Snapshot) {
+        while let Some(index) =
+            replica.serving_index().filter(|it| it.erased_through() < goal.min(it.durable()))
+        {
+            replica.update_memory();
+            self.choose_layout(&index);
+            self.erase(replica, index).await;
+        }
     }
 
     /// Rewrites one segment without its purged documents. This comes before any merge, and is retried until

@@ -19,7 +19,8 @@ impl ShardStore {
     }
 
     /// Takes one step towards erasing all that saved purges cover. It rewrites one file or, if none
-    /// needs that, advances [`Self::erased_through`] to [`Self::durable`].
+    /// needs that, ends the pass: it advances [`Self::erased_through`] to what [`Self::durable`] was
+    /// when the pass began. Later purges don't prolong a pass, or a steady stream would let none end.
     ///
     /// Content is erased only once its purge is saved. A copy of the files therefore never lacks
     /// content without also holding the purge that explains it.
@@ -35,14 +36,18 @@ impl ShardStore {
     pub fn erase_once_within<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<()> {
         let state = self.state();
         let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
+        if self.erasing_through.load(Ordering::Relaxed) <= erased.0 {
+            self.erasing_through.store(state.durable.0, Ordering::Relaxed);
+        }
+        let goal = Snapshot(self.erasing_through.load(Ordering::Relaxed)).min(state.durable);
         let purges = Vec::from_iter(purges_after(&state.segments, erased).filter(|it| it.1 <= state.durable));
         for segment in &*state.segments {
             let to_read = RewriteCost { disk_bytes: 0, memory_bytes: segment.memory_to_unshelve() };
             let reading = segment.may_shelve_any_of(&purges).then(|| reserve(to_read)).transpose()?;
-            let mut ordinals = to_erase(segment, &purges)?;
+            let mut ordinals = to_erase(segment, &purges, goal)?;
             drop(reading);
             if ordinals.is_empty() {
-                segment.shelf.iter().for_each(|shelf| shelf.note_erased(state.durable));
+                segment.shelf.iter().for_each(|shelf| shelf.note_erased(goal));
                 continue;
             }
             ordinals.sort_unstable();
@@ -55,15 +60,20 @@ impl ShardStore {
             return self.rewrite_without(&segment, &[]);
         }
         self.remove_orphans()?;
-        self.erased_through.fetch_max(state.durable.0, Ordering::Release);
+        self.erased_through.fetch_max(goal.0, Ordering::Release);
         Ok(())
     }
 }
 
-/// The upserts and patches of the segment that these purges erase, by their ordinals in its file.
-fn to_erase(segment: &Segment, purges: &[(&str, Snapshot)]) -> Result<Vec<u32>> {
+/// The upserts and patches of the segment that these purges erase, by their ordinals in its file. There are
+/// none if only purges after `goal` have any.
+fn to_erase(segment: &Segment, purges: &[(&str, Snapshot)], goal: Snapshot) -> Result<Vec<u32>> {
     let whole = segment.unshelved_for(purges)?;
     let segment = whole.as_ref().unwrap_or(segment);
-    let ordinals = purges.iter().flat_map(|&(id, purge)| segment.content_before(id, purge));
+    let content = |&(id, purge)| segment.content_before(id, purge);
+    if purges.iter().filter(|it| it.1 <= goal).flat_map(content).next().is_none() {
+        return Ok(Vec::new());
+    }
+    let ordinals = purges.iter().flat_map(content);
     Ok(ordinals.map(|ordinal| segment.ordinal_in_file(ordinal)).collect())
 }

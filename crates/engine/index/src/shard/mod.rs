@@ -42,6 +42,8 @@ pub struct ShardStore {
     pub(crate) drafts: AtomicU64,
     /// Every purge up to this number has been carried out on disk.
     pub(crate) erased_through: AtomicU64,
+    /// The number up to which the current pass of the erasure goes. None is under way unless it is higher.
+    pub(crate) erasing_through: AtomicU64,
     pub(crate) scrubbing: Mutex<ScrubProgress>,
     /// Everything that writes to the folder holds this for reading, so that `close` can wait for
     /// all of it.
@@ -126,6 +128,7 @@ impl ShardStore {
             writes_sparse_lengths: AtomicBool::new(false),
             drafts: AtomicU64::new(0),
             erased_through: AtomicU64::new(0),
+            erasing_through: AtomicU64::new(0),
             scrubbing: Mutex::default(),
             writing: RwLock::default(),
             checkpointing: Mutex::default(),

@@ -114,6 +114,29 @@ fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
     assert_eq!(["between", "afterwards"].map(is_on_disk), [false, true]);
 }
 
+#[test]
+fn an_erasure_ends_although_another_purge_is_saved_before_each_step() {
+    let (disk, schema) = (MemoryDisk::default(), Schema::default());
+    let shard = ShardStore::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
+    let save = |number, changes: &[Change]| {
+        shard.apply(Snapshot(number), prepare(&schema, changes)).unwrap();
+        shard.checkpoint().unwrap();
+    };
+    let version = |id: String, text: &str| {
+        Change::Upsert(Document { id: id.into(), text: text.into(), ..Document::default() })
+    };
+    save(1, &Vec::from_iter((0..20).map(|number| version(number.to_string(), "tea"))));
+    save(2, &[version("a".into(), "secret")]);
+    save(3, &[Change::Purge("a".into())]);
+    for number in 4..10 {
+        save(number, &[Change::Purge(number.to_string().into())]);
+        shard.erase_once().unwrap();
+    }
+    assert!(shard.erased_through() >= Snapshot(3));
+    let mut files = disk.files().into_iter().map(|(path, _)| disk.read(&path).unwrap().unwrap());
+    assert!(!files.any(|file| file.windows(6).any(|bytes| bytes == b"secret")));
+}
+
 /// Crashes at each step of an erasure in turn. The shard then reopens on a disk that can't sync, so
 /// opening it can't remove the leftover files.
 #[test]
