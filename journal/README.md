@@ -355,6 +355,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a purge took the room of its own erasure](bug-c-small-erasure.md)
 - [C: writes to another collection took the room that an erasure needs](bug-c-smaller-files-take-the-room.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
+- [C: While purges kept coming, no erasure ended](bug-c-stream-of-purges-ends-no-erasure.md)
 - [C: purged content stayed in a resent part](bug-c-traces-of-a-purge.md)
 - [C: two backups into one archive had no lock](bug-c-two-backups.md)
 - [C: a later backup closed the runbook's way back from an upgrade](bug-c-way-back-overwritten.md)
@@ -382,6 +383,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: the HTTP/2 requests of a client with a key took a node past its memory limit](bug-d-headers-with-a-key.md)
 - [D: health checks lost their HTTP/2 connection](bug-d-health-checks-cut-off.md)
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
+- [D: A confined key overwrote a document that was deleted, and then written hidden](bug-d-hidden-between-two-rechecks.md)
 - [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
 - [D: a search that could never fit was told to try again](bug-d-hopeless-search-told-to-retry.md)
 - [D: idle connections with a key made a node hang up on uploads](bug-d-idle-clients-evict-uploads.md)
@@ -454,6 +456,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
 - [E: the replay for an old snapshot can't pause, and reserves nothing](bug-e-replay-of-old-patches.md)
 - [E: a start that replays many unsaved writes passes the memory limit](bug-e-replay-passes-the-limit.md)
+- [E: `tideline rerun` stayed with a node that had failed](bug-e-rerun-does-not-fail-over.md)
 - [E: patches stay in memory for good](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)

@@ -28,3 +28,9 @@ def test_the_command_gives_a_rerun_as_long_as_a_report(cluster, cases):
         cluster.run("terms", "cases", "terms.txt", "--url", proxy.url)
         cluster.run("rerun", "receipt.json", "--url", proxy.url)
     assert timeouts["rerun"] >= timeouts["terms"]
+
+
+def test_the_command_goes_on_to_another_node_if_the_first_fails(cluster, cases):
+    Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
+    with Proxy(cluster, lambda *_: None) as broken:
+        cluster.run("rerun", "receipt.json", "--url", f"{broken.url},{cluster.urls[0]}")

@@ -285,6 +285,11 @@ impl Client {
         perform(self.request(Method::POST, &["v1", "cluster", "force-recovery"])).await
     }
 
+    /// Succeeds if the node answers at all.
+    pub async fn live(&self) -> Result<()> {
+        perform(self.request(Method::GET, &["livez"])).await
+    }
+
     /// Succeeds if the node has caught up and is ready to serve.
     pub async fn ready(&self) -> Result<()> {
         perform(self.request(Method::GET, &["readyz"])).await

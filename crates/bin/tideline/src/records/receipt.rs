@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tideline_api::SignerList;
 use tideline_archive::{Archive, SavedAnswer};
+use tideline_client::Client;
 
 use crate::connection::ConnectionArguments;
 use crate::table::print_json;
@@ -49,11 +50,19 @@ pub struct Signers {
 }
 
 pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
-    let client = connection.client()?.with_timeout(RERUN_TIMEOUT);
+    let nodes = connection.failover()?;
     let receipts = read_receipts(&receipt)?;
     let mut failures = Failures::among(receipts.len());
     for (place, receipt) in (1..).zip(receipts) {
-        let rerun = async { Ok(client.rerun_any(&receipt?.receipt).await?) };
+        let rerun = async {
+            let receipt = &receipt?.receipt;
+            let send = |node: Client| async move {
+                // This has the short timeout, so that a paused node is passed over.
+                node.live().await?;
+                node.with_timeout(RERUN_TIMEOUT).rerun_any(receipt).await
+            };
+            Ok(nodes.with_retries(send).await?)
+        };
         if let Some(reply) = failures.note(place, rerun.await) {
             print_json(&reply)?;
             let same = if reply.receipt().kind.is_none() { "documents, order and scores" } else { "figures" };
