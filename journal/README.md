@@ -248,6 +248,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: `--bring-back` failed for a key with a filter](bug-b-bring-back-from-a-closed-snapshot.md)
 - [B: a byte order mark hid the first header](bug-b-byte-order-mark.md)
 - [B: files whose lines end in CR alone were one line](bug-b-carriage-returns.md)
+- [B: The console exported a family that it said it withheld](bug-b-console-exports-a-withheld-family.md)
 - [B: A deleted mailbox came back if its custodian had been corrected](bug-b-corrected-custodian-hides-a-deletion.md)
 - [B: a tag with countless attributes stalled the import](bug-b-countless-attributes.md)
 - [B: a header with countless parameters stalled the import](bug-b-countless-parameters.md)
@@ -322,6 +323,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: A backup deleted signing keys from an archive](bug-c-backup-forgets-signing-keys.md)
 - [C: a basis outlasted the purge of vectors that it was fitted on](bug-c-basis-after-a-purge.md)
 - [C: a verdict on a condition didn't mention a purge at its head](bug-c-condition-hides-a-purge.md)
+- [C: The console confirmed a saved answer whose hits were altered](bug-c-console-confirms-altered-hits.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: Purged content stays on a disk that has no room to erase it](bug-c-erasure-without-room.md)

@@ -612,3 +612,32 @@ def test_nothing_is_exported_if_a_document_is_hidden_just_while_its_versions_are
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-dat")
     expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+
+
+def test_nothing_is_exported_if_a_relative_that_is_no_hit_joins_a_withholding(visit, cluster, mail):
+    mail.add_attributes({"privileged": "boolean"})
+    mail.write([{"id": "X", "text": "zebra", "family": "X"}, {"id": "X.1", "text": "advice", "family": "X"}])
+    page, downloads = visit(cluster, mail), []
+    page.on("download", lambda download: downloads.append(download))
+    page.goto(f"{cluster.urls[0]}/#search?collection={mail.name}&q=zebra&withhold_families=privileged")
+    page.reload()
+    expect(page.locator(".hit")).to_have_count(1)
+    mail.write(patch=[{"id": "X.1", "set": {"privileged": True}}])
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("the family of X now has a document marked privileged")
+    assert not downloads
+
+
+def test_a_saved_answer_is_confirmed_only_with_its_own_hits(visit, cluster, mail):
+    search = {"text": "price", "count": True, "include": ["text", "highlights"], "facets": {"family": {"top": 5}}}
+    answer = cluster.http.post(f"{cluster.urls[0]}/v1/collections/{mail.name}/search", json=search).json()
+    page = visit(cluster, mail)
+    for change in [{"hits": answer["hits"][1:]}, {"hits": answer["hits"][::-1]}, {"count": 1}]:
+        Path("true.json").write_text(json.dumps(answer, sort_keys=True))
+        page.set_input_files("#rerun", "true.json")
+        expect(page.locator("#basis")).to_contain_text("the same documents")
+        expect(page.locator("#results")).to_be_visible()
+        Path("altered.json").write_text(json.dumps(answer | change))
+        page.set_input_files("#rerun", "altered.json")
+        expect(page.locator("#search-error")).to_contain_text("not those of their receipt")

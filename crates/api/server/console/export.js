@@ -104,6 +104,17 @@ async function refuseNewMarks(result, hits, warned, signal) {
   }
 }
 
+// A relative that is no hit may have been marked since the search too.
+async function refuseMarkedFamilies({ collection, request: { scope }, withholdings = [] }, hits, signal) {
+  for (const { filter, familiesOf } of withholdings.filter(({ familiesOf }) => familiesOf)) {
+    for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
+      const exported = { in: { _id: hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id) } };
+      const [hit] = (await post(collection, "search", { filter: { and: [exported, filter.not] }, scope, k: 1 }, signal)).hits;
+      if (hit) throw new Error(`Nothing was exported, because the family of ${hit.id} now has a document marked ${familiesOf}. Search again.`);
+    }
+  }
+}
+
 // No search finds the marks of a document that was deleted or replaced, so it may have been marked before that.
 async function refuseDeleted({ collection, request: { scope, snapshot } }, hits, signal) {
   for (let at = 0; at < hits.length; at += PAGE) {
@@ -135,6 +146,7 @@ async function exportAll(result, format, content, warned, signal) {
   const showProgress = (share) => (byId("export").textContent = `${Math.round(100 * share)}%`);
   const { hits, receipts } = await fetchAll(result, content, showProgress, signal).finally(() => (byId("export").textContent = label));
   await refuseNewMarks(result, hits, warned, signal);
+  await refuseMarkedFamilies(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy: result.request.sort?.by }));
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));

@@ -50,6 +50,7 @@ export function withholdingsOf(query, { family }) {
     filter: { not: { related: { by: family, to: equals(name, true) } } },
     label: `Withheld: families with a document marked ${name}`,
     fields: [["withhold_families", name]],
+    familiesOf: name,
   }));
   return [...documents, ...families];
 }

@@ -35,10 +35,10 @@ function turnTo(page) {
 }
 
 // The text is one receipt, a whole answer with its receipt, or one receipt on each line.
-function receiptsIn(text) {
+function savedIn(text) {
   for (const parts of [[text], text.trim().split("\n")]) {
     try {
-      return parts.map(fromJson).map((saved) => saved?.receipt ?? saved);
+      return parts.map(fromJson);
     } catch {
       continue;
     }
@@ -46,16 +46,35 @@ function receiptsIn(text) {
   return [];
 }
 
+// Whether `answer` has all that `saved` says. A later version's answer may have more fields.
+function confirms(answer, saved) {
+  if (saved === null || typeof saved !== "object") return (answer ?? null) === saved;
+  if (Array.isArray(saved) && answer?.length !== saved.length) return false;
+  return Object.entries(saved).every(([name, part]) => confirms(answer?.[name], part));
+}
+
+// A receipt signs only a digest, so what was saved beside it is compared with the rerun. The hits' content is not,
+// since it depends on the key that asks.
+async function rerunSaved(saved, signal) {
+  const answer = await call("v1/rerun", { receipt: saved.receipt ?? saved }, signal);
+  if (!saved.receipt) return answer;
+  const { receipt, profile, timeout_ms, ...said } = saved;
+  if (said.hits) said.hits = said.hits.map(({ id, score, score_bits, sort }) => ({ id, score, score_bits, ...(sort === undefined ? {} : { sort }) }));
+  if (!confirms(answer, said)) throw new Error("The hits or figures in this file are not those of their receipt.");
+  return answer;
+}
+
 async function rerun(file, signal) {
   turnTo("search");
   clearResult();
-  const receipts = receiptsIn(await file.text());
+  const saved = savedIn(await file.text());
+  const receipts = saved.map((it) => it?.receipt ?? it);
   const [receipt] = receipts;
   if (!receipt || !receipts.every((it) => it?.signature)) throw new Error(`${file.name} is not a receipt, or a file of receipts.`);
   if (receipt.kind && receipt.kind !== "terms") throw new Error(`${file.name} is the receipt of an explanation. Use “tideline rerun”.`);
-  const answer = await call("v1/rerun", { receipt }, signal);
+  const answer = await rerunSaved(saved[0], signal);
   // An export has a receipt for each page. All must hold, although only the first page is shown.
-  for (const later of receipts.slice(1)) await call("v1/rerun", { receipt: later }, signal);
+  for (const later of saved.slice(1)) await rerunSaved(later, signal);
   if (!receipt.kind) return showRerun(receipt, answer, receipts.length, signal);
   turnTo("terms");
   return rerunReport(receipt, answer);

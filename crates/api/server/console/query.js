@@ -42,10 +42,11 @@ export async function plan(query, layout, signal) {
     reading.said = `${AS_WORDS}. Families, sorts and samples are not ranked.${query.has("like") ? "" : lowercaseOperatorHint(query.get("q"))}`;
   }
   if (by && request.filter) request.filter = { related: { by, to: request.filter } };
-  request.filter = allOf([request.filter, ...withholdingsOf(query, layout).map(({ filter }) => filter)].filter(Boolean));
+  const withholdings = withholdingsOf(query, layout);
+  request.filter = allOf([request.filter, ...withholdings.map(({ filter }) => filter)].filter(Boolean));
   const sampleSize = query.has("seed") ? Number(readInteger(query.get("size") ?? "")) : undefined;
   const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true, include: ["text", "attributes", "highlights"] };
-  return { collection, ...reading, sampleSize, relatedBy: by, request: { ...request, sort, ...page } };
+  return { collection, ...reading, sampleSize, relatedBy: by, withholdings, request: { ...request, sort, ...page } };
 }
 
 function sortOf(query) {

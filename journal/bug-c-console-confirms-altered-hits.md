@@ -1,0 +1,13 @@
+# C: The console confirmed a saved answer whose hits were altered
+
+**How it showed.** A whole answer with a hit removed was given to **Rerun a receipt**, which said "the same documents, order and scores".
+
+**Found by** a tester of the clients.
+
+**Cause.** It took the receipt from the file, and ignored the rest.
+
+**Fix.** It compares the file's ids, scores and figures with the rerun's.
+
+**Test.** `test_a_saved_answer_is_confirmed_only_with_its_own_hits`.
+
+**Cost.** None.
