@@ -6,7 +6,7 @@
 **Cause.** A part that looked like an earlier write [put its id in doubt](bug-a-salvage-misses-a-repeat-beside-an-old-copy.md) only on a node that had saved or stored the id's last write.
 
 **Fix.** The rule no longer asks about a part's place or its node. An id is certain only if every part that touches it, in any folder, is like its last saved write, or leaves no document where
-the checkpoint has none. Then no order of the parts can give another version. Only a part with purged content, for its ids that have no document, [is still judged by place](bug-a-salvage-misses-a-purged-document-written-again.md).
+the checkpoint has none. Then no order of the parts can give another version. Only a part with purged content, for its ids that have no document, [was still judged by place](bug-a-salvage-misses-a-purged-document-written-again.md).
 
 **Tests.** `a_repeat_is_listed_although_its_node_knows_nothing_of_the_last_saved_write`. `an_old_copy_of_a_disk_lists_no_purged_id` guards the exception.
 

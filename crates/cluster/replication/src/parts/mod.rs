@@ -44,6 +44,9 @@ struct Content {
     /// deleted as soon as its write is trimmed.
     salt: u128,
     shares: Vec<StoredChanges>,
+    /// The shard's last write when the part was made. By this a salvage tells a repeat from an earlier write with
+    /// the same changes. Programs up to 0.5.0 leave it out.
+    follows: Option<Snapshot>,
 }
 
 /// The stored form of [`ShardChanges`], in which an edit that many patches have in common is written only once.
@@ -145,7 +148,8 @@ pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardI
 impl Part {
     pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: Vec<ShardChanges>) -> Self {
         let shares = shares.into_iter().map(StoredChanges::from).collect();
-        let bytes = Bytes::from(stored::encode(&Content { salt, shares }));
+        let follows = collection.shard(shard).map(|shard| shard.last_write());
+        let bytes = Bytes::from(stored::encode(&Content { salt, shares, follows }));
         Self { shard: ShardRef { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
     }
 
@@ -158,11 +162,16 @@ impl Part {
     }
 
     pub fn shares(&self) -> Result<Vec<ShardChanges>> {
+        Ok(self.decode()?.0)
+    }
+
+    /// The shares, and a write that was committed before the part was made, if it names one.
+    pub fn decode(&self) -> Result<(Vec<ShardChanges>, Option<Snapshot>)> {
         if !self.is_intact() {
             return Err(Error::corrupt(format!("part {} is damaged", self.name)));
         }
         let content: Content = stored::decode(&self.bytes)
             .map_err(|error| Error::corrupt(format!("part {} can't be decoded: {error}", self.name)))?;
-        Ok(content.shares.into_iter().map(ShardChanges::from).collect())
+        Ok((content.shares.into_iter().map(ShardChanges::from).collect(), content.follows))
     }
 }

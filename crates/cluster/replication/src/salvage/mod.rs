@@ -49,6 +49,9 @@ pub struct Salvage {
     unclaimed: BTreeMap<Digest, Snapshot>,
     /// What could not be read or is of another history, and so is missing from the result.
     pub damage: Vec<String>,
+    /// For each shard that has been read, how many ids are left out unlisted because their parts pass for writes that
+    /// were purged. That is wrong only if a twin of such a write was in flight from before its commit until after the purge.
+    pub taken_for_purged: BTreeMap<ShardRef, usize>,
 }
 
 /// What one data folder has of one shard.
@@ -164,6 +167,8 @@ impl Salvage {
         let foreign = purges.filter(|purge| best.is_none_or(|best| !best.purges.contains(purge)));
         let mut withheld: BTreeSet<DocId> = foreign.map(|purge| purge.0.clone()).collect();
         withheld.append(&mut unsaved.purged);
+        let is_unlisted = |id: &&DocId| !unsaved.changes.contains_key(id) && !withheld.contains(id);
+        self.taken_for_purged.insert(shard, unsaved.taken_for_purged.iter().filter(is_unlisted).count());
         let mut ids: BTreeSet<&DocId> = best.iter().flat_map(|best| best.ids.keys()).collect();
         ids.extend(unsaved.changes.keys().chain(&withheld));
         for id in ids {
@@ -214,12 +219,12 @@ impl Salvage {
         let mut seen = BTreeSet::new();
         let mut parts = Vec::new();
         for record in &holding.parts {
-            match record.read(&*holding.disk).and_then(|part| Ok((part.name, part.shares()?))) {
-                Ok((name, shares)) if seen.insert(name) => {
+            match record.read(&*holding.disk).and_then(|part| Ok((part.name, part.decode()?))) {
+                Ok((name, (shares, follows))) if seen.insert(name) => {
                     let number_of = |share: &ShardChanges| numbers.get(&digest_of(&share.changes)).copied();
                     let numbers = shares.iter().map(number_of).collect();
                     let changes = shares.into_iter().flat_map(|share| share.changes).collect();
-                    parts.push(StoredPart { name, numbers, changes });
+                    parts.push(StoredPart { name, numbers, follows, changes });
                 }
                 Ok(_) => {}
                 Err(error) => self.damage.push(format!("{}: {error}", holding.name)),
@@ -297,26 +302,30 @@ impl Checkpoint {
 
     /// The ids that a node's parts would change if they were committed after this checkpoint. Any part may be a repeat,
     /// wherever it lies and whatever its node has saved, so this rests on no guess about their order.
-    /// Only whether a part with purged content brings a document back is left to [`Self::maybe_written_again`].
-    fn maybe_changed_by(&self, parts: &[StoredPart]) -> BTreeSet<DocId> {
-        let mut doubted = BTreeSet::new();
+    ///
+    /// The second set has the ids that only a part would bring back which seems to be a purged write itself. They are
+    /// kept apart, or an old copy and a sweep that is under way would list every purged id.
+    fn maybe_changed_by(&self, parts: &[StoredPart]) -> (BTreeSet<DocId>, BTreeSet<DocId>) {
+        let (mut doubted, mut taken_for_purged) = (BTreeSet::new(), BTreeSet::new());
         for part in parts {
-            let is_purged = self.has_erased(part);
+            let is_purged = part.precedes_its_write() && self.has_erased(part);
             for change in &part.changes {
                 let Some(last) = self.last_write_to(change.id()) else { continue };
                 if part.numbers.contains(&Some(last)) || doubted.contains(change.id()) {
                     continue;
                 }
-                if change.document().is_some() && !is_purged || self.has_document(change.id()) {
+                if change.document().is_some() && !is_purged || self.view.has(change.id()) {
                     doubted.insert(change.id().clone());
+                } else if change.document().is_some() {
+                    taken_for_purged.insert(change.id().clone());
                 }
             }
         }
-        doubted
+        (doubted, taken_for_purged)
     }
 
     /// The ids that are in a part with purged content which a node has stored after their removal. It has saved up to `own`.
-    /// This goes by a part's place, or an old copy and a sweep that is under way would list every purged id.
+    /// This shows a repeat even if it was made before the purged write was committed.
     fn maybe_written_again(&self, parts: &[StoredPart], own: Snapshot) -> BTreeSet<DocId> {
         let (mut removed, mut again) = (BTreeSet::new(), BTreeSet::new());
         for part in parts {
@@ -337,10 +346,6 @@ impl Checkpoint {
 
     fn has_erased(&self, part: &StoredPart) -> bool {
         !self.erased.is_empty() && part.changes.iter().any(|change| self.erased.contains(&change.digest()))
-    }
-
-    fn has_document(&self, id: &DocId) -> bool {
-        matches!(self.view.document(id), Ok(Some(_)))
     }
 
     /// An id whose documents have all been erased is known only by its purges.
@@ -431,12 +436,19 @@ struct StoredPart {
     name: Digest,
     /// For each of its shares, the last write in the best checkpoint that made exactly those changes.
     numbers: Vec<Option<Snapshot>>,
+    /// The shard's last write when the part was made, unless an earlier program made it.
+    follows: Option<Snapshot>,
     changes: Vec<Change>,
 }
 
 impl StoredPart {
     fn number(&self) -> Option<Snapshot> {
         *self.numbers.last()?
+    }
+
+    /// Whether it was made before the saved write that it looks like was committed, and so may well be that write.
+    fn precedes_its_write(&self) -> bool {
+        self.follows.zip(self.number()).is_some_and(|(follows, number)| follows < number)
     }
 
     fn has_patch(&self) -> bool {
@@ -465,6 +477,7 @@ struct Verdicts {
     orders: Vec<(Snapshot, Vec<Digest>)>,
     late: BTreeSet<Digest>,
     doubted: BTreeSet<DocId>,
+    taken_for_purged: BTreeSet<DocId>,
 }
 
 impl Verdicts {
@@ -472,7 +485,9 @@ impl Verdicts {
     fn add(&mut self, stored: Vec<StoredPart>, own: Snapshot, best: Option<&Checkpoint>) {
         let saved: BTreeSet<Digest> = saved_among(&stored, own).collect();
         self.late.extend(best.iter().flat_map(|best| best.late_among(&stored)));
-        self.doubted.extend(best.iter().flat_map(|best| best.maybe_changed_by(&stored)));
+        let (doubted, taken_for_purged) = best.map(|best| best.maybe_changed_by(&stored)).unwrap_or_default();
+        self.doubted.extend(doubted);
+        self.taken_for_purged.extend(taken_for_purged);
         self.doubted.extend(best.iter().flat_map(|best| best.maybe_written_again(&stored, own)));
         self.orders.push((own, stored.iter().map(|part| part.name).collect()));
         for part in stored {
@@ -496,7 +511,8 @@ impl Verdicts {
     fn into_unsaved(mut self, best: Option<&Checkpoint>, unclaimed: &BTreeMap<Digest, Snapshot>) -> Unsaved {
         let saved = best.map(|best| self.saved_in(best)).unwrap_or_default();
         let orders = self.orders.into_iter().map(|(own, names)| Order::new(own, names, &saved)).collect();
-        let mut unsaved = Unsaved { doubted: self.doubted, ..Unsaved::default() };
+        let mut unsaved =
+            Unsaved { doubted: self.doubted, taken_for_purged: self.taken_for_purged, ..Unsaved::default() };
         for (part, (own, _)) in merged(orders).iter().filter_map(|name| self.parts.remove(name)) {
             let is_saved = saved.contains_key(&part.name);
             // An unclaimed part may be weeks old, and must not undo what has been saved since.
@@ -523,6 +539,8 @@ struct Unsaved {
     purged: BTreeSet<DocId>,
     /// The ids that are unconfirmed even without `changes`, since a part was left out on a guess about its order.
     doubted: BTreeSet<DocId>,
+    /// See [`Salvage::taken_for_purged`].
+    taken_for_purged: BTreeSet<DocId>,
 }
 
 impl Unsaved {

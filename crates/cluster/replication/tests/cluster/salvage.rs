@@ -1,15 +1,19 @@
 //! Documents that are read from the disks of stopped nodes, without the log.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
+use bytes::Bytes;
 use futures::future::join_all;
-use tideline_model::{Change, CollectionId, DocId, Document, Error, NodeId, Write};
+use tideline_model::{Change, CollectionId, DocId, Document, Error, NodeId, Snapshot, Write};
 use tideline_replication::{Salvage, Salvaged, Settings};
-use tideline_runtime::{Disk, MemoryDisk};
+use tideline_runtime::{Disk, File, MemoryDisk, RealDisk};
 use tideline_state::{Backlog, Command};
 use tideline_transport::Service;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER};
@@ -624,11 +628,156 @@ async fn a_repeat_is_listed_although_its_node_knows_nothing_of_the_last_saved_wr
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "missing, and not listed")]
 async fn a_purged_document_that_is_written_again_is_listed_although_its_node_missed_the_purge() {
     let (first, then) = (vec![upsert("a", "again")], vec![Change::Purge("a".into())]);
     let (disks, cluster) = repeat_on_a_node_that_missed_all(first, then).await;
     assert_right_or_listed(&disks, acknowledged(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_document_that_comes_back_beside_a_purged_one_is_listed() {
+    let mut cluster = cluster().await;
+    let neighbour = neighbour_of("a");
+    let both = Write { changes: vec![upsert("a", "again"), upsert(neighbour.as_str(), "again")] };
+    cluster.try_write(both.clone(), None).await.unwrap();
+    write(&mut cluster, [Change::Delete(neighbour), Change::Purge("a".into())]).await;
+    cluster.await_collection_of_parts().await;
+    let furthest = cluster.node(1).disk.copy();
+    cluster.try_write(both, None).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    assert_right_or_listed(&[furthest, parts_of(&cluster.node(3).disk)], acknowledged(&cluster));
+}
+
+fn parts_of(disk: &MemoryDisk) -> MemoryDisk {
+    let parts = disk.copy();
+    let others = disk.files().into_iter().filter(|(path, _)| path.starts_with("shards/"));
+    others.for_each(|(path, _)| parts.remove(&path).unwrap());
+    parts
+}
+
+/// Has the parts of a write stored, and keeps its commit back until the link to the log is released.
+async fn stall(cluster: &Cluster, write: Write) -> JoinHandle<Result<Snapshot, Error>> {
+    let coordinator = cluster.node(SPARE).replication.clone();
+    cluster.hold(SPARE, [1, 2, 3], Service::Replication);
+    let writing = tokio::spawn(async move { coordinator.write("cases", write, None).await });
+    sleep(Duration::from_millis(50)).await;
+    cluster.hold(SPARE, [VOTER], Service::Log);
+    cluster.release(SPARE, [1, 2, 3], Service::Replication);
+    sleep(Duration::from_millis(50)).await;
+    writing
+}
+
+/// Commits `meanwhile` while a write of the document is stalled. The disks have saved all but that write.
+async fn repeat_that_overlaps(cluster: &mut Cluster, meanwhile: Vec<Change>) -> Vec<MemoryDisk> {
+    let repeat = Write { changes: vec![upsert("a", "again")] };
+    let repeating = stall(cluster, repeat.clone()).await;
+    let early = cluster.node(3).disk.copy();
+    for change in meanwhile {
+        cluster.node(1).replication.write("cases", Write { changes: vec![change] }, None).await.unwrap();
+    }
+    sleep(Duration::from_millis(100)).await;
+    let furthest = cluster.node(1).disk.copy();
+    let parts = furthest.files().into_iter().filter(|(path, _)| path.starts_with("parts/"));
+    parts.for_each(|(path, _)| furthest.remove(&path).unwrap());
+    cluster.release(SPARE, [VOTER], Service::Log);
+    cluster.history.insert(repeating.await.unwrap().unwrap(), repeat);
+    vec![furthest, early]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_that_is_stored_before_the_purge_and_committed_after_it_is_listed() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, [upsert("a", "again")]).await;
+    let disks = repeat_that_overlaps(&mut cluster, vec![Change::Purge("a".into())]).await;
+    assert_right_or_listed(&disks, acknowledged(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_that_overlaps_both_the_purged_write_and_the_purge_is_counted() {
+    let mut cluster = cluster().await;
+    let meanwhile = vec![upsert("a", "again"), Change::Purge("a".into())];
+    let disks = repeat_that_overlaps(&mut cluster, meanwhile).await;
+    let mut salvage = Salvage::default();
+    disks.into_iter().for_each(|disk| salvage.add("disk", Arc::new(disk)).unwrap());
+    for shard in salvage.shards() {
+        salvage.read::<Error>(shard, |_| panic!("a purged id is listed")).unwrap();
+    }
+    assert_eq!(salvage.taken_for_purged.values().sum::<usize>(), 1);
+}
+
+/// A disk that calls a function whenever a file of parts is read.
+struct Watched<F>(RealDisk, F);
+
+impl<F: Fn() + Send + Sync> Disk for Watched<F> {
+    fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        path.starts_with("parts/").then(&self.1);
+        self.0.read_at(path, offset, length)
+    }
+    fn map(&self, path: &str) -> io::Result<Bytes> {
+        self.0.map(path)
+    }
+    fn length(&self, path: &str) -> io::Result<u64> {
+        self.0.length(path)
+    }
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.list(folder)
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+    fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
+        unreachable!()
+    }
+    fn reopen(&self, _: &str, _: u64) -> io::Result<Box<dyn File>> {
+        unreachable!()
+    }
+    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        unreachable!()
+    }
+    fn remove(&self, _: &str) -> io::Result<()> {
+        unreachable!()
+    }
+    fn sync_folder(&self, _: &str) -> io::Result<()> {
+        unreachable!()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_is_misread_for_a_moment_hides_no_repeated_delete() {
+    // Only a large file is mapped, and so can change after it has been checked.
+    let text = String::from_iter((0..20_000u32).map(|it| format!(" {:x}", it.wrapping_mul(2654435761))));
+    let (first, then) = (vec![Change::Delete("z".into())], vec![upsert("z", &text)]);
+    let ([furthest, behind], _cluster) = repeat_on_a_node_that_missed_all(first, then).await;
+    let folders = [&furthest, &behind].map(|disk| {
+        let folder = tempfile::tempdir().unwrap();
+        for (path, _) in disk.files() {
+            fs::create_dir_all(folder.path().join(&path).parent().unwrap()).unwrap();
+            fs::write(folder.path().join(&path), disk.read(&path).unwrap().unwrap()).unwrap();
+        }
+        folder
+    });
+    let (path, _) = furthest.files().into_iter().max_by_key(|&(_, bytes)| bytes).unwrap();
+    let bytes = furthest.read(&path).unwrap().unwrap();
+    let file = fs::File::options().write(true).open(folders[0].path().join(path)).unwrap();
+    let flip =
+        move |mask: u8| file.write_all_at(&Vec::from_iter(bytes.iter().map(|it| it ^ mask)), 0).unwrap();
+    let flip = Arc::new(flip);
+    let [furthest, behind] = folders.each_ref().map(|it| RealDisk::open(it.path().into()).unwrap());
+    let mut salvage = Salvage::default();
+    salvage.add("furthest", Arc::new(furthest)).unwrap();
+    let spoil = flip.clone();
+    salvage.add("behind", Arc::new(Watched(behind, move || spoil(1)))).unwrap();
+    flip(0);
+    // The file reads wrong from when the parts are read until the first document comes out.
+    let mut is_listed = false;
+    let take = |found| {
+        flip(0);
+        is_listed |= matches!(found, Salvaged::Unconfirmed { id, .. } if id.as_str() == "z");
+        Ok::<_, Error>(())
+    };
+    let shard = salvage.shards().into_iter().find(|it| it.shard == DocId::from("z").shard(2)).unwrap();
+    salvage.read(shard, take).unwrap();
+    assert_eq!((is_listed, salvage.damage), (true, vec![]));
 }
 
 #[tokio::test(start_paused = true)]

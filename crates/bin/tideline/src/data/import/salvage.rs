@@ -100,6 +100,12 @@ fn write_collection(salvage: &mut Salvage, shards: &[ShardRef], folder: &Path) -
             "  it also lists {unrelated} documents that may be of a later collection with the same number"
         );
     }
+    if let count @ 1.. = shards.iter().map(|shard| salvage.taken_for_purged[shard]).sum::<usize>() {
+        println!(
+            "  {count} purged or deleted ids are left out and not listed, since their parts are older than the purge; \
+             if one write was sent twice at once, and one try was answered only after the purge, load it again"
+        );
+    }
     println!("  they fit: tideline collection create NAME {}", output.schema_flags());
     Ok(())
 }
