@@ -192,6 +192,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
 - [A: A part that was only in the page cache passed for stored](bug-a-part-only-in-the-page-cache.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
+- [A: A purge of other documents deleted the parts that a start had kept](bug-a-purge-deletes-unclaimed-parts.md)
 - [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
@@ -200,7 +201,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: A running voter kept no copy of a log that a foreign one replaced](bug-a-running-voters-keep-no-copy.md)
-- [A: Salvage can miss a purged document that is written again exactly as it was (open)](bug-a-salvage-misses-a-purged-document-written-again.md)
+- [A: Salvage took a read error for a missing document](bug-a-salvage-misreads-a-document.md)
+- [A: Salvage missed a purged document that was written again exactly as it was](bug-a-salvage-misses-a-purged-document-written-again.md)
 - [A: Salvage still missed some repeated writes, and listed no doubt](bug-a-salvage-misses-a-repeat-beside-an-old-copy.md)
 - [A: Salvage gave an old version as certain if the repeat's node had missed the last saved write](bug-a-salvage-misses-a-repeat-on-a-node-that-missed-all.md)
 - [A: Salvage missed a repeated write that only nodes with older checkpoints had](bug-a-salvage-misses-a-repeat-on-lagging-nodes.md)
@@ -222,6 +224,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
+- [A: The parts that a start keeps still give way to moves, and to a purge of one of their documents (open)](bug-a-unclaimed-parts-give-way.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
 - [A: An unclaimed part that couldn't be read kept purged documents on the disk](bug-a-unreadable-unclaimed-part.md)
 - [A: A witness of a single lost command never objected](bug-a-witness-of-one-command.md)

@@ -14,8 +14,8 @@ A salvage lists such a part's id as a doubt, but doesn't let it undo a later wri
 
 To answer only once the replicas have recorded the commit would need a new message, and a second round of syncs for every write.
 
-**What it doesn't do.** The cluster still serves without those writes, as it must after a power cut. A purge in their shard deletes them whichever documents it names,
-because a replica doesn't remember a purge that found nothing.
+**What it doesn't do.** The cluster still serves without those writes, as it must after a power cut. A purge in their shard deleted them whichever documents it named,
+until [a later fix](bug-a-purge-deletes-unclaimed-parts.md).
 
 **Tests.** `a_write_that_the_log_has_lost_is_kept_however_new_it_was` fails without the fix. `replication/tests/cluster/unclaimed.rs` has the salvage, and each reason to let go.
 

@@ -347,12 +347,14 @@ impl Replication {
 
     async fn keep_collecting_garbage(self: Arc<Self>) {
         let mut changes = self.log.changes();
-        let mut cleared = BTreeSet::new();
+        let mut cleared = BTreeMap::new();
         loop {
             let cluster_state = changes.borrow_and_update().clone();
-            if let Err(error) = self.review_unclaimed(&cluster_state, &mut cleared).await {
-                self.env.failures.report("collect_parts", &error);
-            }
+            let is_waiting =
+                self.review_unclaimed(&cluster_state, &mut cleared).await.unwrap_or_else(|error| {
+                    self.env.failures.report("collect_parts", &error);
+                    true
+                });
             if let Err(error) = self.parts().collect(cluster_state).await {
                 self.env.failures.report("collect_parts", &Error::disk("collecting parts", &error));
             }
@@ -362,7 +364,9 @@ impl Replication {
             self.prepared.drop_stale();
             self.exports.drop_stale();
             sleep(self.settings.maintenance_interval).await;
-            let _ = tokio::time::timeout(IDLE_MAINTENANCE_INTERVAL, changes.changed()).await;
+            if !is_waiting {
+                let _ = tokio::time::timeout(IDLE_MAINTENANCE_INTERVAL, changes.changed()).await;
+            }
         }
     }
 }

@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
+use tideline_index::ShardStore as Index;
 use tideline_model::{Change, Digest, Result, Snapshot};
 use tideline_runtime::Disk;
 use tideline_state::ClusterState;
@@ -43,49 +45,58 @@ impl Replication {
         listed.is_some()
     }
 
-    /// Lets go of the parts that have no room, or that a purge might miss. `cleared` are those that have been
-    /// compared with the purges from before they were stored.
+    /// Lets go of the parts that have no room, that hold a purged document, or that a purge might miss. `cleared` says
+    /// up to which write each has been compared with the purges. Returns whether some wait for their replica to apply one.
     pub(crate) async fn review_unclaimed(
         &self,
         cluster_state: &ClusterState,
-        cleared: &mut BTreeSet<Digest>,
-    ) -> Result<()> {
+        cleared: &mut BTreeMap<Digest, Snapshot>,
+    ) -> Result<bool> {
         let parts = self.parts().unclaimed();
         if parts.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
+        let mut is_waiting = false;
         for (&name, part) in &parts {
             // A purge doesn't wait for a node that has reported the shard as deleted.
-            let shard = cluster_state.shard(part.shard).filter(|shard| shard.holder(self.me()).is_some());
-            let must_go = match shard {
-                Some(shard) if shard.last_purge == Snapshot(0) || cleared.contains(&name) => Some(false),
-                Some(_) => self.may_hold_purged(name, part).await?,
-                None => Some(true),
+            let Some(shard) = cluster_state.shard(part.shard).filter(|it| it.holder(self.me()).is_some())
+            else {
+                self.parts().let_go(name);
+                continue;
             };
-            match must_go {
-                Some(true) => self.parts().let_go(name),
-                Some(false) => _ = cleared.insert(name),
-                None => {}
+            let cleared = cleared.entry(name).or_default();
+            // Until the replica serves it can't tell, but it reports no erasure either.
+            let index = self.replica(part.shard).and_then(|it| it.serving_index());
+            if let Some(index) = index.filter(|it| *cleared < shard.last_purge.min(it.applied())) {
+                let applied = index.applied();
+                if self.may_hold_purged(name, part, index).await? {
+                    self.parts().let_go(name);
+                    continue;
+                }
+                *cleared = applied;
             }
+            is_waiting |= *cleared < shard.last_purge;
         }
         let disk = self.env.disk.clone();
         let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await?;
         let beyond = beyond_budget(&self.parts().unclaimed(), free_bytes, &self.settings);
         beyond.into_iter().for_each(|name| self.parts().let_go(name));
-        Ok(())
+        Ok(is_waiting)
     }
 
-    /// A client may have sent a purged write again. Returns `None` until the replica serves, and so can tell.
-    async fn may_hold_purged(&self, name: Digest, part: &Unclaimed) -> Result<Option<bool>> {
-        let Some(index) = self.replica(part.shard).and_then(|it| it.serving_index()) else { return Ok(None) };
-        let Some(part) = self.parts().get(name).await? else { return Ok(Some(true)) };
+    /// Earlier purges count too, since a client may have sent a purged write again.
+    async fn may_hold_purged(&self, name: Digest, part: &Unclaimed, index: Arc<Index>) -> Result<bool> {
+        let stored_after = part.stored_after;
+        let Some(part) = self.parts().get(name).await? else { return Ok(true) };
         let _memory = self.env.memory.charge(part.size());
         let look = move || {
+            let Ok(shares) = part.shares() else { return true };
+            let changes = shares.iter().flat_map(|share| &share.changes);
+            let with_content = changes.filter(|it| it.document().is_some() || it.patch().is_some());
+            let ids = BTreeSet::from_iter(with_content.map(Change::id));
             let view = index.view(index.applied());
-            let is_purged =
-                |it: &Change| (it.document().is_some() || it.patch().is_some()) && view.was_purged(it.id());
-            part.shares().map_or(true, |shares| shares.iter().flat_map(|share| &share.changes).any(is_purged))
+            ids.iter().any(|id| view.was_purged(id)) || view.may_have_purged_idly(&ids, stored_after)
         };
-        Ok(Some(self.env.blocking(look).await))
+        Ok(self.env.blocking(look).await)
     }
 }

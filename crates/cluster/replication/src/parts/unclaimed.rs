@@ -3,7 +3,7 @@
 //! A client is answered before the replicas have recorded the commit. So if the log and all marks go back by a
 //! moment, the disk is bit for bit that of a node which stopped with a write in flight. Such parts therefore stay
 //! in the files, where a salvage finds them. Nearly always their writes were never acknowledged, so they raise no
-//! alarm, and give way to purges and to the need for room.
+//! alarm, and give way to purges of their documents and to the need for room.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -34,7 +34,7 @@ pub(crate) struct Settled {
 pub(crate) struct Unclaimed {
     pub shard: ShardRef,
     bytes: u64,
-    stored_after: Snapshot,
+    pub stored_after: Snapshot,
     /// Writes after this position are newer than the part.
     pub found_at: Snapshot,
     ends_at_tick: u64,
@@ -51,10 +51,8 @@ impl Unclaimed {
         self.stored_after.0 < self.shard.collection.0
     }
 
-    /// A later purge may be meant for its documents, and a replica doesn't remember one that found nothing.
     pub fn may_stay(&self, cluster_state: &ClusterState) -> bool {
-        cluster_state.ticks() < self.ends_at_tick
-            && cluster_state.shard(self.shard).is_some_and(|shard| shard.last_purge <= self.stored_after)
+        cluster_state.ticks() < self.ends_at_tick && cluster_state.shard(self.shard).is_some()
     }
 }
 

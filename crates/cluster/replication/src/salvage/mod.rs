@@ -18,7 +18,7 @@ use tideline_runtime::Disk;
 use tideline_state::{ClusterId, Reign, ShardRef};
 
 use self::order::{Order, merged};
-use crate::parts::{KEPT, Record, ShardChanges, records_on};
+use crate::parts::{KEPT, Record, ShardChanges, Unclaimed, records_on};
 use crate::{replica, unclaimed, unexplained};
 
 const PAGE_BYTES: usize = 64 << 20;
@@ -45,8 +45,7 @@ pub struct Salvage {
     lineage: Lineage,
     /// For each collection that has been begun, whether its number may stand for two.
     is_ambiguous: BTreeMap<CollectionId, bool>,
-    /// The unclaimed parts, each with the position after which all writes are newer than it.
-    unclaimed: BTreeMap<Digest, Snapshot>,
+    unclaimed: BTreeMap<Digest, Unclaimed>,
     /// What could not be read or is of another history, and so is missing from the result.
     pub damage: Vec<String>,
     /// For each shard that has been read, how many ids are left out unlisted because their parts pass for writes that
@@ -113,7 +112,7 @@ impl Salvage {
             self.require_same_cluster(name, &*disk)?;
         }
         let unclaimed = unclaimed::read(&*disk)?;
-        self.unclaimed.extend(unclaimed.iter().map(|(&name, part)| (name, part.found_at)));
+        self.unclaimed.extend(&unclaimed);
         let stray = unclaimed.values().filter(|part| part.may_be_of_another_collection());
         let stray: BTreeSet<ShardRef> = stray.map(|part| part.shard).collect();
         let (lineage, reign) = unexplained::history_of(&*disk)?;
@@ -508,7 +507,7 @@ impl Verdicts {
         saved.filter_map(|(part, _)| Some((part.name, part.number()?))).collect()
     }
 
-    fn into_unsaved(mut self, best: Option<&Checkpoint>, unclaimed: &BTreeMap<Digest, Snapshot>) -> Unsaved {
+    fn into_unsaved(mut self, best: Option<&Checkpoint>, unclaimed: &BTreeMap<Digest, Unclaimed>) -> Unsaved {
         let saved = best.map(|best| self.saved_in(best)).unwrap_or_default();
         let orders = self.orders.into_iter().map(|(own, names)| Order::new(own, names, &saved)).collect();
         let mut unsaved =
@@ -516,8 +515,11 @@ impl Verdicts {
         for (part, (own, _)) in merged(orders).iter().filter_map(|name| self.parts.remove(name)) {
             let is_saved = saved.contains_key(&part.name);
             // An unclaimed part may be weeks old, and must not undo what has been saved since.
-            let found_at = unclaimed.get(&part.name).filter(|_| !is_saved);
-            let no_later_than = found_at.map(|&at| part.number().map_or(at, |number| number.min(at)));
+            let unclaimed = unclaimed.get(&part.name).filter(|_| !is_saved);
+            let found_at = unclaimed.map(|it| it.found_at);
+            let no_later_than = found_at.map(|at| part.number().map_or(at, |number| number.min(at)));
+            // Its node may have saved a purge, and not yet have compared the two.
+            let own = unclaimed.map_or(own, |it| it.stored_after.min(own));
             for change in part.changes {
                 if best.zip(no_later_than).is_some_and(|(best, at)| best.ids.get(change.id()) > Some(&at)) {
                     unsaved.changes.entry(change.id().clone()).or_default();

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tideline_model::{Change, NodeId, Write};
+use tideline_model::{Change, DocId, NodeId, Write};
 use tideline_replication::Settings;
-use tideline_runtime::MemoryDisk;
+use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::Command;
 use tokio::time::sleep;
 
@@ -103,6 +103,92 @@ async fn a_purge_erases_an_unclaimed_part() {
     let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
     until("the purge is erased", || erasing().is_empty()).await;
     assert_eq!(holders(&cluster), 0);
+}
+
+async fn await_erasure(cluster: &Cluster) {
+    let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
+    until("the purge is erased", || erasing().is_empty()).await;
+}
+
+/// Ids of the same shard as the document `last`.
+fn neighbours() -> impl Iterator<Item = DocId> {
+    let ids = (0..).map(|number| DocId::from(format!("n{number}")));
+    ids.filter(|id| id.shard(2) == DocId::from("last").shard(2))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unclaimed_part_outlasts_the_purges_of_other_documents_but_not_its_own() {
+    let mut cluster = cluster().await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    for id in neighbours().take(2) {
+        write(&mut cluster, [upsert(id.as_str(), "other"), Change::Purge(id)]).await;
+        await_erasure(&cluster).await;
+        restart(&cluster).await;
+        assert_eq!(holders(&cluster), 3);
+    }
+    assert_eq!(salvage(&disks(&cluster)).0[&"last".into()].text, SECRET);
+    write(&mut cluster, [Change::Purge("last".into())]).await;
+    await_erasure(&cluster).await;
+    assert_eq!(holders(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_document_is_not_salvaged_from_a_node_that_has_copied_the_purge_and_has_yet_to_serve() {
+    let mut cluster = cluster().await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    let disk = cluster.kill(1);
+    write(&mut cluster, [Change::Purge("last".into())]).await;
+    sleep(Duration::from_secs(10)).await;
+    let peer = cluster.node(2).disk.copy();
+    for (path, _) in peer.files().into_iter().filter(|(path, _)| path.starts_with("shards/")) {
+        disk.replace(&path, &peer.read(&path).unwrap().unwrap()).unwrap();
+    }
+    assert!(has(&disk, SECRET));
+    assert_eq!(salvage(&[disk, peer]).0, acknowledged(&cluster));
+}
+
+/// A replica leaves the ids of such purges in its files, and the node learns of this one only from a copy of those.
+#[tokio::test(start_paused = true)]
+async fn a_purge_among_many_that_find_nothing_erases_an_unclaimed_part_on_a_node_that_was_down() {
+    let mut cluster = cluster().await;
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    let disk = cluster.kill(1);
+    let changes = neighbours().take(200).chain(["last".into()]).map(Change::Purge).collect();
+    cluster.try_write(Write { changes }, None).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    cluster.start(1, disk);
+    await_erasure(&cluster).await;
+    assert_eq!(holders(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "can't be salvaged")]
+async fn a_lost_write_can_be_salvaged_after_all_replicas_of_its_shard_have_moved() {
+    let mut cluster = cluster().await;
+    let shard = cluster.shard(DocId::from("last").shard(2).0);
+    lose(&mut cluster, upsert("last", SECRET)).await;
+    cluster.open_spare().await;
+    for (from, to) in [(1, SPARE), (2, 1), (3, 2)].map(|(from, to)| (NodeId(from), NodeId(to))) {
+        let state = || cluster.collection("cases").shard(shard.shard).unwrap().clone();
+        cluster.commit(Command::MoveReplica { shard, placed_at: state().placed_at, from, to }).await;
+        until("the replica has moved", || state().holder(from).is_none()).await;
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert!(salvage(&disks(&cluster)).0.contains_key(&"last".into()), "the write can't be salvaged");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "can't be salvaged")]
+async fn a_lost_write_can_be_salvaged_after_another_of_its_documents_is_purged() {
+    let mut cluster = cluster().await;
+    let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
+    let changes = vec![upsert("last", SECRET), upsert(other.as_str(), "")];
+    cluster.node(SPARE).replication.write("cases", Write { changes }, None).await.unwrap();
+    restart_with_log(&cluster, old_log).await;
+    assert!(salvage(&disks(&cluster)).0.contains_key(&"last".into()));
+    write(&mut cluster, [Change::Purge(other)]).await;
+    await_erasure(&cluster).await;
+    assert!(salvage(&disks(&cluster)).0.contains_key(&"last".into()), "the write can't be salvaged");
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@
 //! it. But nothing limits how many there are, so a segment that has many takes them out of its rows. They get
 //! the ordinals after the last row, and their ids are read from the map when needed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tideline_model::{Change, Digest, DocId, Error, Result, Snapshot};
@@ -170,6 +171,18 @@ impl Segment {
             Some(digest) => Ok(*digest),
             None => self.idle_delete(ordinal).map(|change| change.digest()),
         }
+    }
+
+    /// The idle purges after the write `after` whose ids have one of these CRC-32s. Only those are read.
+    pub fn idle_purges_among(
+        &self,
+        checksums: &BTreeSet<u32>,
+        after: Snapshot,
+    ) -> impl Iterator<Item = Result<Change>> {
+        let idle = (self.rows.changes()..).zip(&self.idle);
+        let sought =
+            idle.filter(move |(_, it)| it.is_purge && it.number > after && checksums.contains(&it.checksum));
+        sought.map(|(ordinal, _)| self.idle_delete(ordinal))
     }
 
     pub(super) fn idle_delete(&self, ordinal: u32) -> Result<Change> {
