@@ -98,6 +98,16 @@ fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
     }
 }
 
+/// In a steady stream of purges, the log never trims the last one.
+#[test]
+fn a_part_that_may_hold_purged_content_leaves_its_file_although_no_purge_has_been_trimmed() {
+    let disk = MemoryDisk::default();
+    let files = open(&disk);
+    files.append(&[part(0, 99), part(1, 10)], Instant::now()).unwrap();
+    files.collect(&crate::tests::cluster_state_after_purge_by(Digest::default())).unwrap();
+    assert_eq!(readable(&open(&disk.copy())), [0]);
+}
+
 #[test]
 fn a_sweep_that_cannot_read_a_needed_part_keeps_its_file() {
     let disk = MemoryDisk::default();
