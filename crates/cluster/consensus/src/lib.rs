@@ -203,6 +203,18 @@ impl Log {
         }
     }
 
+    /// Whether the voters surely need none of the nodes that `is_leaver` picks, so that those may be stopped. They
+    /// must have been removed in this node's cluster state, since any other node may yet get a vote.
+    pub async fn is_rid_of(&self, is_leaver: impl Fn(NodeId) -> bool) -> bool {
+        let (Some(voter), Some(announcement)) = (self.voter.get(), self.context.liveness.announcement())
+        else {
+            return false;
+        };
+        // A learner counts too, since the change that gives it a vote may be under way.
+        !types::members(&announcement.membership).into_iter().any(is_leaver)
+            && voter.has_latest_members(&announcement).await
+    }
+
     /// Lets this voter's recovery go on from the best log of a bare majority, and without the nodes that don't
     /// answer. Only an operator may ask for this.
     ///

@@ -191,7 +191,16 @@ impl Node {
     /// Removes a node for good, and returns once it has lost its vote, so that it may be stopped. This is
     /// refused while the node holds a replica, or if the other voters could not go on without it.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
-        let node = self.node_named(name).await?;
+        let node = match self.node_named(name).await {
+            // This may repeat a removal that has not ended, and a removed node's name is forgotten.
+            Err(error) if error.code == ErrorCode::NotFound => {
+                let cluster_state = self.log.cluster_state();
+                let doubt = format!("{}, but a removed node may still vote", error.message);
+                self.await_leaving(|id| cluster_state.has_removed(id), doubt).await?;
+                return Err(error);
+            }
+            node => node?,
+        };
         self.log.cluster_state().require_removable(node)?;
         let LogStatus { voters, silent, .. } = self.log.status();
         let others = voters.iter().filter(|&&id| id != node && !silent.contains(&id)).count();
@@ -201,13 +210,18 @@ impl Node {
             return Err(Error::new(ErrorCode::Conflict, message));
         }
         self.commit(Command::RemoveNode(node)).await?;
-        let has_no_vote = async {
-            while self.log.status().voters.contains(&node) {
+        self.await_leaving(|id| id == node, format!("node {name} is removed, but still votes")).await
+    }
+
+    /// Waits until the voters need none of the removed nodes that `is_leaver` picks.
+    async fn await_leaving(&self, is_leaver: impl Fn(NodeId) -> bool, doubt: String) -> Result<()> {
+        let have_left = async {
+            while !self.log.is_rid_of(&is_leaver).await {
                 sleep(VOTE_POLL_INTERVAL).await;
             }
         };
-        let message = || format!("node {name} is removed, but still votes: keep it running for now");
-        timeout(VOTE_TIMEOUT, has_no_vote).await.map_err(|_| Error::new(ErrorCode::OutcomeUnknown, message()))
+        let message = format!("{doubt}: keep it running for now, and repeat the removal");
+        timeout(VOTE_TIMEOUT, have_left).await.map_err(|_| Error::new(ErrorCode::OutcomeUnknown, message))
     }
 
     pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {

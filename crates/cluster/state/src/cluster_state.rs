@@ -96,6 +96,10 @@ impl ClusterState {
         self.nodes.get(&id).map(Arc::as_ref)
     }
 
+    pub fn has_removed(&self, id: NodeId) -> bool {
+        self.removed_nodes.contains(&id)
+    }
+
     pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.node(node)?.incarnation
     }

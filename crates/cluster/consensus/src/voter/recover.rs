@@ -19,7 +19,7 @@ use super::Voter;
 use super::compare::Replies;
 use super::roll_call::RollCall;
 use crate::context::Context;
-use crate::liveness::CUT_OFF_AFTER;
+use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::{LogRequest, RaftRequest, RecoveryReply};
 use crate::recovery::{
     Era, Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReport, VoterReports, is_conclusive,
@@ -149,6 +149,16 @@ impl Voter {
         let marked = self.context.tail.witness.before.get().map(|mark| mark.membership.clone());
         let logged = self.store.read(|image| image.membership());
         marked.into_iter().chain(announced).chain([logged]).max_by_key(|it| *it.log_id()).unwrap_or_default()
+    }
+
+    /// Whether the announcement's leader has all that this node knows to be committed, and no later change of members.
+    /// An announcement may be seconds older than the node's cluster state.
+    pub async fn has_latest_members(&self, announcement: &Announcement) -> bool {
+        let committed = self.context.tail.committed_since_start();
+        let answer = self.ask(announcement.edition.0.node, RecoveryRequest::Survey, ROUND_TIMEOUT).await;
+        answer.is_some_and(|(_, reply)| {
+            reply.report.tip >= committed && reply.membership.log_id() <= announcement.membership.log_id()
+        })
     }
 
     /// Sends one request to every known voter and to this node itself, and returns their reports. A survey

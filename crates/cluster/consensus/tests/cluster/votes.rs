@@ -32,6 +32,23 @@ async fn removed_nodes_lose_their_votes_although_nobody_takes_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_removed_voter_that_was_stopped_too_soon_ends_the_wait_when_it_is_started_again() {
+    let mut cluster = Cluster::ready(3, 3, 0).await;
+    cluster.raise_version(Version::V4).await;
+    cluster.log(1).commit(Command::RemoveNode(NodeId(3))).await.unwrap().unwrap();
+    assert!(!cluster.log(1).is_rid_of(|node| node == NodeId(3)).await);
+    cluster.crash_all(1..=3);
+    cluster.start_all(1..=2);
+    cluster.expect_refusal(1..=2, "more voters").await;
+    cluster.start(3);
+    await_voters(&cluster, &[1, 2]).await;
+    assert!(cluster.log(1).is_rid_of(|node| node == NodeId(3)).await);
+    cluster.crash_all(1..=3);
+    cluster.start_all(1..=2);
+    cluster.expect_collections(0).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cluster_that_grows_from_one_node_to_three_outlasts_the_first_one() {
     let mut cluster = Cluster::new(1, 0);
     cluster.voters = 3;

@@ -1,7 +1,11 @@
 //! New collections while nodes are being drained.
 
-use tideline_model::ErrorCode;
+use std::time::Duration;
+
+use tideline_model::{ErrorCode, NodeId};
 use tideline_state::{CollectionSpec, Command, Origin};
+use tokio::runtime::Builder;
+use tokio::time::sleep;
 
 use crate::cluster::{CASES, Cluster, SHARDS};
 
@@ -65,6 +69,36 @@ async fn a_removal_ends_only_when_the_vote_has_gone_and_spares_the_last_voter() 
         assert_eq!(node.log.status().voters.len(), voters_left);
     }
     assert_eq!(node.remove_node("n1").await.unwrap_err().code, ErrorCode::Conflict);
+}
+
+/// Removes n4 while n3's vote moves to it. The nodes hear of that move only a little later.
+#[test]
+fn a_removal_does_not_end_while_the_node_is_getting_a_vote() {
+    for after in (0..3_000).step_by(250).map(Duration::from_millis) {
+        Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(async {
+            let cluster = Cluster::of(4, 1, 3).await;
+            let node = &cluster.nodes[0];
+            node.drop_collection(CASES).await.unwrap();
+            node.drain_node("n3", true).await.unwrap();
+            sleep(after).await;
+            node.remove_node("n4").await.unwrap();
+            for _ in 0..30 {
+                let votes = node.log.status().voters.contains(&NodeId(4));
+                assert!(!votes, "n4 votes after its removal has ended ({after:?})");
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_removal_ends_only_when_the_vote_has_gone() {
+    let cluster = Cluster::start(1, 3).await;
+    let node = &cluster.nodes[0];
+    node.drop_collection(CASES).await.unwrap();
+    node.log.commit(Command::RemoveNode(NodeId(3))).await.unwrap().unwrap();
+    assert_eq!(node.remove_node("n3").await.unwrap_err().code, ErrorCode::NotFound);
+    assert!(!node.log.status().voters.contains(&NodeId(3)));
 }
 
 #[tokio::test(start_paused = true)]
