@@ -134,9 +134,8 @@ fn two_emptied_voters_beside_a_new_learner_serve_once_their_logs_are_back() {
     run(10_120_415, Scenario::LostDisks).unwrap();
 }
 
-/// A known issue: see the README.
+/// See `journal/bug-f-restart-right-after-a-removal.md`.
 #[test]
-#[should_panic(expected = "nodes [1, 3] answer, 0 of them with an empty")]
 fn the_last_two_nodes_restart_right_after_a_voter_is_removed() {
     run(11_370_497, Scenario::Shrinking).unwrap();
 }

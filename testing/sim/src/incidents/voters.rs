@@ -1,9 +1,10 @@
 //! Changes of the voters, after which the cluster must recover by itself, with every write.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tideline_corpus::SeededRng;
-use tideline_model::NodeId;
+use tideline_model::{ErrorCode, NodeId};
 use tideline_node::Node;
 
 use super::run::{Folders, MARKING_MS, Outcome, Run, Shape};
@@ -59,11 +60,7 @@ pub fn shrinking(seed: u64) -> Outcome<Summary> {
     run.stir(15_000);
     for id in run.shuffled(run.cluster.ids()).into_iter().skip(left as usize) {
         drain(&mut run, id)?;
-        let has_left = |node: &Node| {
-            node.log.cluster_state().node(id).is_none() && !node.log.status().voters.contains(&id)
-        };
-        let remove = |node: Arc<Node>| async move { node.remove_node(&format!("n{id}")).await };
-        run.command("a node is not removed, or still votes", remove, has_left)?;
+        remove(&mut run, id)?;
         run.take_away(id);
     }
     if run.rng.percent(50) {
@@ -90,6 +87,19 @@ fn drain(run: &mut Run, id: NodeId) -> Outcome {
         cluster_state.node(id).is_some_and(|node| node.draining)
             && cluster_state.shards_on(id).next().is_none()
     })
+}
+
+/// Returns as soon as the command lets an operator stop the node. A repeat does so by not finding it.
+fn remove(run: &mut Run, id: NodeId) -> Outcome {
+    let has_ended = Arc::new(AtomicBool::new(false));
+    let remove = |node: Arc<Node>| {
+        let has_ended = has_ended.clone();
+        async move {
+            let outcome = node.remove_node(&format!("n{id}")).await.map_err(|error| error.code);
+            has_ended.fetch_or(matches!(outcome, Ok(()) | Err(ErrorCode::NotFound)), Relaxed);
+        }
+    };
+    run.command("a node is not removed, or still votes", remove, |_| has_ended.load(Relaxed))
 }
 
 fn lose_disks(run: &mut Run, id: NodeId, instead: &Folders) {
