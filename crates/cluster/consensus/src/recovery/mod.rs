@@ -160,6 +160,8 @@ pub struct Recovery {
     /// The last entry that any node had seen committed, in the rounds so far. The round under way is left
     /// out, because a working log may commit more between two of its answers.
     pub witnessed: Option<Tip>,
+    /// The last change of members that any node had recorded, in the forced rounds so far.
+    pub changed: Option<Tip>,
     /// The latest lineage that the survey found.
     pub surveyed: Lineage,
     /// The latest lineage that the very first round found.
@@ -193,6 +195,11 @@ impl Recovery {
         if needs_force && !(self.forced && has_quorum(true) && is_complete) {
             return None;
         }
+        // A working log may change its members between two answers, so only the next round can tell a loss.
+        let tip = best_of_voters(best, reports);
+        if latest_change(reports) > tip && self.witnessed.max(self.changed) <= tip {
+            return Some(RecoveryStep::Ask(request));
+        }
         // The voters are forced one after another. If this one has waited through the force of the others, it
         // joins their lineage, since yet another would end their processes.
         let is_late = self.first_surveyed.zip(best.tip).is_some_and(|(first, best)| first < best.lineage());
@@ -207,13 +214,14 @@ impl Recovery {
                 RecoveryStep::Ask(reserve()?)
             }
             RecoveryRequest::Reserve(era) => RecoveryStep::Ask(RecoveryRequest::Fence(era)),
-            RecoveryRequest::Fence(_) => RecoveryStep::Start(RecoveryTarget(best_of_voters(best, reports))),
+            RecoveryRequest::Fence(_) => RecoveryStep::Start(RecoveryTarget(tip)),
         })
     }
 
     /// Keeps what the later rounds need to know of a round that has ended.
     pub fn remember(&mut self, request: RecoveryRequest, reports: &VoterReports) {
         self.witnessed = reports.values().map(|report| report.witnessed).fold(self.witnessed, Option::max);
+        self.changed = self.changed.max(latest_change(reports).filter(|_| self.forced));
         let voters = best_log(reports).into_iter().flat_map(|best| best.configs.iter().flatten());
         self.heard.extend(voters.filter(|voter| reports.contains_key(voter)));
         if request == RecoveryRequest::Survey {
@@ -238,7 +246,7 @@ impl Recovery {
         let tip = best_of_voters(best, reports);
         // If some node has recorded a later change of members than the best log has, these may all be former
         // voters. Those never catch up, so any number of them may have forgotten that they were replaced.
-        let is_outdated = reports.values().any(|report| report.committed_membership > tip);
+        let is_outdated = latest_change(reports).max(self.changed) > tip;
         let is_forgotten = best.configs.last().is_some_and(|voters| had_more(voters, tip, reports));
         self.witnessed > tip || is_outdated || is_forgotten
     }
@@ -276,6 +284,11 @@ impl Recovery {
 
 fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
     reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())
+}
+
+/// The last change of members that one of these nodes knows to be committed.
+fn latest_change(reports: &VoterReports) -> Option<Tip> {
+    reports.values().filter_map(|report| report.committed_membership).max()
 }
 
 /// Where the best log of the voters that `best` names ends. A learner may hold more, but it can't be elected. So

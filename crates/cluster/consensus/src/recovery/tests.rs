@@ -226,3 +226,23 @@ fn a_voter_that_held_entries_shows_that_all_logs_are_lost_before_any_mark_names_
     assert!(has_gone_back(tip(6)));
     assert!(!has_gone_back(None) && !has_gone_back(tip(0)));
 }
+
+#[test]
+fn a_change_of_members_between_two_answers_of_a_forced_round_begins_no_lineage() {
+    let reports = |index| {
+        let late = VoterReport { committed_membership: tip(6), tip: None, ..report(3, Lost, 0) };
+        let voter = report(3, Unverified, index);
+        VoterReports::from_iter((1..).map(NodeId).zip([voter.clone(), voter.clone(), voter, late]))
+    };
+    let reserves = |era| Some(RecoveryStep::Ask(RecoveryRequest::Reserve(Era(era))));
+    let mut recovery = Recovery { me: NodeId(1), seeds: ids(3), forced: true, ..Recovery::default() };
+    let again = Some(RecoveryStep::Ask(RecoveryRequest::Survey));
+    assert_eq!(recovery.next(RecoveryRequest::Survey, &reports(5)), again);
+    recovery.remember(RecoveryRequest::Survey, &reports(5));
+    assert_eq!(recovery.next(RecoveryRequest::Survey, &reports(6)), reserves(2));
+    // If the voters still lack the change, they have lost it, whether or not its witness answers again.
+    let mut lost = reports(5);
+    assert_eq!(recovery.next(RecoveryRequest::Survey, &lost), reserves(ERAS_IN_LINEAGE));
+    lost.remove(&NodeId(4));
+    assert_eq!(recovery.next(RecoveryRequest::Survey, &lost), reserves(ERAS_IN_LINEAGE));
+}

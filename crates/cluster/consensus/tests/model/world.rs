@@ -111,6 +111,8 @@ impl Scope {
         }
         let mut recovery = world.nodes[asker].recovery(asker, self);
         recovery.forced = self.forced && world.lineage() == Lineage(0);
+        // The model keeps no earlier round's change of members, so it believes this round's at once.
+        recovery.changed = reports.values().filter_map(|report| report.committed_membership).max();
         let step = recovery.next(ask, &reports).filter(|_| !self.misses_the_witness(ask, &reports));
         recovery.remember(ask, &reports);
         let is_open = self.rounds.is_empty() && reports.len() < self.node_count();
