@@ -16,6 +16,8 @@ use crate::message::{LogRequest, RecoveryReply};
 const OUTLINE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A majority that runs Raft soon has a leader, unless its links or disks fail.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const NO_SHARED_START: &str = "its own disk: the log has none of the nodes' last starts, so it is probably of another \
+                               cluster. Empty no disk yet: see \"Disks that don't fit together\" in the runbook";
 
 /// The replies of one round, in the order in which they came.
 pub type Replies = Vec<(NodeId, RecoveryReply)>;
@@ -108,9 +110,9 @@ impl Voter {
         if self.store.shares_start_with(cluster_state).await.unwrap_or(false) {
             return;
         }
-        // An old log of this cluster would end before those starts.
+        // An old log of this cluster would end before those starts, but for entries that were never committed.
         if self.store.read(|image| image.last()).is_some_and(|last| last.index >= first.0.0) {
-            self.refuse_own_log();
+            _ = self.context.tail.witness.misplaced.set(NO_SHARED_START.into());
         }
         self.state.lock().is_unnamed = true;
     }

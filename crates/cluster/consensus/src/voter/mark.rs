@@ -83,7 +83,7 @@ impl Voter {
         (state.is_unnamed, state.is_unchecked) = (is_unnamed, is_unnamed && !has_seen_name);
     }
 
-    pub(super) fn refuse_own_log(&self) {
+    fn refuse_own_log(&self) {
         let reason = format!(
             "its own disk: the log is of another cluster than the other nodes. {CURE}, and the same for its marks"
         );
