@@ -1,6 +1,7 @@
 //! Disks of the cluster's own that are so far behind that they share no entry, while the cluster has no name.
 
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Version};
+use tideline_state::Command;
 use tokio::time::sleep;
 
 use crate::A_WHILE;
@@ -95,4 +96,31 @@ async fn voters_that_went_back_to_before_the_name_serve_nothing_beside_a_peer_th
     cluster.start_all(1..=3);
     sleep(A_WHILE).await;
     assert!(cluster.log(1).read_index().await.is_err(), "it serves without the write");
+}
+
+/// A dropped report may be the one that knows better, so a force gives its voter up no more than a silent one.
+#[tokio::test(start_paused = true)]
+async fn a_force_names_a_voter_that_has_answered_and_does_not_fit_and_goes_on_once_it_is_emptied() {
+    let register =
+        |nonce| Command::Register { node: NodeId(1), replaces: None, nonce, supports: Version::V4 };
+    let [foreign, mut cluster] = [Cluster::ready(5, 5, 1).await, Cluster::ready(5, 5, 0).await];
+    for (nonce, cluster) in [(1, &foreign), (2, &cluster)] {
+        cluster.log(1).commit(register(nonce)).await.unwrap().unwrap();
+        cluster.create_many(1, &format!("of{nonce}-"), 3).await;
+    }
+    sleep(MARKING).await;
+    cluster.crash_all(3..=5);
+    cluster.put_back(1, foreign.image(1));
+    cluster.replace(2);
+    cluster.start_all(1..=2);
+    sleep(A_WHILE).await;
+    cluster.start_all(3..=4);
+    sleep(A_WHILE).await;
+    (2..=4).for_each(|node| cluster.log(node).force_recovery());
+    cluster.expect_refusal([2], "voters [1] have answered before").await;
+    cluster.expect_refusal([2], "the disks of nodes [1] don't fit").await;
+    cluster.replace(1);
+    cluster.start(1);
+    sleep(A_WHILE).await;
+    assert!(cluster.log(2).read_index().await.unwrap().collection("of2-2").is_ok());
 }

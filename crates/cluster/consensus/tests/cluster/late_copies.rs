@@ -76,6 +76,28 @@ async fn no_copy_of_an_acknowledged_drain_undoes_its_end() {
     }
 }
 
+/// Through another node it may: an unknown outcome sets no limit to when a command takes effect.
+#[tokio::test(start_paused = true)]
+async fn no_copy_of_an_unanswered_drain_undoes_an_end_that_was_sent_through_the_same_node() {
+    for is_same in [true, false] {
+        let cluster = Cluster::ready(3, 4, 0).await;
+        cluster.raise_version(Version::V4).await;
+        let (leader, node) = (cluster.log(cluster.leader()), NodeId(4));
+        cluster.record_calls();
+        cluster.mute(Some(4));
+        let error = cluster.log(4).commit(Command::DrainNode { node, draining: true }).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::OutcomeUnknown);
+        let late = cluster.recorded_call_with("DrainNode");
+        cluster.mute(None);
+        cluster.wait_ready().await;
+
+        let through = if is_same { cluster.log(4) } else { leader.clone() };
+        through.commit(Command::DrainNode { node, draining: false }).await.unwrap().unwrap();
+        leader.handle(node, late).await.unwrap();
+        assert_eq!(leader.read_index().await.unwrap().node(node).unwrap().draining, !is_same);
+    }
+}
+
 /// Has the lone voter, node 1, turn node 2's command away for lack of disk, and delivers a copy of it once there is
 /// room again. Returns the refusal, and whether the copy has changed the collections.
 async fn repeat_after_a_full_disk(version: Version, drops: bool, restarts: bool) -> (ErrorCode, bool) {
