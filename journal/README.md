@@ -147,6 +147,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A later copy of an abandoned log replaced the earlier one](bug-a-abandoned-copy-is-overwritten.md)
 - [A: Voters that went back whole served without later writes while the witness was away](bug-a-absent-witness.md)
 - [A: One voter of an earlier program outweighed the proof that a log was foreign](bug-a-an-earlier-voter-outweighs-a-contradiction.md)
+- [A: A change of members during a forced round could begin a needless lineage](bug-a-change-of-members-in-a-forced-round.md)
 - [A: A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md)
 - [A: A cluster of two stopped for good when its voter's disk was lost](bug-a-cluster-of-two.md)
 - [A: Garbage collection dropped a damaged part in silence](bug-a-damage-that-only-a-sweep-saw.md)
@@ -170,6 +171,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
 - [A: A foreign log without a name was elected if no node's mark named a commit](bug-a-foreign-log-without-a-witness.md)
 - [A: a force was accepted and forgotten](bug-a-forgotten-force.md)
+- [A: A former leader refuses its own log during an upgrade (open)](bug-a-former-leader-refuses-its-log.md)
 - [A: A voter that went back after another's survey spared both the roll call](bug-a-gone-back-after-the-survey.md)
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
@@ -480,7 +482,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: The simulated operator put no logs back beside an empty learner](bug-f-operator-misreads-a-count.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
 - [F: With two replicas, a full one kept purged text on the other](bug-f-purge-beside-a-full-fellow.md)
-- [F: The last two nodes wait for good after a restart right after a removal (open)](bug-f-restart-right-after-a-removal.md)
+- [F: The last two nodes waited for good after a restart right after a removal](bug-f-restart-right-after-a-removal.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)

@@ -13,6 +13,8 @@ is reached, so that a repeated force loses nothing either. It also guards the be
 **Tests.** `a_force_gives_up_no_voter_that_has_answered_and_then_pauses` and `a_voter_that_has_answered_and_is_gone_is_named_and_a_restart_gives_it_up`.
 
 **Cost.** If a voter answers and then goes for good, or can't write to its disk, it must be stopped and the others restarted before a force helps. `status` names it.
+A force also waits for a voter that has answered and whose disk then turns out not to fit, since it may be the one that knows better. `status` says both, and the wait ends once it has its own disk or an empty one
+(`a_force_names_a_voter_that_has_answered_and_does_not_fit_and_goes_on_once_it_is_emptied`).
 
 **What it doesn't reach.** A voter that has been silent ever since the forced one started can't be told from a lost one. The forced one then says `more voters`, and
 the runbook says to check that first.

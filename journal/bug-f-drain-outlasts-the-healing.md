@@ -12,5 +12,6 @@ every request to drain that node was answered. So a drain that outlasts such an 
 
 **Tests.** `a_dropped_collection_is_made_again_after_a_drain` runs the seed. `no_copy_of_an_acknowledged_drain_undoes_its_end` stages the other suspect, a late or repeated copy, which
 [its ticket](bug-a8-refusal-is-final.md) stops from version 4. A drain that got `outcome_unknown`, or no answer, may still take effect later, as any command may.
+An end that is sent through the same run of the same node voids it (`no_copy_of_an_unanswered_drain_undoes_an_end_that_was_sent_through_the_same_node`).
 
 **Cost.** None: no node's code has changed.

@@ -1,10 +1,22 @@
-# F: The last two nodes wait for good after a restart right after a removal (open)
+# F: The last two nodes waited for good after a restart right after a removal
 
-**How it shows.** `tideline-sim 11370497 --scenario shrinking` fails, one seed of 4,000. A cluster shrinks to two nodes during partitions. The last voter to leave is switched off as soon as it
-seems to have left, and the other two restart at that moment. Both answer and both have their logs, but they wait for `more voters`. They serve nothing, so no answer is wrong.
+**How it showed.** `tideline-sim 11370497 --scenario shrinking` failed, one seed of 4,000. A cluster shrank to two nodes during partitions. The last node to leave was switched off as soon as it
+seemed to have left, and the other two restarted at that moment. They then waited for `more voters`. No answer was wrong.
 
-**Cause.** It is not confirmed. The run's log shows that the leaving voter was elected while the voters were changing, 20 ms before it was switched off. So the others' logs probably still name it.
+**Found by** the simulation.
 
-**Not fixed.** No cure has been tried. We have not tried either whether starting the removed node again, or a force, ends the wait.
+**Cause.** Node 4 had been given a vote while node 1 was cut off. Node 1 then learned that node 4 was removed, but its last announcement was from before that vote. So to node 1, node 4 was gone and had no vote.
+In truth it was one of three voters, and two that restart rightly wait for the third.
 
-**Test.** `the_last_two_nodes_restart_right_after_a_voter_is_removed` is expected to fail.
+The scenario acted on that view, and didn't wait for the command. But the command trusted the same view, so it too could end while the node voted. That needs no partition, since an announcement is up to half a second old.
+And after `outcome_unknown` an operator had nothing to go by: `status` lists no removed node, and a repeated removal said `not_found` at once.
+
+**Fix.** A removal ends only when the announced members lack the node, as a voter and as a learner, and the leader's log has the removal and no later change of members (`Log::is_rid_of`). It asks that with a survey,
+which earlier programs answer too. A removal says `not_found` only when the same holds for every removed node.
+
+The scenario now switches a node off at the moment when a removal ends in either way. Its faults and limits are the same.
+
+**Tests.** `a_removal_does_not_end_while_the_node_is_getting_a_vote` and `a_repeated_removal_ends_only_when_the_vote_has_gone` fail without the fix. `the_last_two_nodes_restart_right_after_a_voter_is_removed` runs the seed.
+
+**Cost.** One more call for each removal, and a few seconds if the node is a learner. While a removed node can't lose its vote, the removal of an unknown name gets `outcome_unknown` after 20 s.
+A removal that is sent to a node of 0.5.0 or earlier still has the bug.
