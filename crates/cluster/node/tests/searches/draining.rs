@@ -1,13 +1,14 @@
 //! New collections while nodes are being drained.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{ErrorCode, NodeId};
+use tideline_node::Node;
 use tideline_state::{CollectionSpec, Command, Origin};
-use tokio::runtime::Builder;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::cluster::{CASES, Cluster, SHARDS};
+use crate::cluster::{CASES, Cluster, Delivery, SHARDS};
 
 #[tokio::test(start_paused = true)]
 async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
@@ -71,24 +72,25 @@ async fn a_removal_ends_only_when_the_vote_has_gone_and_spares_the_last_voter() 
     assert_eq!(node.remove_node("n1").await.unwrap_err().code, ErrorCode::Conflict);
 }
 
-/// Removes n4 while n3's vote moves to it. The nodes hear of that move only a little later.
-#[test]
-fn a_removal_does_not_end_while_the_node_is_getting_a_vote() {
-    for after in (0..3_000).step_by(250).map(Duration::from_millis) {
-        Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(async {
-            let cluster = Cluster::of(4, 1, 3).await;
-            let node = &cluster.nodes[0];
-            node.drop_collection(CASES).await.unwrap();
-            node.drain_node("n3", true).await.unwrap();
-            sleep(after).await;
-            node.remove_node("n4").await.unwrap();
-            for _ in 0..30 {
-                let votes = node.log.status().voters.contains(&NodeId(4));
-                assert!(!votes, "n4 votes after its removal has ended ({after:?})");
-                sleep(Duration::from_millis(100)).await;
-            }
-        });
+#[tokio::test(start_paused = true)]
+async fn a_removal_waits_for_a_vote_of_which_its_node_has_not_heard() {
+    let cluster = Cluster::of(4, 1, 3).await;
+    let [others @ .., asked] = &cluster.nodes[..] else { unreachable!() };
+    let sees_vote = |node: &Arc<Node>| node.log.status().voters.contains(&NodeId(4));
+    asked.drop_collection(CASES).await.unwrap();
+    asked.drain_node("n3", true).await.unwrap();
+    sleep(Duration::from_millis(500)).await;
+    let heals_at = Instant::now() + Duration::from_secs(4);
+    cluster.decide_calls(move |call| {
+        let is_poll = call.from == NodeId(4) && call.request.windows(6).any(|it| it == b"Follow");
+        if is_poll && Instant::now() < heals_at { Delivery::IsLost } else { Delivery::Arrives }
+    });
+    while !others.iter().all(sees_vote) && Instant::now() < heals_at {
+        sleep(Duration::from_millis(10)).await;
     }
+    assert!(others.iter().all(sees_vote) && !sees_vote(asked), "n4 should have a vote, and not know it");
+    asked.remove_node("n4").await.unwrap();
+    assert!(!others.iter().all(sees_vote), "n4 votes after its removal has ended");
 }
 
 #[tokio::test(start_paused = true)]
