@@ -193,7 +193,9 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
 - [A: A part that was only in the page cache passed for stored](bug-a-part-only-in-the-page-cache.md)
+- [A: A patch by filter changed a later collection of the same name](bug-a-patch-reaches-a-later-namesake.md)
 - [A: Pinned seeds no longer reached their bugs](bug-a-pinned-seeds-guard-nothing.md)
+- [A: A purge of other documents deleted the parts that a start had kept](bug-a-purge-deletes-unclaimed-parts.md)
 - [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
@@ -202,7 +204,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
 - [A: A roll call didn't say that the missing node had a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md)
 - [A: A running voter kept no copy of a log that a foreign one replaced](bug-a-running-voters-keep-no-copy.md)
-- [A: Salvage can miss a purged document that is written again exactly as it was (open)](bug-a-salvage-misses-a-purged-document-written-again.md)
+- [A: Salvage took a read error for a missing document](bug-a-salvage-misreads-a-document.md)
+- [A: Salvage missed a purged document that was written again exactly as it was](bug-a-salvage-misses-a-purged-document-written-again.md)
 - [A: Salvage still missed some repeated writes, and listed no doubt](bug-a-salvage-misses-a-repeat-beside-an-old-copy.md)
 - [A: Salvage gave an old version as certain if the repeat's node had missed the last saved write](bug-a-salvage-misses-a-repeat-on-a-node-that-missed-all.md)
 - [A: Salvage missed a repeated write that only nodes with older checkpoints had](bug-a-salvage-misses-a-repeat-on-lagging-nodes.md)
@@ -224,6 +227,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
+- [A: The parts that a start keeps still give way to moves, and to a purge of one of their documents (open)](bug-a-unclaimed-parts-give-way.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
 - [A: An unclaimed part that couldn't be read kept purged documents on the disk](bug-a-unreadable-unclaimed-part.md)
 - [A: A witness of a single lost command never objected](bug-a-witness-of-one-command.md)
@@ -249,6 +253,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: `--bring-back` failed for a key with a filter](bug-b-bring-back-from-a-closed-snapshot.md)
 - [B: a byte order mark hid the first header](bug-b-byte-order-mark.md)
 - [B: files whose lines end in CR alone were one line](bug-b-carriage-returns.md)
+- [B: The console exported a family that it said it withheld](bug-b-console-exports-a-withheld-family.md)
 - [B: A deleted mailbox came back if its custodian had been corrected](bug-b-corrected-custodian-hides-a-deletion.md)
 - [B: a tag with countless attributes stalled the import](bug-b-countless-attributes.md)
 - [B: a header with countless parameters stalled the import](bug-b-countless-parameters.md)
@@ -259,6 +264,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
+- [B: After a fork, the Python client returned another process's answer](bug-b-forked-clients-swap-answers.md)
 - [B: A formula after a space of no width got no apostrophe](bug-b-formula-after-a-space-of-no-width.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
@@ -283,9 +289,11 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: of two Parquet columns with one name, the last won](bug-b-parquet-repeated-column.md)
 - [B: Parquet files were read unchecked](bug-b-parquet-unchecked.md)
 - [B: A pasted envelope cost a plain message some words](bug-b-pasted-envelope-loses-words.md)
+- [B: `tideline patch` reported a refusal for a patch that had taken effect](bug-b-patch-in-doubt-is-called-refused.md)
 - [B: a private header was taken for the start of the body](bug-b-private-header.md)
 - [B: A purged mailbox came back if it had changed and was given as new](bug-b-purged-mailbox-given-as-new.md)
 - [B: `--rejects` truncated any file](bug-b-rejects-truncates.md)
+- [B: An export produced a relative that was excluded by its id](bug-b-relative-excluded-by-its-id.md)
 - [B: A key with a filter or scopes adds removed mail again](bug-b-removed-mail-and-confined-keys.md)
 - [B: A mailbox that was purged as one document came back](bug-b-removed-mailbox-comes-back.md)
 - [B: a repeat doubled an attachment](bug-b-renumbered-attachment.md)
@@ -317,8 +325,10 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C15: a search near 64 MiB got a receipt that could not be rerun](bug-c15-receipt-too-large.md)
 - [C: an archive's idempotency keys could stop all writes for a day](bug-c-archive-keys-stop-writes.md)
 - [C: a restored archive moved a retired key's end for every collection](bug-c-archive-revives-a-key.md)
+- [C: A backup deleted signing keys from an archive](bug-c-backup-forgets-signing-keys.md)
 - [C: a basis outlasted the purge of vectors that it was fitted on](bug-c-basis-after-a-purge.md)
 - [C: a verdict on a condition didn't mention a purge at its head](bug-c-condition-hides-a-purge.md)
+- [C: The console confirmed a saved answer whose hits were altered](bug-c-console-confirms-altered-hits.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: Purged content stays on a disk that has no room to erase it](bug-c-erasure-without-room.md)
@@ -341,6 +351,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
+- [C: After a force and a restore, writes that were sent again were acknowledged and not applied](bug-c-restore-inherits-keys-of-a-forced-log.md)
 - [C: a retired key was in use again if its node joined after the restore](bug-c-retired-key-joins-after-the-restore.md)
 - [C: a retired key was in use again after its rotation was lost with the log](bug-c-rotation-lost-with-the-log.md)
 - [C: a retired key signed for later snapshots in a cluster that had restored the archive](bug-c-rotations-that-a-list-lacks.md)
@@ -351,6 +362,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a purge took the room of its own erasure](bug-c-small-erasure.md)
 - [C: writes to another collection took the room that an erasure needs](bug-c-smaller-files-take-the-room.md)
 - [C: a snapshot from before the creation was refused after a restore](bug-c-snapshot-before-creation.md)
+- [C: While purges kept coming, no erasure ended](bug-c-stream-of-purges-ends-no-erasure.md)
 - [C: purged content stayed in a resent part](bug-c-traces-of-a-purge.md)
 - [C: two backups into one archive had no lock](bug-c-two-backups.md)
 - [C: a later backup closed the runbook's way back from an upgrade](bug-c-way-back-overwritten.md)
@@ -378,6 +390,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: the HTTP/2 requests of a client with a key took a node past its memory limit](bug-d-headers-with-a-key.md)
 - [D: health checks lost their HTTP/2 connection](bug-d-health-checks-cut-off.md)
 - [D: Old snapshots showed hidden documents again after a restore](bug-d-hidden-after-a-restore.md)
+- [D: A confined key overwrote a document that was deleted, and then written hidden](bug-d-hidden-between-two-rechecks.md)
 - [D: A key reopened an old snapshot by writing the id again](bug-d-hidden-version-in-between.md)
 - [D: a search that could never fit was told to try again](bug-d-hopeless-search-told-to-retry.md)
 - [D: idle connections with a key made a node hang up on uploads](bug-d-idle-clients-evict-uploads.md)
@@ -391,6 +404,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: single bytes of an HTTP/2 body kept whole buffers alive](bug-d-scattered-bodies.md)
 - [D: several full budgets passed the memory limit together](bug-d-separate-budgets.md)
 - [D: connections that had sent nothing took seats in the lobby](bug-d-silent-connections-take-seats.md)
+- [D: Every local user could read the texts of an exported load file](bug-d-texts-of-a-load-file-are-public.md)
 - [D: a request for an unknown route went unrecorded](bug-d-unknown-route-unrecorded.md)
 - [D: a large upload with a wrong key was reset](bug-d-upload-with-a-wrong-key-reset.md)
 - [D: A key learned an id's hidden past by writing it](bug-d-versions-of-a-hidden-past.md)
@@ -449,6 +463,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
 - [E: the replay for an old snapshot can't pause, and reserves nothing](bug-e-replay-of-old-patches.md)
 - [E: a start that replays many unsaved writes passes the memory limit](bug-e-replay-passes-the-limit.md)
+- [E: `tideline rerun` stayed with a node that had failed](bug-e-rerun-does-not-fail-over.md)
 - [E: patches stay in memory for good](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
@@ -488,5 +503,6 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: Targets that were too small could be tried in turn for ever](bug-f-small-targets-are-tried-in-turn.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
-- [F: `verify` accepts changes to the unsigned parts of a manifest (open)](bug-f-unsigned-parts-of-a-manifest.md)
+- [F: `verify` accepts changes to an archive's idempotency keys (open)](bug-f-unsigned-idempotency-keys.md)
+- [F: `verify` accepted changes to the unsigned parts of a manifest](bug-f-unsigned-parts-of-a-manifest.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)

@@ -67,7 +67,7 @@ pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Res
         notes: PurgeNotes::default(),
         copied: BackupSummary::default(),
     };
-    let seal = with_retries(|| client.seal_with_key_ends(collection)).await?;
+    let seal = with_retries(|| client.seal_for_archive(collection)).await?;
     if let Some(old) = &claim.manifest {
         backup.require_sequel(old, &seal).await?;
     }
@@ -92,6 +92,9 @@ impl Backup<'_> {
     /// writes are read once just for this.
     async fn require_sequel(&self, old: &ArchiveManifest, seal: &Seal) -> Result<()> {
         ensure!(old.seal.created == seal.created && old.seal.through <= seal.through, self.other_history());
+        if let Some(record) = record_missing_from(seal, old) {
+            bail!("{}: only the archive has {record}. Back up into a new one", self.other_history());
+        }
         let mut head = head_of(&old.runs)?;
         let mut after = head.number;
         while after < seal.last_write {
@@ -143,9 +146,10 @@ impl Backup<'_> {
         for _ in 0..MAX_SEALS {
             runs.extend(self.copy(head_of(&runs)?, seal.last_write, &seal.chain).await?);
             let Some(id) = self.notes.unexplained.first() else {
-                return Ok(ArchiveManifest { version: VERSION, key_ends: seal.key_ends.take(), seal, runs });
+                let (key_ends, cover) = (seal.key_ends.take(), seal.cover.take());
+                return Ok(ArchiveManifest { version: VERSION, seal, key_ends, cover, runs });
             };
-            let newer = with_retries(|| self.client.seal_with_key_ends(self.collection)).await?;
+            let newer = with_retries(|| self.client.seal_for_archive(self.collection)).await?;
             ensure!(newer.created == seal.created, "{} was replaced during the backup", self.collection);
             ensure!(
                 newer.chain != seal.chain,
@@ -272,6 +276,24 @@ impl Backup<'_> {
         let collection = self.collection;
         format!("{location} holds another history of {collection} than the cluster, and was left as it was")
     }
+}
+
+/// Describes something that an archive records beside the writes, and that would be lost with its manifest. A
+/// cluster forgets none of these, unless its log has gone back.
+fn record_missing_from(seal: &Seal, old: &ArchiveManifest) -> Option<String> {
+    if let Some(key) = old.seal.signers.iter().find(|key| !seal.signers.contains(key)) {
+        return Some(format!("the signing key {key}"));
+    }
+    let attributes = seal.settings.clone().into_schema().attributes;
+    if let Some((name, _)) =
+        old.schema().attributes.iter().find(|(name, kind)| attributes.get(*name) != Some(kind))
+    {
+        return Some(format!("the attribute {name}"));
+    }
+    let (old_ends, ends) = (&old.key_ends.as_ref()?.ends, &seal.key_ends.as_ref()?.ends);
+    let mut retired = old_ends.iter().filter(|(_, end)| end.retired_at.is_some());
+    let (key, _) = retired.find(|(key, _)| ends.get(*key).is_some_and(|end| end.retired_at.is_none()))?;
+    Some(format!("the retirement of the signing key {key}"))
 }
 
 impl PurgeNotes {

@@ -220,6 +220,38 @@ async fn a_repeated_check_misses_no_document_that_was_hidden_since_the_first() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_repeated_check_misses_no_document_that_was_deleted_and_then_written_hidden() {
+    let last = Cell::new(0);
+    _ = tag_beside_a_load(async |_, batch| last.set(batch)).await;
+    for moment in last.get().saturating_sub(4)..=last.get() {
+        for pause_ms in [3, 6] {
+            // The steady writes make the check come round again between the two steps.
+            let write_steadily = async |node: &Node, ms| {
+                let end = Instant::now() + Duration::from_millis(ms);
+                while Instant::now() < end {
+                    write(node, ANYONE, [upsert("z", "m2")]).await.unwrap();
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let hide = async |node: &Node, batch| {
+                if batch == moment {
+                    write(node, ANYONE, [Change::Delete("a".into())]).await.unwrap();
+                    write_steadily(node, 20 * pause_ms).await;
+                    write(node, ANYONE, [upsert("a", "m2")]).await.unwrap();
+                }
+            };
+            let (node, _cluster, _) = tag_beside_a_load(hide).await;
+            let (_, found) = node.searcher.attributes(MAIL, &["a".into()]).await.unwrap();
+            let is_hidden = |it: &&Document| it.attributes["matter"] == keyword("m2");
+            assert!(
+                found.iter().filter(is_hidden).all(|it| !it.attributes.contains_key("note")),
+                "{moment} {pause_ms}"
+            );
+        }
+    }
+}
+
 /// Each document's copy of the edit would be made on an async thread.
 #[tokio::test(start_paused = true)]
 async fn a_patch_that_is_too_large_to_try_on_every_document_is_refused() {
@@ -298,4 +330,29 @@ async fn a_search_reserves_the_memory_to_replay_old_patches() {
     assert_eq!(fetched.map(drop).map_err(|error| error.code), Err(ErrorCode::Overloaded));
     cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(u64::MAX));
     assert_eq!(count(100).await, Ok(1));
+}
+
+/// The patch is left waiting at each of its steps in turn, as it would be on a paused node.
+#[tokio::test(start_paused = true)]
+async fn a_patch_by_filter_reaches_no_later_collection_of_the_same_name() {
+    for polls in 1.. {
+        let (_cluster, node) = node_with_mail().await;
+        let mut patch = std::pin::pin!(patch_m1(&node, ANYONE, setting("note", keyword("x")), None));
+        for _ in 0..polls {
+            if futures::poll!(&mut patch).is_ready() {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let schema = Schema::clone(&node.collection(MAIL).await.unwrap().schema);
+        node.drop_collection(MAIL).await.unwrap();
+        let spec = CollectionSpec { name: MAIL.into(), schema, ..CollectionSpec::default() };
+        node.create_collection(spec).await.unwrap();
+        write(&node, ANYONE, [upsert("a", "m2"), upsert("b", "m2")]).await.unwrap();
+        _ = patch.await;
+        let filter = Filter::In { attribute: "note".into(), values: [keyword("x")].into() };
+        let search = Search { filter: Some(filter), ..Search::top(5, Ranking::Listing) };
+        let answer = node.searcher.search(MAIL, search, Default::default()).await.unwrap();
+        assert!(answer.hits.is_empty(), "after {polls} polls");
+    }
 }
