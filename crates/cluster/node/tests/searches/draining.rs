@@ -1,9 +1,14 @@
 //! New collections while nodes are being drained.
 
-use tideline_model::ErrorCode;
-use tideline_state::{CollectionSpec, Command, Origin};
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::cluster::{CASES, Cluster, SHARDS};
+use tideline_model::{ErrorCode, NodeId};
+use tideline_node::Node;
+use tideline_state::{CollectionSpec, Command, Origin};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{CASES, Cluster, Delivery, SHARDS};
 
 #[tokio::test(start_paused = true)]
 async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
@@ -65,6 +70,37 @@ async fn a_removal_ends_only_when_the_vote_has_gone_and_spares_the_last_voter() 
         assert_eq!(node.log.status().voters.len(), voters_left);
     }
     assert_eq!(node.remove_node("n1").await.unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_waits_for_a_vote_of_which_its_node_has_not_heard() {
+    let cluster = Cluster::of(4, 1, 3).await;
+    let [others @ .., asked] = &cluster.nodes[..] else { unreachable!() };
+    let sees_vote = |node: &Arc<Node>| node.log.status().voters.contains(&NodeId(4));
+    asked.drop_collection(CASES).await.unwrap();
+    asked.drain_node("n3", true).await.unwrap();
+    sleep(Duration::from_millis(500)).await;
+    let heals_at = Instant::now() + Duration::from_secs(4);
+    cluster.decide_calls(move |call| {
+        let is_poll = call.from == NodeId(4) && call.request.windows(6).any(|it| it == b"Follow");
+        if is_poll && Instant::now() < heals_at { Delivery::IsLost } else { Delivery::Arrives }
+    });
+    while !others.iter().all(sees_vote) && Instant::now() < heals_at {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(others.iter().all(sees_vote) && !sees_vote(asked), "n4 should have a vote, and not know it");
+    asked.remove_node("n4").await.unwrap();
+    assert!(!others.iter().all(sees_vote), "n4 votes after its removal has ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_removal_ends_only_when_the_vote_has_gone() {
+    let cluster = Cluster::start(1, 3).await;
+    let node = &cluster.nodes[0];
+    node.drop_collection(CASES).await.unwrap();
+    node.log.commit(Command::RemoveNode(NodeId(3))).await.unwrap().unwrap();
+    assert_eq!(node.remove_node("n3").await.unwrap_err().code, ErrorCode::NotFound);
+    assert!(!node.log.status().voters.contains(&NodeId(3)));
 }
 
 #[tokio::test(start_paused = true)]
