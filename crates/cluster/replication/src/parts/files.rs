@@ -70,7 +70,7 @@ struct Catalog {
     has_copied_kept: bool,
     /// The cluster state's `discarded_at` when the files were last known to hold no purged documents.
     swept_at: Snapshot,
-    /// Whether parts with purged documents have been released since then.
+    /// Whether parts that may hold purged documents have been let go since then.
     has_released: bool,
     /// The position of the cluster state at the last garbage collection.
     reviewed_at: Snapshot,
@@ -556,7 +556,7 @@ impl Catalog {
             let Some(lease) = lease.or(is_held.then_some(entry.lease)) else {
                 // The part may have arrived after the sweep that should have erased it, so another sweep is due.
                 if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
-                    self.swept_at = Snapshot(0);
+                    self.has_released = true;
                 }
                 return false;
             };
