@@ -155,6 +155,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Documents that only the replicas still had could not be got out](bug-a-documents-only-in-replicas.md)
 - [A: Voters that went back whole served without writes that a draining node had seen](bug-a-draining-witness.md)
 - [A: Voters that had gone back served on after they had dropped the only witness](bug-a-dropped-witness.md)
+- [A: Voters helped an earlier program to elect a foreign log, and a node ignored that its marks didn't fit](bug-a-earlier-programs-fence-for-a-foreign-log.md)
 - [A: Below version 4, earlier programs and lone voters still take a foreign log (open)](bug-a-earlier-programs-take-a-foreign-log.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
 - [A: One failed sync during an erasure deleted intact unclaimed parts](bug-a-erasure-gave-up-intact-parts.md)

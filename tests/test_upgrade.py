@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -182,3 +183,30 @@ def test_an_upgrade_amid_faults_keeps_the_promises(previous):
     command = [PROGRAM, "chaos", "run", "--upgrade-from", previous, "--seed=3", "--seconds=30", "--rate=40"]
     run = subprocess.run(command, capture_output=True, text=True)
     assert run.returncode == 0, run.stdout + run.stderr
+
+
+def test_upgraded_voters_take_no_foreign_log_from_a_node_of_the_previous_version(previous, tmp_path):
+    with Cluster(tmp_path / "foreign", program=previous) as foreign:
+        foreign.client().create_collection("foreign", **SCHEMA).upload(*corpus(10))
+        for _ in range(8):
+            install(foreign, 2, previous)
+    with Cluster(tmp_path / "own", program=previous) as cluster:
+        cases = cluster.client(cluster.urls[:2]).create_collection("cases", **SCHEMA)
+        cases.upload(*corpus(10))
+        before = cases.search(text="price").hits
+        for index in range(2):
+            install(cluster, index, PROGRAM)
+        cluster.stop(2)
+        cluster.wipe(2)
+        shutil.copytree(foreign.nodes[2]["data"], cluster.nodes[2]["data"])
+        cluster.start(2)
+        log = Path(cluster.nodes[0]["log"])
+        eventually("a word of the foreign log", lambda: "may be of another" in log.read_text())
+        assert cases.search(text="price").hits == before
+        assert not list(Path(cluster.nodes[0]["data"]).glob("log/*.abandoned"))
+
+        cluster.stop(2)
+        cluster.wipe(2)
+        cluster.start(2)
+        cluster.wait_until_ready()
+        assert cases.search(text="price").hits == before

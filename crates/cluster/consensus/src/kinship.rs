@@ -86,6 +86,35 @@ pub fn is_accepted(report: &VoterReport) -> bool {
     report.integrity == Integrity::Verified && report.configs.iter().any(|voters| voters.len() > 1)
 }
 
+/// Whether the log can't be the one of which the node's marks were made. `committed` and `change` are the last
+/// entry and the last change of members that they know to be committed.
+pub fn belies_marks(image: &Image, me: NodeId, committed: Option<Tip>, change: Option<Tip>) -> bool {
+    let Some(tip) = image.last().map(Tip::from) else { return false };
+    // A log that ends earlier is merely old, and a later lineage may have abandoned the entry.
+    let is_passed = |marked: &Tip| *marked <= tip && marked.lineage() == tip.lineage();
+    let is_missing = |marked: Tip| match image.purged.map(Tip::from) {
+        Some(purged) if purged.index >= marked.index => purged < marked,
+        _ => image.entries(marked.index..=marked.index).pop().is_none_or(|it| marked != it.log_id.into()),
+    };
+    // Every program records a change before it writes the next. Only a lone voter is held to that, since others
+    // may get changes in a snapshot, and are judged by their fellows.
+    let last_but_one = image.changes_of_members().take(2).last().map(Tip::from);
+    let is_unrecorded = change.is_some() && change < last_but_one && image.membership().voter_ids().eq([me]);
+    committed.filter(is_passed).is_some_and(is_missing) || is_unrecorded
+}
+
+/// Whether a voter of an earlier program has just started with the best log, although a majority of the others
+/// have forgotten nothing. What only it has was then never committed, and their next leader's log will be better.
+pub fn is_needlessly_ahead(replies: &[(NodeId, RecoveryReply)]) -> bool {
+    let running = || replies.iter().filter(|(_, it)| is_accepted(&it.report));
+    let has_majority = |voters: &BTreeSet<NodeId>| {
+        2 * running().filter(|(node, _)| voters.contains(node)).count() > voters.len()
+    };
+    let Some((_, best)) = running().max_by_key(|(_, it)| it.report.tip) else { return false };
+    best.report.configs.iter().all(has_majority)
+        && replies.iter().any(|(_, it)| it.outlined_by.is_none() && it.report.tip > best.report.tip)
+}
+
 /// Whether `ours` has no name, and has starts of nodes of which `theirs` remembers none.
 pub fn may_be_unrelated(ours: &ClusterState, theirs: &ClusterState) -> bool {
     ours.cluster_id().is_none()
@@ -168,11 +197,9 @@ impl Candidate<'_> {
         // Voters that kept running have the name, or soon learn that it was committed.
         let lacks_name = is_accepted(report) && self.reply.cluster.is_none() && other.reply.cluster.is_some();
         let purged = other.outline.as_ref().and_then(|outline| outline.purged);
-        if lacks_name || Era::of(other.tip().term) > report.fenced || !self.has_heard_of(purged) {
-            Verdict::Unproven
-        } else {
-            Verdict::MayFit
-        }
+        let marked = report.witnessed.max(report.forgotten).map_or(Era(0), |tip| Era::of(tip.term));
+        let is_later = Era::of(other.tip().term) > report.fenced.max(marked);
+        if lacks_name || is_later || !self.has_heard_of(purged) { Verdict::Unproven } else { Verdict::MayFit }
     }
 }
 

@@ -274,7 +274,9 @@ impl Log {
                 LogRequest::Serves(shard) => {
                     Some(encode(&self.serving_check.get().is_some_and(|serves| serves(shard))))
                 }
-                LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
+                LogRequest::Recover(request) => {
+                    Some(encode(&self.voter.get()?.answer_other(from, request).await?))
+                }
                 LogRequest::Outline(process, indexes) => {
                     Some(encode(&self.voter.get()?.outline(process, &indexes)?))
                 }

@@ -186,6 +186,15 @@ impl Image {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }
 
+    /// The changes of members that the log still shows, the latest first.
+    pub fn changes_of_members(&self) -> impl Iterator<Item = LogId> {
+        let compacted = self.snapshot.as_ref().and_then(|it| *it.meta.last_membership.log_id());
+        let logged = self.entries.iter().rev().filter(|it| matches!(it.payload, EntryPayload::Membership(_)));
+        let logged = logged.map(|it| it.log_id);
+        let is_purged = move |it: &LogId| Some(*it) <= self.purged;
+        logged.chain(compacted.filter(is_purged))
+    }
+
     /// The newest set of members in the log, whether or not it is committed.
     pub fn membership(&self) -> Membership {
         let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {

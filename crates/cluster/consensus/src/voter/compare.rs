@@ -9,9 +9,13 @@ use tideline_model::NodeId;
 use tokio::time::timeout;
 
 use super::Voter;
-use crate::kinship::{Candidate, Outline, has_history, indexes_for, is_accepted, misfits, names_as_voter};
+use super::recover::SURVEY_TIMEOUT;
+use crate::kinship::{
+    Candidate, Outline, has_history, indexes_for, is_accepted, is_needlessly_ahead, misfits, names_as_voter,
+};
 use crate::liveness::ProcessId;
 use crate::message::{LogRequest, RecoveryReply};
+use crate::recovery::RecoveryRequest;
 
 const OUTLINE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A majority that runs Raft soon has a leader, unless its links or disks fail.
@@ -27,8 +31,62 @@ impl Voter {
         (process == self.process).then(|| self.store.read(|image| Outline::of(image, witnessed, indexes)))
     }
 
+    /// Answers the recovery of another node. An earlier program compares no logs, and would take the best one for
+    /// its target whosever it is. So it gets no further than its survey while this node doubts that log.
+    pub async fn answer_other(&self, from: NodeId, request: RecoveryRequest) -> Option<RecoveryReply> {
+        if request != RecoveryRequest::Survey && self.must_hold_back(from).await {
+            tracing::warn!(
+                "a voter of an earlier program must wait, since a log may be of another cluster. If this lasts, \
+                 see \"Disks that don't fit together\" in the runbook"
+            );
+            return None;
+        }
+        self.answer(request).await
+    }
+
+    async fn must_hold_back(&self, asker: NodeId) -> bool {
+        let (me, own) = (self.context.me, self.report());
+        if own.cluster.is_some() || !has_history(&own.report) || self.state.lock().is_forced {
+            return false;
+        }
+        let survey = |node| self.ask(node, RecoveryRequest::Survey, SURVEY_TIMEOUT);
+        // A call through a relay seems to come from this node itself.
+        if asker != me
+            && let Some((_, theirs)) = survey(asker).await
+            && (theirs.outlined_by.is_some()
+                || is_accepted(&own.report) && theirs.report.tip <= own.report.tip)
+        {
+            return false;
+        }
+        let mut nodes = self.context.contacts();
+        nodes.insert(me);
+        let mut replies: Replies =
+            join_all(nodes.into_iter().map(survey)).await.into_iter().flatten().collect();
+        // If the running voters find no leader after all, they may need the other one.
+        let is_led = self.context.liveness.recent_announcement(LEADER_TIMEOUT).is_some();
+        if is_led && is_needlessly_ahead(&replies) {
+            return true;
+        }
+        // Another node of this program holds its own log back.
+        let earlier = replies.iter().filter(|(_, it)| it.outlined_by.is_none()).map(|(node, _)| *node);
+        let unguarded = earlier.chain([me]).collect();
+        self.find_misfits(&mut replies, false).await.is_some_and(|misfits| !misfits.is_disjoint(&unguarded))
+    }
+
     /// Takes out the replies that may be of another cluster, although no name shows that. Returns their nodes.
     pub(super) async fn drop_misfits(&self, replies: &mut Replies, is_forced: bool) -> BTreeSet<NodeId> {
+        let Some(mut dropped) = self.find_misfits(replies, is_forced).await else { return BTreeSet::new() };
+        replies.retain(|(node, _)| !dropped.contains(node));
+        if !is_forced && self.is_name_unfounded(replies).await {
+            let named = replies.extract_if(.., |(_, it)| it.cluster.is_some());
+            dropped.extend(named.map(|(node, _)| node));
+        }
+        self.compare_starts(replies).await;
+        dropped
+    }
+
+    /// The nodes whose logs don't fit the others', or `None` if the logs were not compared.
+    async fn find_misfits(&self, replies: &mut Replies, is_forced: bool) -> Option<BTreeSet<NodeId>> {
         let nameless = replies.iter().filter(|(_, it)| it.cluster.is_none() && has_history(&it.report));
         let is_voter = |node| nameless.clone().all(|(_, it)| names_as_voter(&it.report, node));
         let voters = replies.iter().filter(|(node, _)| is_voter(*node));
@@ -37,22 +95,15 @@ impl Voter {
         let name_prevails = named > 0 && named + blank > nameless.clone().count()
             || replies.iter().any(|(_, it)| it.cluster.is_some() && is_accepted(&it.report));
         if name_prevails || nameless.count() == 0 {
-            return BTreeSet::new();
+            return None;
         }
         let (logs, silent) = self.candidates(replies).await;
         // A round that lacks a log which it was offered can't tell which of the others fit.
         if silent {
             replies.clear();
-            return BTreeSet::new();
+            return None;
         }
-        let mut dropped = misfits(&logs, blank, is_forced);
-        replies.retain(|(node, _)| !dropped.contains(node));
-        if !is_forced && self.is_name_unfounded(replies).await {
-            let named = replies.extract_if(.., |(_, it)| it.cluster.is_some());
-            dropped.extend(named.map(|(node, _)| node));
-        }
-        self.compare_starts(replies).await;
-        dropped
+        Some(misfits(&logs, blank, is_forced))
     }
 
     /// Fetches the outlines of the logs. Also returns whether some node that offered one has not sent it.

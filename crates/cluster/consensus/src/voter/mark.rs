@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Voter;
 use crate::context::Context;
+use crate::kinship::belies_marks;
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::LogRequest;
 use crate::recovery::{Tip, VoterReport, VoterReports};
@@ -49,6 +50,9 @@ impl Voter {
         }
         let mut mark = mark.unwrap_or_default();
         self.state.lock().is_unnamed = is_unnamed;
+        let change = self.store.bootstrap_state().get();
+        let is_belied = self.store.read(|image| belies_marks(image, *me, mark.committed, change));
+        self.state.lock().belies_marks = marked.is_none() && is_belied;
         mark.identity.cluster = marked.or(data.cluster);
         // A mark may name the cluster before it names any commit, and then it can't tell an old log from a foreign one.
         let is_doubtful = is_unnamed || mark.identity.cluster.is_none();
@@ -97,7 +101,7 @@ impl Voter {
         let furthest = seen.fold(self.witnessed(), Option::max);
         let is_best = self.store.read(|image| image.last()).map(Tip::from) >= furthest;
         let mut state = self.state.lock();
-        state.is_suspect = is_best && state.is_unnamed && !state.is_forced;
+        state.is_suspect = is_best && (state.is_unnamed || state.belies_marks) && !state.is_forced;
     }
 
     pub fn is_misplaced(&self) -> bool {

@@ -93,9 +93,12 @@ struct State {
     /// Whether the log lacks the name that the node's cluster has, or else all the starts that it remembers. The log
     /// is then old, or another cluster's.
     is_unnamed: bool,
+    /// Whether the log can't be the one of which the node's marks were made, although those have no name.
+    belies_marks: bool,
     /// Whether the node started with a log that may be another cluster's, and has yet to compare it with other nodes'.
     is_unchecked: bool,
-    /// Whether the recovery under way has found no better log than this node's, which lacks the cluster's name.
+    /// Whether the recovery under way has found no better log than this node's, which lacks the cluster's name
+    /// or belies the marks.
     is_suspect: bool,
     /// The last node that took this one for a voter of a cluster that exists.
     caller: Option<NodeId>,
@@ -240,7 +243,7 @@ impl Voter {
         {
             let mut state = self.state.lock();
             state.is_unchecked = false;
-            let is_unnamed = std::mem::take(&mut state.is_unnamed);
+            let is_unnamed = std::mem::take(&mut state.is_unnamed) | std::mem::take(&mut state.belies_marks);
             let Some(target) = state.target.filter(|target| !target.is_reached_by(tip)) else { return };
             let is_overruled = has_snapshot && tip.is_some_and(|tip| tip.lineage() < target.lineage());
             if !is_unnamed && !is_overruled {

@@ -29,7 +29,7 @@ use crate::types::{Entry, LogId, Membership, NOBODY, Vote, members};
 use crate::witness::absence;
 
 /// A survey writes nothing, so it can have a short timeout. The other rounds must allow for a few syncs of a slow disk.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once a majority that has forgotten nothing has answered, the other nodes get only this long.
 const GRACE: Duration = Duration::from_millis(50);
@@ -41,6 +41,8 @@ const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no
 const SUSPECT_LOG: &str = "its own disk: the log lacks the cluster's name or its nodes' starts, so it is probably of \
                            another cluster. Stop the node, and put its own folder or an empty one in that place. \
                            Force a recovery only if every voter's disk has gone back to before version 4";
+const BELIED_MARKS: &str = "its own disk: the log doesn't fit the node's marks, so one of the two is probably of another \
+                            cluster. See \"Disks that don't fit together\" in the runbook";
 
 impl Voter {
     /// Runs a recovery to its end and sets the target. Returns the voter that is best placed to campaign, or
@@ -86,7 +88,8 @@ impl Voter {
             match step {
                 _ if !absent.is_empty() => self.wait_for(absence(&absent) + &disks).await,
                 Some(RecoveryStep::Ask(_) | RecoveryStep::Start(_)) if self.state.lock().is_suspect => {
-                    self.wait_for(SUSPECT_LOG.into()).await
+                    let reason = if self.state.lock().belies_marks { BELIED_MARKS } else { SUSPECT_LOG };
+                    self.wait_for(reason.into()).await
                 }
                 None => self.wait_for_more(&recovery, &reports, &disks).await,
                 Some(RecoveryStep::Found) if !config.may_found => self.wait_for(NOT_PERMITTED.into()).await,
@@ -239,13 +242,18 @@ impl Voter {
         let foreign = seeds.clone().filter(|seed| strangers.contains(seed)).count();
         let answered = seeds.clone().filter(|seed| reports.contains_key(seed)).count();
         // A cluster that has several seeds was not founded by one. Such a log needs no other voter's answer.
-        let is_of_lone_seed = seeds.len() > 1 && self.was_founded_alone() && !self.state.lock().is_forced;
+        // Nor does that of a cluster which shrank to one voter, and only a name or the marks can vouch for it.
+        let is_unvouched = self.context.tail.cluster_id().is_none()
+            && self.store.bootstrap_state().get().is_none()
+            && self.store.read(|image| image.membership().voter_ids().eq([self.context.me]));
+        let is_of_lone_seed =
+            seeds.len() > 1 && (self.was_founded_alone() || is_unvouched) && !self.state.lock().is_forced;
         foreign > answered
             || is_of_lone_seed && 2 * answered <= seeds.len()
             || !strangers.is_empty() && self.context.tail.cluster_id().is_none()
     }
 
-    async fn ask(
+    pub(super) async fn ask(
         &self,
         node: NodeId,
         request: RecoveryRequest,
@@ -395,7 +403,7 @@ impl Voter {
         raft.vote(VoteRequest { vote, last_log_id, leadership_transfer_from }).await.ok().map(drop)
     }
 
-    fn report(&self) -> RecoveryReply {
+    pub(super) fn report(&self) -> RecoveryReply {
         let (witnessed, forgotten) = (self.witnessed(), self.store.forgotten());
         let state = self.state.lock();
         let report = self.store.read(|image| {

@@ -37,8 +37,8 @@ struct NetworkState {
     recorded: Option<Vec<(NodeId, NodeId, Bytes)>>,
     /// A field that is left out of all replies, as an earlier program would leave it out.
     hidden_field: Option<&'static str>,
-    /// The only node from whose replies it is left out, if not from all.
-    hidden_by: Option<NodeId>,
+    /// The only nodes from whose replies it is left out, if not from all.
+    hidden_by: Option<Vec<u32>>,
     /// The calls of these nodes that have these fields wait in `held`.
     to_hold: Vec<(u32, &'static str)>,
     held: Vec<oneshot::Sender<()>>,
@@ -86,7 +86,8 @@ impl TestNetwork {
 
     /// Renames the hidden field, so that the receiver skips it.
     fn hide_field(&self, from: NodeId, reply: Bytes) -> Bytes {
-        let is_hiding = self.network_state.lock().hidden_by.is_none_or(|node| node == from);
+        let is_hiding =
+            self.network_state.lock().hidden_by.as_ref().is_none_or(|nodes| nodes.contains(&from.0));
         let Some(field) = self.network_state.lock().hidden_field.filter(|_| is_hiding) else { return reply };
         let mut reply = reply.to_vec();
         if let Some(place) = reply.windows(field.len()).position(|bytes| bytes == field.as_bytes()) {
@@ -237,9 +238,9 @@ impl Cluster {
         self.network_state.lock().hidden_field = Some(field);
     }
 
-    pub fn hide_field_of(&self, node: u32, field: &'static str) {
+    pub fn hide_field_of(&self, nodes: &[u32], field: &'static str) {
         self.hide_field(field);
-        self.network_state.lock().hidden_by = Some(NodeId(node));
+        self.network_state.lock().hidden_by = Some(nodes.to_vec());
     }
 
     /// Holds back the calls of `nodes` that have this field, and returns once there is one.

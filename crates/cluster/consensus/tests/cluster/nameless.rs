@@ -1,10 +1,13 @@
 //! Another cluster's disk in a cluster that has no name yet, as during an upgrade from before version 4.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use tideline_model::{NodeId, Version};
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::Command;
 use tokio::runtime::Builder;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::A_WHILE;
 use crate::harness::Cluster;
@@ -74,7 +77,7 @@ impl Cluster {
                 self.crash_all(voters.clone());
             }
             Others::RestartBothPrograms => {
-                self.hide_field_of(3, "outlined_by");
+                self.hide_field_of(&[3], "outlined_by");
                 self.crash_all(voters.clone());
             }
         }
@@ -220,7 +223,7 @@ async fn a_short_foreign_log_is_refused_whoever_led_first() {
     }
 }
 
-/// The force stands for a node of an earlier program, which compares nothing.
+/// An operator forces the foreign disk on.
 #[test]
 fn running_voters_keep_a_copy_of_a_log_that_a_foreign_one_replaces() {
     for collections in [9, 120] {
@@ -237,7 +240,7 @@ fn running_voters_keep_a_copy_of_a_log_that_a_foreign_one_replaces() {
             if collections > 9 {
                 cluster.register(1..=3, 1).await;
             } else {
-                cluster.hide_field("outlined_by");
+                cluster.hide_field_of(&[2, 3], "outlined_by");
             }
             sleep(MARKING).await;
             let journals =
@@ -251,6 +254,278 @@ fn running_voters_keep_a_copy_of_a_log_that_a_foreign_one_replaces() {
                 let copy = cluster.disks[&node].read("log/journal.abandoned").unwrap();
                 assert!(copy.is_some_and(|copy| copy.starts_with(&journal)), "node {node} has kept no copy");
             }
+        });
+    }
+}
+
+/// Its state remembers no starts, so the node that plays an earlier program can't compare those.
+async fn unregistered(voters: u32) -> Cluster {
+    let cluster = Cluster::ready(voters, voters, 0).await;
+    cluster.create_many(1, "own", 6).await;
+    sleep(MARKING).await;
+    cluster
+}
+
+/// The folders of node 1 in a cluster that has restarted it so often, and then made these collections.
+async fn foreign_image(mut cluster: Cluster, restarts: u32, collections: u32) -> Image {
+    for _ in 0..restarts {
+        cluster.restart_on(1, cluster.disks[&1].copy());
+        cluster.wait_ready().await;
+    }
+    cluster.create_many(1, "foreign", collections).await;
+    sleep(MARKING).await;
+    cluster.image(1)
+}
+
+impl Cluster {
+    /// Starts node 1 as an earlier program: it has only `founded` for marks, shows no entries, is shown none, and is
+    /// forced past its own doubts.
+    async fn start_earlier_program(&mut self) {
+        self.hide_field("outlined_by");
+        ["seen", "held"].into_iter().for_each(|file| self.bootstrap_disk[&1].remove(file).unwrap());
+        self.start(1);
+        self.log(1).require_forcible().await.ok();
+        self.log(1).force_recovery();
+    }
+
+    /// Asserts that these nodes have nothing of the other cluster, and that all is well once node 1 has its `own` folders.
+    async fn expect_no_harm(&mut self, nodes: impl IntoIterator<Item = u32>, own: Image) {
+        sleep(A_WHILE).await;
+        for node in nodes {
+            let journal = self.disks[&node].read("log/journal").unwrap().unwrap_or_default();
+            let state = self.log(node).cluster_state();
+            let is_taken = journal.windows(7).any(|it| it == b"foreign")
+                || state.collections().any(|it| it.name.starts_with("foreign"))
+                || self.disks[&node].length("log/journal.abandoned").is_ok();
+            assert!(!is_taken, "node {node} has taken the foreign log");
+        }
+        self.put_back(1, own);
+        self.start(1);
+        self.expect_collections(6).await;
+    }
+}
+
+/// Node 1 runs an earlier program on a foreign disk whose node has restarted so often.
+fn an_earlier_program_brings_no_foreign_log(voters: u32, restarts: u32, others: Others) {
+    for collections in [9, 120] {
+        simulate(async {
+            let foreign = foreign_image(nameless(voters, 2, "", 0).await, restarts, collections).await;
+            let mut cluster = unregistered(voters).await;
+            let own = cluster.image(1);
+            cluster.put_back(1, foreign);
+            if others.restart() {
+                cluster.crash_all(2..=voters);
+                cluster.start_all(2..=voters);
+            }
+            cluster.start_earlier_program().await;
+            cluster.expect_no_harm(2..=voters, own).await;
+        });
+    }
+}
+
+#[test]
+fn voters_take_no_foreign_log_of_a_later_era_from_an_earlier_program() {
+    for voters in [3, 5, 2] {
+        an_earlier_program_brings_no_foreign_log(voters, 3, Others::Run);
+        an_earlier_program_brings_no_foreign_log(voters, 3, Others::Restart);
+    }
+}
+
+/// The foreign log has seen more elections in the same era.
+#[test]
+fn a_running_majority_takes_no_foreign_log_from_an_earlier_program() {
+    simulate(async {
+        let foreign = nameless(3, 2, "", 0).await;
+        for _ in 0..8 {
+            foreign.cut_off(&[foreign.leader()]);
+            sleep(MARKING).await;
+            foreign.cut_off(&[]);
+            sleep(MARKING).await;
+        }
+        let foreign = foreign_image(foreign, 0, 9).await;
+        let mut cluster = unregistered(3).await;
+        let own = cluster.image(1);
+        cluster.put_back(1, foreign);
+        cluster.start_earlier_program().await;
+        cluster.expect_no_harm(2..=3, own).await;
+    });
+}
+
+/// A known issue: see the README. Its report is that of a voter which led until the power failed.
+#[test]
+#[should_panic(expected = "has taken the foreign log")]
+fn restarted_voters_take_no_foreign_log_of_their_own_era_from_an_earlier_program() {
+    an_earlier_program_brings_no_foreign_log(3, 0, Others::Restart);
+}
+
+/// A known issue: see the README. Its report is that of a voter which was away, and both logs begin in the same term.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the logs are mixed")]
+async fn an_earlier_program_mixes_no_worse_foreign_log_with_the_cluster_s() {
+    let foreign = foreign_image(Cluster::ready(3, 3, 0).await, 0, 2).await;
+    let mut cluster = unregistered(3).await;
+    cluster.put_back(1, foreign);
+    cluster.start_earlier_program().await;
+    sleep(A_WHILE).await;
+    let journal = cluster.disks[&1].read("log/journal").unwrap().unwrap();
+    let has = |word: &str| journal.windows(word.len()).any(|it| it == word.as_bytes());
+    assert!(!(has("foreign") && has("own5")), "the logs are mixed");
+}
+
+/// The old leader comes back with entries that no other voter has, whatever those have done meanwhile.
+#[test]
+fn a_voter_of_an_earlier_program_whose_log_is_ahead_rejoins() {
+    for (voters, seed) in [2, 3, 5].into_iter().flat_map(|it| (0..crate::SEEDS).map(move |seed| (it, seed))) {
+        for is_power_cut in [false, true] {
+            simulate(async {
+                let mut cluster = Cluster::ready(voters, voters, seed).await;
+                cluster.create_many(1, "own", 6).await;
+                let leader = cluster.leader();
+                cluster.hide_field_of(&[leader], "outlined_by");
+                cluster.mute(Some(leader));
+                _ = timeout(Duration::from_millis(200), cluster.log(leader).commit(Command::Tick(1))).await;
+                let stopped = if is_power_cut { 1..=voters } else { leader..=leader };
+                cluster.crash_all(stopped.clone());
+                cluster.mute(None);
+                cluster.start_all(stopped);
+                cluster.expect_collections(6).await;
+            });
+        }
+    }
+}
+
+/// Their marks know of the era, although their logs don't.
+#[tokio::test(start_paused = true)]
+async fn two_old_disks_recover_from_a_voter_of_an_earlier_program() {
+    let mut cluster = nameless(3, 1, "own", 6).await;
+    let old = [2, 3].map(|node| (node, cluster.disks[&node].copy()));
+    cluster.restart_on(1, cluster.disks[&1].copy());
+    cluster.wait_ready().await;
+    cluster.create(1, "late").await.unwrap();
+    sleep(MARKING).await;
+    cluster.hide_field_of(&[1], "outlined_by");
+    cluster.crash_all(1..=3);
+    cluster.disks.extend(old);
+    cluster.start_all(1..=3);
+    cluster.expect_collections(7).await;
+}
+
+/// The force stands for an earlier program, which compares nothing.
+#[test]
+fn a_foreign_log_of_a_later_era_is_kept_from_restarted_voters_of_an_earlier_program() {
+    for is_first in [false, true] {
+        simulate(async {
+            let foreign = foreign_image(nameless(3, 2, "", 0).await, 3, 9).await;
+            let mut cluster = nameless(3, 1, "own", 6).await;
+            let own = cluster.image(1);
+            cluster.put_back(1, (foreign.0, MemoryDisk::default()));
+            cluster.crash_all(2..=3);
+            cluster.hide_field("outlined_by");
+            if is_first {
+                cluster.start(1);
+                sleep(MARKING).await;
+            }
+            cluster.start_all(2..=3);
+            for node in 2..=3 {
+                cluster.log(node).require_forcible().await.ok();
+                cluster.log(node).force_recovery();
+            }
+            if !is_first {
+                cluster.start(1);
+            }
+            cluster.expect_no_harm(2..=3, own).await;
+        });
+    }
+}
+
+/// The foreign log is of the same era, and has had another election.
+#[tokio::test(start_paused = true)]
+async fn its_node_s_own_marks_keep_a_foreign_log_from_restarted_voters_of_an_earlier_program() {
+    let foreign = Cluster::ready(3, 3, 0).await;
+    foreign.cut_off(&[foreign.leader()]);
+    sleep(MARKING).await;
+    foreign.cut_off(&[]);
+    foreign.wait_ready().await;
+    let (data, _) = foreign_image(foreign, 0, 12).await;
+    let mut cluster = unregistered(3).await;
+    let own = cluster.image(1);
+    cluster.put_back(1, (data, own.1.copy()));
+    cluster.start_beside(Others::RestartEarlierProgram).await;
+    cluster.expect_refusal([1], "doesn't fit the node's marks").await;
+    cluster.expect_no_harm(2..=3, own).await;
+}
+
+/// A cluster that was founded by three nodes, of which only the first is left.
+async fn shrunk(seed: u64) -> Cluster {
+    let mut cluster = Cluster::ready(3, 3, seed).await;
+    for node in [3, 2] {
+        cluster.log(1).commit(Command::RemoveNode(NodeId(node))).await.unwrap().unwrap();
+        let has_left =
+            |voters: BTreeSet<NodeId>| voters.len() < node as usize && !voters.contains(&NodeId(node));
+        while !has_left(cluster.log(1).status().voters) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        if node == 3 {
+            sleep(MARKING).await;
+        }
+        cluster.crash(node);
+    }
+    cluster
+}
+
+/// Node 1 starts on the foreign folders while the other voters are down. It keeps its own marks if there are none.
+async fn goes_not_on_alone(mut cluster: Cluster, data: MemoryDisk, marks: Option<MemoryDisk>) {
+    cluster.create_many(1, "own", 6).await;
+    sleep(MARKING).await;
+    let own = cluster.image(1);
+    let others = 2..=cluster.voters as u32;
+    cluster.crash_all(others.clone());
+    cluster.put_back(1, (data, marks.unwrap_or(own.1.copy())));
+    cluster.start(1);
+    sleep(A_WHILE).await;
+    assert!(cluster.log(1).read_index().await.is_err(), "the foreign log is served");
+    cluster.start_all(others.clone());
+    cluster.expect_no_harm(others, own).await;
+}
+
+#[test]
+fn the_disk_of_a_cluster_that_shrank_to_one_voter_goes_not_on_alone() {
+    for (collections, marks) in
+        [9, 120].into_iter().flat_map(|it| [(it, None), (it, Some(MemoryDisk::default()))])
+    {
+        simulate(async {
+            let (data, _) = foreign_image(shrunk(1).await, 3, collections).await;
+            goes_not_on_alone(Cluster::ready(3, 3, 0).await, data, marks).await;
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_refuses_a_log_that_lacks_the_commit_in_its_marks() {
+    let (data, _) = foreign_image(Cluster::ready(1, 1, 1).await, 3, 9).await;
+    goes_not_on_alone(Cluster::ready(1, 1, 0).await, data, None).await;
+}
+
+/// A known issue: see the README. To that node this is bit for bit a start in the other cluster.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the foreign log is served")]
+async fn both_folders_of_a_lone_voter_go_not_on_alone_in_another_cluster() {
+    let (data, marks) = foreign_image(shrunk(1).await, 3, 9).await;
+    goes_not_on_alone(Cluster::ready(3, 3, 0).await, data, Some(marks)).await;
+}
+
+/// Its marks may still name the others, or be those of an earlier program, which keeps no `seen`.
+#[test]
+fn the_last_voter_goes_on_alone_right_after_the_others_have_left() {
+    for (seed, has_seen) in (0..crate::SEEDS).flat_map(|seed| [(seed, true), (seed, false)]) {
+        simulate(async {
+            let mut cluster = shrunk(seed).await;
+            cluster.crash(1);
+            if !has_seen {
+                cluster.bootstrap_disk[&1].remove("seen").unwrap();
+            }
+            cluster.start(1);
+            cluster.expect_collections(0).await;
         });
     }
 }
