@@ -30,5 +30,5 @@
 
 - The last two steps of a recovery take a round trip more, and a second more if an earlier program asks while a voter is down.
 - A leader of an earlier program that restarts at once waits until the others have elected another, or for ten seconds if they can't.
-- If all the other voters have old disks from an earlier era, and no marks of the later one, a voter of an earlier program no longer brings them back unless they are forced.
+- If all voters but one have old disks from an earlier era, and no marks of the later one, a restarted earlier program no longer gets them past [the comparison](bug-a-a-foreign-disk-before-the-name.md). They must be forced.
 - The last voter of a cluster that shrank must be forced if it has lost its marks, or has old ones.

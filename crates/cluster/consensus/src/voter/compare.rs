@@ -46,7 +46,10 @@ impl Voter {
 
     async fn must_hold_back(&self, asker: NodeId) -> bool {
         let (me, own) = (self.context.me, self.report());
-        if own.cluster.is_some() || !has_history(&own.report) || self.state.lock().is_forced {
+        // A cluster that this process has founded is not being upgraded, and is about to get its name.
+        let is_upgrading =
+            own.cluster.is_none() && has_history(&own.report) && !self.state.lock().has_founded;
+        if !is_upgrading || self.state.lock().is_forced {
             return false;
         }
         let survey = |node| self.ask(node, RecoveryRequest::Survey, SURVEY_TIMEOUT);

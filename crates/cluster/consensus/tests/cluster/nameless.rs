@@ -258,9 +258,18 @@ fn running_voters_keep_a_copy_of_a_log_that_a_foreign_one_replaces() {
     }
 }
 
+/// A cluster whose nodes have all restarted since they founded it, as in an upgrade.
+async fn upgraded(voters: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::ready(voters, voters, seed).await;
+    cluster.crash_all(1..=voters);
+    cluster.start_all(1..=voters);
+    cluster.wait_ready().await;
+    cluster
+}
+
 /// Its state remembers no starts, so the node that plays an earlier program can't compare those.
 async fn unregistered(voters: u32) -> Cluster {
-    let cluster = Cluster::ready(voters, voters, 0).await;
+    let cluster = upgraded(voters, 0).await;
     cluster.create_many(1, "own", 6).await;
     sleep(MARKING).await;
     cluster
@@ -309,7 +318,7 @@ impl Cluster {
 fn an_earlier_program_brings_no_foreign_log(voters: u32, restarts: u32, others: Others) {
     for collections in [9, 120] {
         simulate(async {
-            let foreign = foreign_image(nameless(voters, 2, "", 0).await, restarts, collections).await;
+            let foreign = foreign_image(upgraded(voters, 0).await, restarts, collections).await;
             let mut cluster = unregistered(voters).await;
             let own = cluster.image(1);
             cluster.put_back(1, foreign);
@@ -335,7 +344,7 @@ fn voters_take_no_foreign_log_of_a_later_era_from_an_earlier_program() {
 #[test]
 fn a_running_majority_takes_no_foreign_log_from_an_earlier_program() {
     simulate(async {
-        let foreign = nameless(3, 2, "", 0).await;
+        let foreign = upgraded(3, 0).await;
         for _ in 0..8 {
             foreign.cut_off(&[foreign.leader()]);
             sleep(MARKING).await;
@@ -362,7 +371,7 @@ fn restarted_voters_take_no_foreign_log_of_their_own_era_from_an_earlier_program
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the logs are mixed")]
 async fn an_earlier_program_mixes_no_worse_foreign_log_with_the_cluster_s() {
-    let foreign = foreign_image(Cluster::ready(3, 3, 0).await, 0, 2).await;
+    let foreign = foreign_image(upgraded(3, 0).await, 0, 2).await;
     let mut cluster = unregistered(3).await;
     cluster.put_back(1, foreign);
     cluster.start_earlier_program().await;
@@ -378,7 +387,7 @@ fn a_voter_of_an_earlier_program_whose_log_is_ahead_rejoins() {
     for (voters, seed) in [2, 3, 5].into_iter().flat_map(|it| (0..crate::SEEDS).map(move |seed| (it, seed))) {
         for is_power_cut in [false, true] {
             simulate(async {
-                let mut cluster = Cluster::ready(voters, voters, seed).await;
+                let mut cluster = upgraded(voters, seed).await;
                 cluster.create_many(1, "own", 6).await;
                 let leader = cluster.leader();
                 cluster.hide_field_of(&[leader], "outlined_by");
@@ -441,7 +450,7 @@ fn a_foreign_log_of_a_later_era_is_kept_from_restarted_voters_of_an_earlier_prog
 /// The foreign log is of the same era, and has had another election.
 #[tokio::test(start_paused = true)]
 async fn its_node_s_own_marks_keep_a_foreign_log_from_restarted_voters_of_an_earlier_program() {
-    let foreign = Cluster::ready(3, 3, 0).await;
+    let foreign = upgraded(3, 0).await;
     foreign.cut_off(&[foreign.leader()]);
     sleep(MARKING).await;
     foreign.cut_off(&[]);
