@@ -10,7 +10,8 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 pub use read::{
-    BadRecord, DateOrder, Fields, MAIL_ID_PREFIX, MailOrigin, Options, ProposedSchema, Reader, Source,
+    BadRecord, DateOrder, Fields, LOCK_EXTENSION, MAIL_ID_PREFIX, MailOrigin, Options, ProposedSchema,
+    Reader, Source,
 };
 pub use write::{Columns, SafeCsv, Writer};
 

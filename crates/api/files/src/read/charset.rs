@@ -1,7 +1,7 @@
 //! Turns the bytes of a part of a message into characters.
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, WINDOWS_1252};
 use mail_parser::decoders::charsets::map::charset_decoder;
 
 use super::text_files::{SAMPLE_BYTES, detect_encoding};
@@ -19,10 +19,13 @@ pub struct Text {
 pub fn decode(bytes: &[u8], label: Option<&str>) -> Text {
     let label = label.unwrap_or_default().trim().as_bytes();
     let apparent = detect_encoding(bytes);
+    let label = if label.eq_ignore_ascii_case(b"unicode-1-1-utf-7") { b"utf-7" } else { label };
     let is_ascii_name = |name: &[u8]| label.to_ascii_lowercase().ends_with(name);
     let is_unlabelled = Encoding::for_bom(bytes).is_some() || is_ascii_name(b"ascii");
     match (Encoding::for_label_no_replacement(label), charset_decoder(label)) {
         _ if is_unlabelled => guess(bytes, apparent),
+        // This name doesn't say in which order the bytes are.
+        _ if apparent == UTF_16BE && label.eq_ignore_ascii_case(b"utf-16") => decode_as(bytes, apparent),
         // Many programs name one of these two whatever they send.
         (Some(named), _) if named == UTF_8 && apparent != UTF_8 => guess(bytes, apparent),
         (Some(named), _) if named == WINDOWS_1252 && apparent != UTF_8 => decode_as(bytes, apparent),

@@ -1,12 +1,12 @@
 //! Turns one message into a *family*: a record for the message, and one for each attachment.
 
 use anyhow::{Result, ensure};
-use mail_parser::{Addr, Address, HeaderValue, Message, MimeHeaders};
+use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
 use tideline_model::AttributeKind;
 
 use super::mime::{self, Content, Part};
-use super::{Record, charset, html, mail_date, transfer};
+use super::{Record, calendar, charset, html, mail_date, transfer};
 
 /// Each member takes over a kilobyte here, however few bytes it has in the message.
 const MAX_MEMBERS: usize = 100_000;
@@ -184,12 +184,16 @@ impl Family {
         let parameter = |name| headers.content_type().and_then(|it| it.attribute(name));
         let mut text = match kind {
             "text/html" => html::text_of(&content.bytes, parameter("charset")),
+            _ if calendar::MEDIA_TYPES.contains(&kind) => {
+                calendar::text_of(&content.bytes, parameter("charset"))
+            }
             _ => charset::decode(&content.bytes, parameter("charset")),
         };
+        // Its commands and escapes lie within words.
+        text.is_damaged |= kind == "text/rtf" || text.text.starts_with("{\\rtf");
         text.is_damaged |= content.is_damaged || transfer::has_encoded_part(&content.bytes);
         if parameter("delsp").is_some_and(|it| it.eq_ignore_ascii_case("yes")) {
-            // The sender has broken long lines, perhaps within a word, and marked each break with a blank.
-            text.text = text.text.replace(" \r\n", "").replace(" \n", "");
+            text.text = join_flowed_lines(&text.text);
         }
         for (name, bytes) in transfer::take_uuencoded(&mut text.text, MAX_MEMBERS) {
             self.uuencoded.push(uuencoded_record(&name, &bytes));
@@ -205,6 +209,27 @@ impl Family {
         );
         Ok(())
     }
+}
+
+/// The sender has broken long lines, perhaps within a word, and marked each break with a blank. The rest of a
+/// quoted line has the quoting marks again.
+fn join_flowed_lines(text: &str) -> String {
+    let mut joined = String::with_capacity(text.len());
+    let depth = |line: &str| line.len() - line.trim_start_matches('>').len();
+    let mut lines = text.split_inclusive('\n').peekable();
+    let mut continues = false;
+    while let Some(line) = lines.next() {
+        let marks = depth(line);
+        let rest = match &line[marks..] {
+            rest if continues && marks > 0 => rest.strip_prefix(' ').unwrap_or(rest),
+            _ => line,
+        };
+        let is_last = lines.peek().is_some_and(|next| depth(next) != marks);
+        let broken = rest.strip_suffix(" \r\n").or(rest.strip_suffix(" \n")).filter(|_| !is_last);
+        continues = broken.is_some();
+        joined.push_str(broken.unwrap_or(rest));
+    }
+    joined
 }
 
 /// Whether a mail program shows the part as the message itself, and not as an attachment.
@@ -274,13 +299,14 @@ fn uuencoded_record(name: &str, bytes: &[u8]) -> Record {
 /// As review tools extract it, a message's text begins with the headers that a reader sees. So a search of the
 /// text also finds a word that is only in the subject, a name or an attachment's name.
 fn heading(message: &Message, attachments: &[String]) -> String {
+    let subjects = message.header_values(HeaderName::Subject).filter_map(HeaderValue::as_text);
     let headers = [
-        ("From", spelled(message.from())),
+        ("From", spelled(message.header_values(HeaderName::From).filter_map(HeaderValue::as_address))),
         ("To", spelled(message.all_to())),
         ("Cc", spelled(message.all_cc())),
         ("Bcc", spelled(message.all_bcc())),
         ("Date", message.header_raw("Date").unwrap_or_default().trim().to_owned()),
-        ("Subject", message.subject().unwrap_or_default().to_owned()),
+        ("Subject", Vec::from_iter(subjects).join("\nSubject: ")),
         ("Attachments", attachments.join(", ")),
     ];
     let present = headers.into_iter().filter(|(_, value)| !value.is_empty());
@@ -298,7 +324,18 @@ fn spelled<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> String {
         (Some(name), Some(address)) => Some(format!("{name} <{address}>")),
         (name, address) => name.or(address).map(str::to_owned),
     };
-    headers.into_iter().flat_map(Address::iter).filter_map(spell).collect::<Vec<_>>().join(", ")
+    let spell_all = |header: &Address| {
+        let groups = header.as_group().unwrap_or_default().iter().filter_map(|it| it.name.as_deref());
+        let names = groups.filter(|name| !is_placeholder(name)).map(str::to_owned);
+        names.chain(header.iter().filter_map(spell)).collect::<Vec<_>>()
+    };
+    headers.into_iter().flat_map(spell_all).collect::<Vec<_>>().join(", ")
+}
+
+/// Whether a group's name is what mail programs put in the place of an empty list.
+fn is_placeholder(group: &str) -> bool {
+    let group = group.to_lowercase().replace('-', " ");
+    ["undisclosed recipients", "undisclosed recipient", "unlisted recipients"].contains(&group.trim())
 }
 
 /// `None` for a date that can't be read. It is still in the text, as it was written.

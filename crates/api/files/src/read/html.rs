@@ -1,6 +1,7 @@
 //! Reduces HTML to its text, with words apart where a browser shows them apart.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 
 use html5ever::tendril::StrTendril;
 use html5ever::tokenizer::states::RawKind;
@@ -26,9 +27,26 @@ pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
     let label = label.filter(|label| !label.to_lowercase().ends_with("ascii"));
     let own_label = own_charset(bytes);
     let html = charset::decode(bytes, label.or(own_label.as_deref()));
+    let mut page = read(&html.text, Page::default());
+    // Outlook shows what its conditional comments hold. Mostly that only repeats the page.
+    let for_outlook = |html: &String| read(html, Page { hides_xml: true, ..Page::default() }).text + "\n";
+    let more: String = page.for_outlook.iter().map(for_outlook).collect();
+    if words(&more).next().is_some() {
+        let known: HashSet<&str> = words(&page.text).collect();
+        if !words(&more).all(|word| known.contains(word)) {
+            page.text.extend(["\n", more.trim()]);
+        }
+    }
+    Text { text: page.text, is_damaged: html.is_damaged || page.has_lost_text || page.is_in_code }
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+fn read(mut rest: &str, page: Page) -> Page {
     let input = BufferQueue::default();
-    let mut tokenizer = Tokenizer::new(Sink::default(), Default::default());
-    let (mut rest, mut is_broken_off) = (html.text.as_str(), false);
+    let mut tokenizer = Tokenizer::new(Sink(page.into()), Default::default());
     while !rest.is_empty() {
         let (chunk, later) = rest.split_at(rest.floor_char_boundary(CHUNK_BYTES));
         rest = later;
@@ -37,17 +55,13 @@ pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
         input.push_back(StrTendril::from(chunk));
         let _ = tokenizer.feed(&input);
         if tokenizer.sink.0.borrow().separators > MAX_SEPARATORS {
-            is_broken_off = true;
+            tokenizer.sink.0.borrow_mut().has_lost_text = true;
             tokenizer = Tokenizer::new(Sink(tokenizer.sink.0.take().into()), Default::default());
         }
     }
     tokenizer.sink.0.borrow_mut().is_at_end = true;
     tokenizer.end();
-    let page = tokenizer.sink.0.take();
-    Text {
-        text: page.text,
-        is_damaged: html.is_damaged || is_broken_off || page.has_open_comment || page.is_in_code,
-    }
+    tokenizer.sink.0.take()
 }
 
 fn own_charset(bytes: &[u8]) -> Option<String> {
@@ -63,7 +77,6 @@ fn own_charset(bytes: &[u8]) -> Option<String> {
         .map(str::to_owned)
 }
 
-#[derive(Default)]
 struct Sink(RefCell<Page>);
 
 #[derive(Default)]
@@ -75,7 +88,13 @@ struct Page {
     is_at_end: bool,
     /// How many blanks, slashes and quotes have been fed since the last token.
     separators: usize,
-    has_open_comment: bool,
+    /// Whether a comment or a tag that is not closed has swallowed some of it.
+    has_lost_text: bool,
+    /// The HTML within comments such as `<!--[if mso]>`.
+    for_outlook: Vec<String>,
+    /// In those, an `xml` element holds settings.
+    hides_xml: bool,
+    is_in_settings: bool,
     /// The last element that its style made a block, until it ends.
     styled_block: Option<html5ever::LocalName>,
 }
@@ -90,8 +109,11 @@ impl TokenSink for Sink {
         }
         match token {
             Token::TagToken(tag) => return page.add_tag(&tag),
-            Token::CharacterTokens(text) if !page.is_in_code => page.add_text(&text),
-            Token::CommentToken(text) if page.is_at_end => page.has_open_comment = !text.trim().is_empty(),
+            Token::CharacterTokens(text) if !page.is_in_code && !page.is_in_settings => page.add_text(&text),
+            Token::CommentToken(text) if page.is_at_end => page.has_lost_text |= !text.trim().is_empty(),
+            Token::CommentToken(text) => page.for_outlook.extend(shown_by_outlook(&text).map(str::to_owned)),
+            // A tag that is open at the end is dropped with all that it holds.
+            Token::ParseError(error) if page.is_at_end => page.has_lost_text |= error.contains("EOF"),
             _ => {}
         }
         TokenSinkResult::Continue
@@ -124,6 +146,10 @@ impl Page {
         if is_among("pre xmp plaintext textarea") {
             self.is_preformatted = is_start;
         }
+        if name == "xml" {
+            self.is_in_settings = self.hides_xml && is_start && !tag.self_closing;
+        }
+        self.has_lost_text |= has_open_quote(tag);
         self.is_in_code = is_start && !tag.self_closing && ["script", "style"].contains(&name);
         match name {
             "script" if self.is_in_code => TokenSinkResult::RawData(RawKind::ScriptData),
@@ -147,6 +173,17 @@ impl Page {
             self.text.push('\n');
         }
     }
+}
+
+fn shown_by_outlook(comment: &str) -> Option<&str> {
+    let (condition, html) = comment.strip_prefix("[if ")?.split_once("]>")?;
+    (condition.contains("mso") || condition.contains("vml")).then_some(html)
+}
+
+/// An address whose quote isn't closed runs on to the next one, over the text between.
+fn has_open_quote(tag: &Tag) -> bool {
+    let mut addresses = tag.attrs.iter().filter(|it| ["href", "src"].contains(&&*it.name.local));
+    addresses.any(|it| it.value.contains("</") && !it.value.starts_with("data:"))
 }
 
 fn is_styled_as_block(tag: &Tag) -> bool {

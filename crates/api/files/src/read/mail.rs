@@ -25,6 +25,9 @@ const ID_DIGITS: usize = 24;
 /// How the id of every message and attachment begins.
 pub const MAIL_ID_PREFIX: &str = "M-";
 
+/// The extension of the empty file that a running import holds. It may lie in the folder that is imported.
+pub const LOCK_EXTENSION: &str = "tideline-lock";
+
 /// A message's id and its bytes.
 type Identified = (String, Vec<u8>);
 
@@ -60,6 +63,7 @@ impl Messages {
         for entry in WalkDir::new(&path).sort_by_file_name() {
             files.extend(Some(entry?).filter(|it| !it.file_type().is_dir()).map(|it| it.into_path()));
         }
+        files.retain(|path| !is_lock(path));
         Ok(Self {
             base: path.parent().unwrap_or(&path).to_owned(),
             files,
@@ -190,6 +194,10 @@ fn open_lines(path: &Path) -> Result<Box<dyn BufRead + Send>> {
         file.consume(BYTE_ORDER_MARK.len());
     }
     Ok(Box::new(BufReader::new(with_line_feeds(file)?)))
+}
+
+fn is_lock(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == LOCK_EXTENSION) && path.metadata().is_ok_and(|it| it.len() == 0)
 }
 
 fn is_maildir(folder: Option<&Path>) -> bool {

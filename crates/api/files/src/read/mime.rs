@@ -73,6 +73,7 @@ impl<'a> Part<'a> {
             let label = parsed.as_ref().and_then(|it| it.content_type()?.attribute("charset"));
             charset::decode(fault.as_bytes(), label.filter(|it| !it.to_lowercase().starts_with("utf"))).text
         });
+        let headers = super::headers::mend(&headers);
         // The library needs at least one header, and a blank line after the last.
         Self { headers: format!("X:\n{headers}\n\n"), stray_lines, body, has_too_many_parameters }
     }

@@ -1,11 +1,13 @@
 //! Reading goes in three steps. A format yields *records*, which are named fields. [`Fields`] says which of
 //! them are the id, the text and the vector. The collection's schema then gives the rest their types.
 
+mod calendar;
 mod cells;
 mod charset;
 mod delimited;
 mod family;
 mod fields;
+mod headers;
 mod html;
 mod jsonl;
 mod line_ends;
@@ -26,7 +28,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 pub use cells::DateOrder;
 pub use fields::Fields;
-pub use mail::MAIL_ID_PREFIX;
+pub use mail::{LOCK_EXTENSION, MAIL_ID_PREFIX};
 pub use propose::ProposedSchema;
 use serde::Serialize;
 use tideline_api::MAX_BODY_BYTES;
@@ -37,6 +39,8 @@ use crate::Format;
 
 /// Leaves room in a write for JSON's escapes, and for the documents that share it.
 const MAX_DOCUMENT_BYTES: usize = MAX_BODY_BYTES / 2;
+/// For a document's text and attributes. It leaves room in a write for the id and the vector.
+const MAX_JSON_BYTES: usize = MAX_BODY_BYTES - (1 << 20);
 
 /// A line, a row or a message, by field.
 type Record = BTreeMap<String, serde_json::Value>;
@@ -201,6 +205,11 @@ impl Reader {
     fn admit(&self, untyped: Untyped) -> Result<Document> {
         let document = self.fields.document(untyped, &self.schema, self.date_order)?;
         ensure!(document.total_bytes() <= MAX_DOCUMENT_BYTES, "it has over {} MiB", MAX_DOCUMENT_BYTES >> 20);
+        // In JSON a control character takes six bytes.
+        if document.total_bytes() > MAX_JSON_BYTES / 8 {
+            let bytes = serde_json::to_vec(&(&document.text, &document.attributes))?.len();
+            ensure!(bytes <= MAX_JSON_BYTES, "it has over {} MiB as JSON", MAX_JSON_BYTES >> 20);
+        }
         // A copy, since admission scales the vector, and the node will do that again.
         self.schema.validate_document(document.clone())?;
         Ok(document)

@@ -102,18 +102,27 @@ pub fn take_uuencoded(text: &mut String, most: usize) -> Vec<(String, Vec<u8>)> 
     while let Some(line) = lines.next() {
         kept.push_str(line);
         let Some(name) = uuencoded_name(line).filter(|_| files.len() < most) else { continue };
-        let mut bytes = Vec::new();
+        let (mut bytes, mut doubtful) = (Vec::new(), String::new());
         while let Some(decoded) = lines.peek().and_then(|line| decode_uuencoded_line(line)) {
             bytes.extend(decoded);
-            lines.next();
+            doubtful.extend(lines.next().filter(|line| !is_full_uuencoded_line(line)));
         }
         let has_end = lines.next_if(|line| line.trim_end() == "end").is_some();
+        // A sentence may start with "begin 2001" too, and lines of capitals or digits pass for encoded ones.
+        if !has_end {
+            kept.push_str(&doubtful);
+        }
         if has_end || !bytes.is_empty() {
             files.push((name.to_owned(), bytes));
         }
     }
     *text = kept;
     files
+}
+
+/// All lines of a file but the last have 45 bytes. A sentence of that length would have blanks.
+fn is_full_uuencoded_line(line: &str) -> bool {
+    line.starts_with('M') && line.trim_end().len() == 61 && !line.contains(' ')
 }
 
 /// The name in a line such as `begin 644 memo.txt`.
