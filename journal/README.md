@@ -265,6 +265,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: A joint of two mailboxes can read as ordinary mail](bug-b-joint-reads-as-ordinary-mail.md)
 - [B: A mailbox's last line was lost if it began with `From `](bug-b-last-line-taken-for-an-envelope.md)
 - [B: a body's `From ` line cut its message](bug-b-lines-and-envelopes.md)
+- [B: Invitations, odd headers and flawed HTML lost words without a mark](bug-b-mail-loses-words-unmarked.md)
 - [B: A mailbox that ended in a colon took in the next one's first message](bug-b-mailbox-ends-in-a-colon.md)
 - [B: A mailbox that ended in a quoting mark took in the next message](bug-b-mailbox-ends-in-a-quoting-mark.md)
 - [B: An export missed a mark between two deletions](bug-b-mark-between-two-deletions.md)
@@ -293,15 +294,23 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: a repeat doubled an attachment](bug-b-renumbered-attachment.md)
 - [B: a repeat brought back deleted and purged mail](bug-b-repeat-brings-mail-back.md)
 - [B: a write key was refused its resume of new mail](bug-b-resume-after-a-purge.md)
+- [B: A purge blocked a resume](bug-b-resume-after-a-purged-witness.md)
+- [B: An import that was killed at its very end started afresh](bug-b-resume-after-a-silent-end.md)
 - [B: a resume forgot the mail that had been set aside](bug-b-resume-forgets-rejects.md)
+- [B: An import resumed into another cluster that had the same ids](bug-b-resume-into-a-copy.md)
+- [B: A suspended import wiped tags when it woke after its resume](bug-b-resume-of-a-live-import.md)
 - [B: a resume mistook which records were in](bug-b-resume-of-moved-records.md)
+- [B: A resume wiped tags and brought purged mail back](bug-b-resume-replays-a-write.md)
+- [B: A late resume skipped a write that never committed](bug-b-resume-skips-a-lost-write.md)
 - [B: a resume from an older progress file, or with another key, wrote records again](bug-b-resume-without-its-keys.md)
 - [B: A later message with the same boundary was taken for a part of the first](bug-b-same-boundary-joins-messages.md)
 - [B: A message got words of the next sender's name](bug-b-senders-name-joins-a-message.md)
 - [B: An unusual envelope after a colon was taken for text](bug-b-short-envelope-after-a-colon.md)
 - [B: An import hung on a text path that named a pipe](bug-b-text-path-names-a-pipe.md)
+- [B: A text full of control characters stopped an import](bug-b-text-too-long-as-json.md)
 - [B: a message with an unusual envelope joined the one before it](bug-b-unusual-envelope.md)
 - [B: a uuencoded file was neither read nor marked](bug-b-uuencoded-files.md)
+- [B: A model's zero vector stops an import (open)](bug-b-zero-vector-stops-an-import.md)
 - [C1: a backup that could not be restored](bug-c1-run-too-long.md)
 - [C2: a restore forgot idempotency keys](bug-c2-keys-after-restore.md)
 - [C3: a lost snapshot was answered after a second restore](bug-c3-lost-snapshots.md)

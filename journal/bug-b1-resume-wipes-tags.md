@@ -11,6 +11,8 @@ which is refused only if the write came first. What is known to be in stays in t
 After 24 hours the key may be forgotten, so the documents are looked up instead, and the resume is refused if they leave
 a doubt. Python's `upload` doesn't have the fault: it embeds once, retries under one key and never resumes.
 
+A resume has since [stopped sending any write again](bug-b-resume-replays-a-write.md).
+
 A new import of records that are in still replaces them, as an upsert must, and now says so.
 
 **Test.** `test_a_resume_with_any_batch_size_keeps_tags` and the others named `test_a_resume_…` in `tests/test_import_keeps_tags.py`, and

@@ -127,10 +127,12 @@ def test_it_does_not_resume_into_another_collection_of_the_same_name(cluster, em
 
 def test_killed_with_writes_unanswered_it_resumes_and_writes_each_once(cluster, empty):
     save("in.jsonl", corpus(200)[0])
-    written, is_stuck, is_killed = [], threading.Event(), threading.Event()
+    written, probes, is_stuck, is_killed = [], [], threading.Event(), threading.Event()
 
     def withhold(path, request, answer):
-        if "snapshot" in answer and path.endswith("/write"):
+        if "snapshot" not in answer and path.endswith("/write"):
+            probes.append(answer["error"]["code"])
+        elif path.endswith("/write") and request.get("upsert"):
             written.append((request["upsert"][0]["id"], answer["snapshot"]))
             if request["upsert"][0]["id"] >= "D00100" and not is_killed.is_set():
                 is_stuck.set()
@@ -146,7 +148,7 @@ def test_killed_with_writes_unanswered_it_resumes_and_writes_each_once(cluster, 
         child.wait()
         is_killed.set()
         assert 70 <= json.loads(cluster.run(*command))["skipped"] <= 100
-    assert len(written) > 20 and len(set(written)) == 20
+    assert "conflict" in probes and len(set(written)) == 20
     assert len(contents(empty)) == 200
 
 

@@ -102,6 +102,7 @@ impl Batches {
         let mut corrected = Vec::new();
         while ids.len() < self.batch_size
             && bytes < BATCH_BYTES
+            && (records.is_empty() || !self.is_next_large()?)
             && let Some(record) = self.take()?
         {
             let was_written = self.written.has(&record.document.id);
@@ -158,6 +159,16 @@ impl Batches {
     pub fn finish(self) -> Totals {
         self.bar.finish_and_clear();
         self.totals
+    }
+
+    /// Such a record may fill a body alone, so it gets a batch of its own.
+    fn is_next_large(&mut self) -> Result<bool> {
+        if self.ahead.is_empty()
+            && let Some(record) = self.read()?
+        {
+            self.ahead.push_back(record);
+        }
+        Ok(self.ahead.front().is_some_and(|record| record.document.total_bytes() > BATCH_BYTES))
     }
 
     fn take(&mut self) -> Result<Option<Record>> {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tideline_api::{EmbedRequest, TextRole};
-use tideline_model::{Change, Document, Snapshot, Write};
+use tideline_model::{Change, Document, Error, Metric, Snapshot, Write};
 
 use crate::data::Remote;
 
@@ -45,7 +45,13 @@ async fn embed_missing(remote: &Remote, write: &mut Write) -> tideline_client::R
         let vectors = remote.embed(texts, TextRole::Document).await?;
         call_size = next_call_size(call_size, began.elapsed());
         for (document, vector) in documents.iter_mut().zip(vectors) {
-            document.vector = Some(vector.into());
+            let vector: Vec<f32> = vector.into();
+            if remote.schema.metric == Metric::Cosine && vector.iter().all(|&it| it == 0.0) {
+                let advice = "which the cosine metric can't score; give it a vector or leave it out";
+                let cause = format!("the model gives {} the zero vector, {advice}", document.id);
+                return Err(tideline_client::Failure::Refused(Error::invalid(cause)));
+            }
+            document.vector = Some(vector);
         }
         rest = later;
     }

@@ -4,6 +4,7 @@
 mod batches;
 mod embed;
 mod known_mail;
+mod lock;
 mod progress;
 mod rejects;
 mod removed_mail;
@@ -11,9 +12,11 @@ pub mod salvage;
 mod schema;
 mod totals;
 mod unsettled;
+mod witness;
 mod written;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::io::Write as _;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -27,6 +30,7 @@ use tokio::task::JoinHandle;
 use self::batches::{Batches, ImportBatch, ImportPosition, write_of};
 use self::embed::embed_and_write;
 use self::known_mail::KnownMail;
+use self::lock::ProgressLock;
 use self::progress::ProgressFile;
 use self::rejects::Rejects;
 use self::removed_mail::Removal;
@@ -130,26 +134,43 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.rejects {
         rejects::check_path(path, arguments.files.iter().chain(&arguments.vectors), arguments.check)?;
     }
+    let _lock = (!arguments.check).then(|| ProgressLock::take(&arguments.progress_path())).transpose()?;
     let remote = Arc::new(schema::open_or_create(&arguments).await?);
     let input = arguments.input_digest();
     let mut progress = ProgressFile::open(arguments.progress_path(), input)?;
     let mut known_mail = known_mail::check(&arguments, &remote, progress.continues(input)).await?;
     let mut batches = arguments.batches(&remote)?;
-    let mut skipped = 0;
-    let mut snapshot = None;
     if arguments.check {
         while batches.next()?.is_some() {}
-    } else {
-        if progress.is_new() && arguments.sources()?.iter().any(|source| !source.is_mail()) {
-            warn_of_replacing(&remote).await;
-        }
-        progress.resume(&remote, &mut batches, known_mail.as_mut()).await?;
-        skipped = batches.mark().records;
-        let mut import = Import { remote, progress, known_mail, in_flight: VecDeque::new() };
-        import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
-        snapshot = Some(import.progress.finish()?);
+        return print_summary(&arguments, &batches.finish(), 0, None);
     }
-    let totals = batches.finish();
+    let is_all_mail = arguments.sources()?.iter().all(Source::is_mail);
+    if progress.is_new() && !is_all_mail {
+        warn_of_replacing(&remote).await;
+    }
+    let is_unchanged = progress.skip_done(&remote, &mut batches, known_mail.as_mut()).await?;
+    if !is_unchanged && is_all_mail && progress.continues(input) && progress.may_be_older() {
+        eprintln!("The last run read this mail otherwise, so all of it is compared with the collection");
+        progress.rewind();
+        batches.finish();
+        batches = arguments.batches(&remote)?;
+    }
+    progress.resume(&remote, &mut batches).await?;
+    let skipped = batches.mark().records;
+    let mut import = Import { remote, progress, known_mail, in_flight: VecDeque::new() };
+    import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
+    // Whoever has seen no summary will run the command again, and without the file that would remove tags.
+    print_summary(&arguments, &batches.finish(), skipped, Some(import.progress.latest()))?;
+    import.progress.finish()
+}
+
+fn print_summary(
+    arguments: &Arguments,
+    totals: &Totals,
+    skipped: u64,
+    snapshot: Option<Snapshot>,
+) -> Result<()> {
+    let mut output = std::io::stdout();
     let snapshot = snapshot.filter(|_| totals.good > 0);
     match snapshot {
         _ if arguments.json => print_json(&json!({
@@ -160,10 +181,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             "skipped": skipped,
             "snapshot": snapshot,
         }))?,
-        Some(snapshot) => println!("Imported {}. Snapshot {snapshot} shows the documents", totals.describe()),
-        None => println!("Read {}. Nothing was written", totals.describe()),
+        Some(snapshot) => {
+            writeln!(output, "Imported {}. Snapshot {snapshot} shows the documents", totals.describe())?
+        }
+        None => writeln!(output, "Read {}. Nothing was written", totals.describe())?,
     }
-    Ok(())
+    Ok(output.flush()?)
 }
 
 /// A key that may not list is warned in any case.
@@ -312,6 +335,7 @@ impl Import {
             self.in_flight.pop_front().expect("a write is in flight");
         let snapshot =
             outcome.await?.with_context(|| format!("the write that ends at record {}", end.records))?;
+        self.progress.note_chain(&self.remote, snapshot).await;
         self.progress.advance(end, written, ids.pop_first().expect("no batch is empty"), snapshot)
     }
 }

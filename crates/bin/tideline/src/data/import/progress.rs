@@ -8,16 +8,19 @@ use std::io::{ErrorKind, Write as _};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, DocId, Snapshot};
 
 use super::WRITES_IN_FLIGHT;
 use super::batches::{Batches, ImportBatch, ImportPosition};
 use super::known_mail::KnownMail;
-use super::unsettled::{UnsettledWrite, find_unlisted};
+use super::unsettled::{UnsettledWrite, find_unlisted, refuse_overtaken};
+use super::witness::{Chain, Witness};
 use super::written::Written;
 use crate::data::Remote;
+
+const UNSETTLED: &str = "can't settle a write that the last run began";
 
 /// The file that records how far an import has come, so that it can resume.
 pub struct ProgressFile {
@@ -26,6 +29,7 @@ pub struct ProgressFile {
     is_saved: bool,
     /// The collection's snapshot before this run's first batch.
     start: Snapshot,
+    has_asked_for_chain: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -53,6 +57,9 @@ struct SavedProgress {
     /// Whether mail was set aside because of what the collection has.
     #[serde(default)]
     has_set_mail_aside: bool,
+    /// It identifies the collection, unless it can't be read. Older versions saved none.
+    #[serde(default)]
+    chain: Option<Chain>,
 }
 
 impl ProgressFile {
@@ -64,7 +71,7 @@ impl ProgressFile {
             }
             bytes => (serde_json::from_slice(&bytes?).with_context(|| cant_resume(&path))?, true),
         };
-        Ok(Self { path, note, is_saved, start: Snapshot::default() })
+        Ok(Self { path, note, is_saved, start: Snapshot::default(), has_asked_for_chain: false })
     }
 
     /// Whether an earlier run was interrupted while it read from these very paths.
@@ -72,22 +79,45 @@ impl ProgressFile {
         self.is_saved && self.note.input == input
     }
 
-    /// Advances `batches` past what an earlier run imported.
-    pub async fn resume(
-        &mut self,
+    /// Advances `batches` past what an earlier run imported. Returns whether those records are still the same.
+    pub async fn skip_done(
+        &self,
         remote: &Remote,
         batches: &mut Batches,
         known_mail: Option<&mut KnownMail>,
-    ) -> Result<()> {
-        self.note.check(remote, batches, known_mail).await.with_context(|| cant_resume(&self.path))?;
+    ) -> Result<bool> {
+        self.note.skip_done(remote, batches, known_mail).await.with_context(|| cant_resume(&self.path))
+    }
+
+    /// Whether the file may be from an older version, which read other words from some mail.
+    pub fn may_be_older(&self) -> bool {
+        self.note.chain.is_none()
+    }
+
+    /// Goes back to the first record. That is safe only for mail, which is left out if the collection has it.
+    pub fn rewind(&mut self) {
+        self.note.done = ImportPosition::default();
+    }
+
+    /// Finds out what an earlier run has written beyond the records that have been skipped.
+    pub async fn resume(&mut self, remote: &Remote, batches: &mut Batches) -> Result<()> {
+        let done = self.note.done;
+        ensure!(
+            batches.mark() == done,
+            "{}: the first {} records have changed",
+            cant_resume(&self.path),
+            done.records
+        );
         let key_filter = key_filter(remote).await?;
         if self.is_saved {
-            let settled = self.settle(remote, batches, key_filter).await;
-            settled.context("can't settle a write that the last run began")?;
+            self.settle(remote, batches, key_filter).await?;
         }
         self.note.key_filter = Some(key_filter);
         self.start = remote.snapshot().await?;
         self.find_witness(remote).await?;
+        if self.note.last_written.is_some() {
+            self.note_chain(remote, self.start).await;
+        }
         batches.written = self.note.written.clone();
         Ok(())
     }
@@ -95,17 +125,31 @@ impl ProgressFile {
     async fn settle(&mut self, remote: &Remote, batches: &mut Batches, key_filter: Digest) -> Result<()> {
         let Some(earlier_filter) = self.note.key_filter else {
             let ahead = batches.look_batches_ahead(WRITES_IN_FLIGHT)?;
-            self.note.written.extend(find_unlisted(remote, ahead, self.snapshot()).await?);
+            self.note.written.extend(find_unlisted(remote, ahead, self.snapshot()).await.context(UNSETTLED)?);
             return Ok(());
         };
-        let end = self.note.unsettled.iter().map(|write| write.end).max().unwrap_or(0);
-        for write in std::mem::take(&mut self.note.unsettled) {
-            if write.settle(remote, batches.look_ahead(end)?, earlier_filter == key_filter).await? {
+        let unsettled = std::mem::take(&mut self.note.unsettled);
+        let end = unsettled.iter().map(|write| write.end).fold(self.note.done.records + 1, u64::max);
+        let known = unsettled.iter().map(|write| write.before).chain(self.snapshot()).max();
+        let ahead = batches.look_ahead(end)?;
+        for write in unsettled {
+            if write.settle(remote, ahead, earlier_filter == key_filter).await.context(UNSETTLED)? {
                 write.corrected.iter().for_each(|id| self.note.written.forget(id));
                 self.note.written.extend(write.records);
             }
         }
-        Ok(())
+        let Some(known) = known else { return Ok(()) };
+        refuse_overtaken(remote, ahead, &self.note.written, known).await
+    }
+
+    /// Asks for the chain once in a run, at a snapshot that has some of this import. If that fails, the witness
+    /// has to identify the collection alone.
+    pub async fn note_chain(&mut self, remote: &Remote, snapshot: Snapshot) {
+        if !std::mem::replace(&mut self.has_asked_for_chain, true)
+            && let Ok(Some(chain)) = Chain::at(remote, snapshot).await
+        {
+            self.note.chain = Some(chain);
+        }
     }
 
     /// If no write has been acknowledged, one of those that were settled has to identify the collection.
@@ -163,15 +207,16 @@ impl ProgressFile {
         }
     }
 
-    /// Deletes the progress file. Returns a snapshot that holds every record.
-    pub fn finish(self) -> Result<Snapshot> {
+    /// Deletes the progress file.
+    pub fn finish(self) -> Result<()> {
         if self.is_saved {
             std::fs::remove_file(&self.path)?;
         }
-        Ok(self.latest())
+        Ok(())
     }
 
-    fn latest(&self) -> Snapshot {
+    /// A snapshot that holds every record so far.
+    pub fn latest(&self) -> Snapshot {
         self.snapshot().map_or(self.start, |written| written.max(self.start))
     }
 
@@ -205,29 +250,32 @@ fn cant_resume(path: &Path) -> String {
 }
 
 impl SavedProgress {
-    async fn check(
+    async fn skip_done(
         &self,
         remote: &Remote,
         batches: &mut Batches,
         mut known_mail: Option<&mut KnownMail>,
-    ) -> Result<()> {
-        let Some((id, snapshot)) = &self.last_written else { return Ok(()) };
-        let read = |node: tideline_client::Client| async move {
-            node.document(&remote.name, id, Some(*snapshot)).await
-        };
-        if let Err(failure) = remote.nodes.with_retries(read).await {
-            bail!("{} doesn't show what the last run wrote: {failure}", remote.name);
+    ) -> Result<bool> {
+        let Some((id, snapshot)) = &self.last_written else { return Ok(true) };
+        let is_another = || format!("{} doesn't show what the last run wrote", remote.name);
+        if let Some(chain) = &self.chain {
+            chain.check(remote).await.with_context(is_another)?;
         }
         eprintln!("Resuming after record {}", self.done.records);
+        let mut witness = Witness::new(id.clone(), *snapshot);
         while let skipped = batches.skip_towards(self.done.records)?
             && !skipped.is_empty()
         {
+            witness.note_skipped(&skipped);
             // The list of bad records has been begun anew, so what was set aside has to be found again.
             if let Some(known_mail) = known_mail.as_mut().filter(|_| self.has_set_mail_aside) {
                 known_mail.leave_out(remote, skipped, &mut batches.totals).await?;
             }
         }
-        ensure!(batches.mark() == self.done, "the first {} records have changed", self.done.records);
-        Ok(())
+        if batches.mark() != self.done {
+            return Ok(false);
+        }
+        witness.check(remote, &self.written).await.with_context(is_another)?;
+        Ok(true)
     }
 }

@@ -3,18 +3,18 @@
 //! Writing a document again would remove the tags that reviewers have given it since. So the progress file
 //! lists the records of each write before it is sent, and a resumed run passes over those that are in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tideline_model::{Change, DocId, ErrorCode, Snapshot, Write};
+use tideline_model::{Change, DocId, Document, ErrorCode, Snapshot, Write};
 
 use super::LOOKUPS_AT_ONCE;
-use super::batches::{Record, write_of};
+use super::batches::Record;
 use super::embed::embed_and_write;
-use super::written::Fingerprint;
+use super::written::{Fingerprint, Written};
 use crate::data::Remote;
 
 /// How long the cluster promises to remember an idempotency key.
@@ -41,52 +41,86 @@ impl UnsettledWrite {
     /// The cluster keeps idempotency keys apart by the API key's filter, so with another one they tell nothing.
     pub async fn settle(&self, remote: &Remote, ahead: &[Record], has_same_filter: bool) -> Result<bool> {
         if !has_same_filter || self.sent_at.elapsed().is_ok_and(|age| age >= KEY_LIFETIME) {
-            return self.shows_in(remote).await;
+            return self.shows_in(remote, ahead).await;
         }
-        let own: BTreeSet<&Fingerprint> = self.records.iter().collect();
-        let unchanged: Vec<Record> =
-            ahead.iter().filter(|record| own.contains(&record.fingerprint)).cloned().collect();
-        let is_whole = unchanged.iter().map(|record| &record.fingerprint).eq(&self.records);
-        if is_whole && self.is_accepted(remote, write_of(unchanged)).await? {
-            return Ok(true);
-        }
-        // The records have moved or changed, or the model gave other vectors. So the key is used up by a write
-        // that changes nothing, which is refused only if the real one came first.
+        // The key is used up by a write that changes nothing, which is refused only if the real one came first.
+        // Sending the real one again could commit it now, over documents that others have written since.
         let absent_id = self.key.as_str().into();
-        Ok(!self.is_accepted(remote, Write { changes: vec![Change::Delete(absent_id)] }).await?)
-    }
-
-    /// It is `false` if another write has this one's key.
-    async fn is_accepted(&self, remote: &Remote, write: Write) -> Result<bool> {
-        match embed_and_write(remote, write, &self.key).await {
-            Ok(_) => Ok(true),
-            Err(failure) if is_reused_key(&failure) => Ok(false),
+        match embed_and_write(remote, Write { changes: vec![Change::Delete(absent_id)] }, &self.key).await {
+            Ok(_) => Ok(false),
+            Err(failure) if is_reused_key(&failure) => Ok(true),
             Err(failure) => Err(failure.into()),
         }
     }
 
-    /// Without the key, only the documents can tell whether the write was committed.
-    async fn shows_in(&self, remote: &Remote) -> Result<bool> {
+    /// Without the key, only the documents can tell whether the write was committed. A write is atomic, so one
+    /// document that has changed proves nothing unless all the others agree.
+    async fn shows_in(&self, remote: &Remote, ahead: &[Record]) -> Result<bool> {
+        let read: BTreeMap<_, _> = ahead.iter().map(|it| (&it.fingerprint, &it.document)).collect();
+        // Of two records with the same id, the write has the later.
+        let sent: BTreeMap<_, _> = self.records.iter().map(|it| (&it.0, read.get(it))).collect();
         let (mut is_any_new, mut is_any_absent) = (false, false);
-        for (id, _) in &self.records {
-            match remote.document(id, None).await? {
-                None => is_any_absent = true,
-                Some(_) if is_any_new => {}
-                Some(now) => {
-                    let before = remote.document(id, Some(self.before)).await?;
-                    is_any_new = before.is_none_or(|before| before.text != now.text);
-                }
-            }
+        let (mut is_any_written, mut do_all_agree) = (false, true);
+        for (id, record) in sent {
+            let Some(now) = remote.document(id, None).await? else {
+                is_any_absent = true;
+                continue;
+            };
+            let is_new = is_new_since(remote, &now, self.before).await?;
+            is_any_new |= is_new;
+            is_any_written |= is_new && record.is_some_and(|record| record.text == now.text);
+            do_all_agree &= match record {
+                Some(record) if is_new => record.text == now.text,
+                Some(record) => has_content_of(remote, now, record)?,
+                // The input no longer has the record in this place.
+                None => is_new,
+            };
         }
         ensure!(
-            is_any_new != is_any_absent,
+            if is_any_absent { !is_any_new } else { is_any_written && do_all_agree },
             "after more than 24 hours, or with an API key that has another filter, the documents don't tell \
              whether the write that ends at record {} was committed, and repeating it could remove tags; \
              use the same key, or delete the progress file to import it all again",
             self.end
         );
-        Ok(is_any_new)
+        Ok(!is_any_absent)
     }
+}
+
+/// Whether a document has got its text after the snapshot.
+async fn is_new_since(remote: &Remote, now: &Document, snapshot: Snapshot) -> Result<bool> {
+    Ok(remote.document(&now.id, Some(snapshot)).await?.is_none_or(|before| before.text != now.text))
+}
+
+/// Whether a document has the text and the attributes of a record. It may have tags besides.
+pub fn has_content_of(remote: &Remote, held: Document, read: &Document) -> Result<bool> {
+    let typed = |document| remote.schema.validate_document(Document { vector: None, ..document });
+    let (held, read) = (typed(held)?, typed(read.clone())?);
+    let has = |(name, value)| held.attributes.get::<String>(name) == Some(value);
+    Ok(held.text == read.text && read.attributes.iter().all(has))
+}
+
+/// Fails if someone else has imported one of the next records since the interruption, and so perhaps the whole
+/// rest. `known` is the last snapshot that the interrupted run was told.
+pub async fn refuse_overtaken(
+    remote: &Remote,
+    ahead: &[Record],
+    written: &Written,
+    known: Snapshot,
+) -> Result<()> {
+    // Mail that the collection has is left out in any case.
+    let next = ahead.iter().filter(|it| it.mail_origin.is_none() && !written.has(&it.document.id));
+    let check = async |Record { document: read, .. }: &Record| {
+        let Some(now) = remote.document(&read.id, None).await? else { return Ok(()) };
+        ensure!(
+            now.text != read.text || !is_new_since(remote, &now, known).await?,
+            "something else has imported {} since the last run, and perhaps the records after it. Writing them \
+             again would remove their tags, so take those that are in out of the input",
+            read.id
+        );
+        Ok(())
+    };
+    stream::iter(next).map(check).buffered(LOOKUPS_AT_ONCE).try_collect().await
 }
 
 /// The progress files of older versions list no writes. So this looks for each record that they can have held,

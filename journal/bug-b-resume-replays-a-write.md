@@ -1,0 +1,19 @@
+# B: A resume wiped tags and brought purged mail back
+
+**How it showed.** A mail import was interrupted with a write that never committed. Another command imported the same mail, reviewers
+marked it, and one message was purged. Then the first command was run again. 19 of 20 marks were gone, and the purged message was back.
+
+**Found by** a tester of the clients.
+
+**Cause.** A resume found out whether a write had committed by sending it again. If it had not, it committed then, and never passed the
+check for mail that is there or was removed. Other files had a neighbour: a resume wrote the rest over what another command had imported, with no warning.
+
+**Fix.** No write is sent again. Its key is always used up by a write that changes nothing, and the ordinary path writes what is missing.
+For other files the resume looks up the next record, and those of the writes that never committed. It stops if one has got its record's text since
+the interruption. It doesn't look further, so a later record still replaces its document, as in any import.
+
+**Test.** `test_a_resume_sends_no_mail_that_was_imported_or_purged_meanwhile` and `test_a_resume_stops_at_records_that_were_imported_meanwhile`
+in `tests/test_import_resumes_safely.py`. `test_killed_with_writes_unanswered_it_resumes_and_writes_each_once` required that a write was sent again, which was the cause.
+It now requires that a key was found to be in use, and as before that there are just 20 writes.
+
+**Cost.** A resume fetches up to four batches of documents, and adds up to four writes that change nothing.
