@@ -195,6 +195,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A purge of other documents deleted the parts that a start had kept](bug-a-purge-deletes-unclaimed-parts.md)
 - [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
+- [A: After a force that lost a purge, replicas waited for each other for good](bug-a-rebuilds-wait-for-each-other.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: After a force, the last replica was of no use if it was ahead of its own log](bug-a-replica-ahead-of-its-log.md)

@@ -36,6 +36,8 @@ impl ReplicaDriver {
         if self.node.log.lineage() == Lineage::default() || self.searched_kept == Some((through, is_lost)) {
             return Err(no_copy);
         }
+        // If this attempt is cut short, the next must search again, or peers would wait for a rebuild for ever.
+        self.searched_kept = None;
         self.replica.state.send_modify(|state| state.is_rebuilding = true);
         let rebuilt = self.rebuild_from_best_source(goal, through, is_lost).await;
         match rebuilt {

@@ -9,6 +9,7 @@ use tideline_model::{
 use tideline_replication::{ReplicaPhase, Settings};
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::{Backlog, Command};
+use tideline_transport::Service;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER, until};
@@ -268,4 +269,28 @@ async fn a_replica_is_rebuilt_from_files_that_have_made_way_for_a_copy() {
     force(&cluster).await;
     start_with_empty_peers(&cluster, &disk);
     cluster.check().await;
+}
+
+/// Nodes 1 and 2 first wait for node 3. Its answer reaches both at once, so both set their files aside together.
+#[tokio::test(start_paused = true)]
+async fn replicas_that_begin_to_rebuild_together_after_a_lost_purge_do_not_wait_for_each_other() {
+    let mut cluster = cluster().await;
+    let id = DocId::from("d30");
+    let purge = Write { changes: vec![Change::Purge(id.clone())] };
+    let [first, second, _] = lose(&mut cluster, purge.clone()).await;
+    let disks = [first, second];
+    let segments = disks.each_ref().map(|disk| contents(disk, ".segment"));
+    force(&cluster).await;
+    (1..).zip(&disks).for_each(|(node, disk)| cluster.start(node, disk.clone()));
+    sleep(Duration::from_secs(10)).await;
+    [1, 2].into_iter().for_each(|node| cluster.hold(node, [3], Service::Copy));
+    cluster.start(3, MemoryDisk::default());
+    sleep(Duration::from_millis(1500)).await;
+    [1, 2].into_iter().for_each(|node| cluster.release(node, [3], Service::Copy));
+    cluster.await_ready().await;
+    disks.iter().zip(&segments).for_each(|(disk, segments)| assert_kept(disk, segments));
+    cluster.try_write(purge, None).await.unwrap();
+    for node in 1..=3 {
+        cluster.view(node, id.shard(2).0).await.unwrap().segments().unwrap();
+    }
 }
