@@ -340,6 +340,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: an erasure waits for ever on a disk that writes have filled (partly open)](bug-c-no-room-to-erase.md)
 - [C: Purged content stayed in a part that had been expired twice](bug-c-part-that-was-expired-twice.md)
 - [C: a purge was abandoned if its client hung up](bug-c-purge-hang-up.md)
+- [C: A draft whose removal had failed kept purged content](bug-c-purged-content-in-a-draft.md)
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)

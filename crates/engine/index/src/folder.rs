@@ -10,6 +10,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
@@ -78,15 +79,28 @@ impl FileListing {
 pub(crate) struct Folder {
     pub disk: Arc<dyn Disk>,
     path: String,
+    /// The paths of the drafts that a rewrite still needs.
+    drafts_in_use: Mutex<Vec<String>>,
 }
 
 impl Folder {
     pub fn new(disk: Arc<dyn Disk>, path: &str) -> Self {
-        Self { disk, path: path.to_owned() }
+        Self { disk, path: path.to_owned(), drafts_in_use: Mutex::default() }
     }
 
     pub fn path_of(&self, name: &str) -> String {
         format!("{}/{name}", self.path)
+    }
+
+    /// Returns the path for a new draft, which [`Self::remove_unfinished`] spares until it is released.
+    pub fn reserve_draft(&self, count: u64) -> String {
+        let path = self.path_of(&format!("{count}{DRAFT}"));
+        self.drafts_in_use.lock().push(path.clone());
+        path
+    }
+
+    pub fn release_drafts(&self, paths: &[String]) {
+        self.drafts_in_use.lock().retain(|path| !paths.contains(path));
     }
 
     /// Reads the manifest. A folder without one is an empty shard, unless it has segments, which
@@ -164,6 +178,17 @@ impl Folder {
             .iter()
             .try_for_each(|name| self.disk.remove(&self.path_of(name)))
             .map_err(unwritable(&self.path))
+    }
+
+    /// Removes partial copies, and the drafts that no rewrite needs. No import may run at the same time.
+    pub fn remove_unfinished(&self) -> Result<()> {
+        let is_draft = |name: &str| name.strip_suffix(DRAFT).is_some_and(|it| it.parse::<u64>().is_ok());
+        let names = self.disk.list(&self.path).map_err(unwritable(&self.path))?;
+        // The lock is held throughout, since a new draft may get the name of one from before the open.
+        let in_use = self.drafts_in_use.lock();
+        let unfinished = names.iter().filter(|name| is_draft(name) || name.ends_with(PART));
+        let mut paths = unfinished.map(|name| self.path_of(name)).filter(|path| !in_use.contains(path));
+        paths.try_for_each(|path| self.disk.remove(&path)).map_err(unwritable(&self.path))
     }
 
     /// Removes the files whose names pass a test. Failures are only logged, since such a file

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use tideline_model::{ErrorCode, Result, Snapshot};
 use tideline_postings::{DROPPED, DocSet, Layout};
 
-use crate::folder::{DRAFT, PART};
+use crate::folder::PART;
 use crate::policy::{self, Size};
 use crate::segment::{FileSink, FittedBasis, MemorySink, Merge, Segment, Source, Vectors, check_open};
 use crate::shard::State;
@@ -178,12 +178,13 @@ impl ShardStore {
         claim.commit(vec![output], Snapshot::default())
     }
 
-    /// Removes segment files that are in no manifest. A crash or a failed commit can leave such
-    /// files, and no rewrite would ever erase their content.
+    /// Removes files that are in no manifest. A crash, a failed commit or a failed removal can leave
+    /// such files, and no rewrite would ever erase their content.
     pub(super) fn remove_orphans(&self) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let _committing = self.committing.lock();
+        self.folder.remove_unfinished()?;
         self.folder.remove_orphans(&self.state().listing())
     }
 
@@ -259,7 +260,7 @@ impl RewriteGuard<'_> {
         choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<Output> {
         let shard = self.shard;
-        let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));
+        let path = shard.folder.reserve_draft(shard.drafts.fetch_add(1, Ordering::Relaxed));
         self.drafts.push(path.clone());
         let merge = Merge::new(&shard.schema, whole, sources, &shard.closed).erasing(purged)?;
         let basis = choose_basis(shard, &merge.vectors())?;
@@ -287,7 +288,7 @@ impl RewriteGuard<'_> {
         let listing = shard.state().rewritten(&self.segments, &outputs, durable).listing();
         let files = outputs.iter().filter_map(|output| Some(output.segment.file.as_ref()?.listed));
         shard.folder.commit(&listing, &self.drafts.iter().cloned().zip(files).collect::<Vec<_>>())?;
-        self.drafts.clear();
+        shard.folder.release_drafts(&std::mem::take(&mut self.drafts));
         let _changing = shard.changing.lock();
         shard.swap(&self.segments, outputs, durable);
         Ok(())
@@ -296,6 +297,7 @@ impl RewriteGuard<'_> {
 
 impl Drop for RewriteGuard<'_> {
     fn drop(&mut self) {
+        self.shard.folder.release_drafts(&self.drafts);
         self.drafts.iter().for_each(|draft| self.shard.folder.discard(draft));
         self.shard.claimed.lock().retain(|segment| !is_among(segment, &self.segments));
     }

@@ -177,3 +177,35 @@ fn an_erasure_that_no_purge_explains_fails_the_reads_that_need_its_content() {
         }
     }
 }
+
+/// The disk stops at each step of a checkpoint in turn, so the draft can't be removed either. Then it works again.
+#[test]
+fn an_erasure_removes_the_files_that_could_not_be_removed_before() {
+    let schema = Schema::default();
+    let document = Document { id: "a".into(), text: "secret".into(), ..Document::default() };
+    for steps in 0.. {
+        let disk = MemoryDisk::default();
+        let shard =
+            ShardStore::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
+        shard.apply(Snapshot(1), prepare(&schema, &[Change::Upsert(document.clone())])).unwrap();
+        disk.set_fault(DiskFault::StopAfter(steps));
+        let has_ended = shard.checkpoint().is_ok();
+        disk.set_fault(DiskFault::None);
+        shard.apply(Snapshot(2), prepare(&schema, &[Change::Purge("a".into())])).unwrap();
+        shard.checkpoint().unwrap();
+        // These stand for what an open and a checkpoint have failed to remove.
+        for name in ["99.draft", "copy.part"] {
+            disk.create(&format!("{FOLDER}/{name}")).unwrap().append(b"secret").unwrap();
+        }
+        while shard.erased_through() < Snapshot(2) {
+            shard.erase_once().unwrap();
+        }
+        for (path, _) in disk.files() {
+            let file = disk.read(&path).unwrap().unwrap();
+            assert!(!file.windows(6).any(|bytes| bytes == b"secret"), "{path}, after {steps} steps");
+        }
+        if has_ended {
+            break;
+        }
+    }
+}
