@@ -262,6 +262,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
 - [B: A formula after a space of no width got no apostrophe](bug-b-formula-after-a-space-of-no-width.md)
+- [B: A range index, a repeated column and a repeated nested key vanished](bug-b-given-values-vanish.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
 - [B: A joint of two mailboxes can read as ordinary mail](bug-b-joint-reads-as-ordinary-mail.md)

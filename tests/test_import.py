@@ -66,6 +66,7 @@ def test_every_form_gives_what_the_api_gives(cluster, empty, form, width):
         ('{"id": "x", "date": "May"}', "integer"),
         ('{"id": "x", "vector": [1, 2]}', "has 2 dimensions"),
         ('{"id": "x", "id": "y"}', "duplicate field"),
+        ('{"id": "x", "attributes": {"date": 1, "date": null}}', "duplicate field `date`"),
         ('{"id": "x", "date": 1, "attributes": {"date": 2}}', "given twice"),
         ('{"text": "x"}', "--id-field"),
         ('{"id": "x"', "at column 10"),

@@ -9,6 +9,7 @@ import resource
 import uuid
 from pathlib import Path
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -259,6 +260,16 @@ def test_a_damaged_page_of_parquet_is_refused(cluster, name):
 def test_two_columns_of_parquet_with_one_name_are_refused(cluster, name):
     pq.write_table(pa.table([["a"], ["Shred"], ["Keep"]], names=["id", "text", "text"]), "in.parquet")
     assert "two columns are named" in cluster.refuse("import", name, "in.parquet", "--create")
+
+
+def test_a_named_index_that_parquet_has_only_as_a_range_is_refused(cluster, name):
+    frame = pd.DataFrame({"id": ["a", "b"]}, pd.RangeIndex(1, 3, name="page"))
+    frame.to_parquet("in.parquet")
+    assert 'index "page"' in cluster.refuse("import", name, "in.parquet", "--create")
+    cluster.run("import", name, "in.parquet", "--create", "--ignore=page")
+    frame.to_parquet("whole.parquet", index=True)
+    cluster.run("import", name, "whole.parquet", "--create")
+    assert documents(cluster, name)["b"]["page"] == 2
 
 
 def test_a_nested_timestamp_in_nanoseconds_is_a_date(cluster, name):

@@ -94,6 +94,22 @@ def test_a_named_index_is_uploaded_like_a_column(empty):
         empty.upload(frame.rename_axis("row"))
 
 
+def test_a_named_index_that_arrow_has_only_as_a_range_is_refused(empty):
+    frame = pd.DataFrame({"id": ["a", "b"]}, pd.RangeIndex(1, 3, name="date"))
+    with pytest.raises(ValueError, match="index 'date'"):
+        empty.upload(pa.Table.from_pandas(frame))
+    empty.upload(pa.Table.from_pandas(frame.rename_axis(None)))
+    empty.upload(pa.Table.from_pandas(frame, preserve_index=True))
+    assert empty.document("b").attributes == {"date": 2}
+
+
+def test_two_columns_with_one_name_are_refused(empty):
+    names = ["id", "privileged", "privileged"]
+    for table in pa.table([["a"], [True], [None]], names), pd.DataFrame([["a", True, None]], columns=names):
+        with pytest.raises(ValueError, match="two columns are named 'privileged'"):
+            empty.upload(table)
+
+
 def test_a_matrix_of_the_wrong_length_is_refused_before_any_write(empty):
     records, vectors = corpus(20)
     with pytest.raises(ValueError, match="20 documents, but 19 vectors"):

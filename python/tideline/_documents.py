@@ -2,6 +2,7 @@
 
 import base64
 import sys
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sized
 from typing import Any
 
@@ -67,16 +68,36 @@ def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[
 
 def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
     if hasattr(documents, "iloc"):
+        _check_names(documents.columns)
         # A named index was a column once, and dropping it could silently lose a mark such as `privileged`.
         if named := [it for it in documents.index.names if it is not None and it not in documents.columns]:
             documents = documents.reset_index(named)
         for start in range(0, len(documents), ROWS_AT_A_TIME):
             yield from documents.iloc[start : start + ROWS_AT_A_TIME].to_dict("records")
     elif hasattr(documents, "to_batches"):
+        _check_names(documents.schema.names)
+        _check_range_index(documents.schema)
         for batch in documents.to_batches(ROWS_AT_A_TIME):
             yield from batch.to_pylist()
     else:
         yield from documents
+
+
+def _check_names(columns: Iterable[Any]) -> None:
+    """Of two columns with one name, a row would keep only the last."""
+    if twice := [name for name, count in Counter(columns).items() if count > 1]:
+        raise ValueError(f"two columns are named {twice[0]!r}")
+
+
+def _check_range_index(schema: Any) -> None:
+    """Arrow notes only the range of an evenly spaced index, and keeps that note if the rows are sorted."""
+    for index in (schema.pandas_metadata or {}).get("index_columns", []):
+        name = index.get("name") if isinstance(index, dict) else None
+        if name is not None and str(name) not in schema.names:
+            raise ValueError(
+                f"the table lacks the values of the index {name!r}; make it with `preserve_index=True`, "
+                "or leave the index out with `replace_schema_metadata()`"
+            )
 
 
 def _without_missing(record: Mapping[str, Any]) -> dict[str, Any]:

@@ -5,6 +5,9 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::Value;
 use tideline_api::{MAX_BODY_BYTES, UniqueMap};
 
 use super::{Record, Records};
@@ -45,16 +48,29 @@ impl Lines {
     }
 }
 
+/// Refuses a name that is given twice, also within `attributes`, where a `Value` would keep only the last.
+fn parse(line: &[u8]) -> serde_json::Result<Record> {
+    #[derive(Deserialize)]
+    struct Nested {
+        #[serde(rename = "attributes")]
+        _attributes: UniqueMap<IgnoredAny>,
+    }
+    let UniqueMap(record) = serde_json::from_slice(line)?;
+    if record.get("attributes").is_some_and(Value::is_object) {
+        serde_json::from_slice::<Nested>(line)?;
+    }
+    Ok(record)
+}
+
 impl Records for Lines {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         if !self.advance()? {
             return Ok(None);
         }
-        Ok(Some(match serde_json::from_slice(self.line.trim_ascii_end()) {
-            Ok(UniqueMap(record)) => Ok(record),
-            // The parser sees one line at a time, so to it each is the first.
-            Err(fault) => Err(anyhow!(fault.to_string().replace("at line 1 column", "at column"))),
-        }))
+        // The parser sees one line at a time, so to it each is the first.
+        let placed =
+            |fault: serde_json::Error| anyhow!(fault.to_string().replace("at line 1 column", "at column"));
+        Ok(Some(parse(self.line.trim_ascii_end()).map_err(placed)))
     }
 
     fn count(&mut self) -> Result<u64> {

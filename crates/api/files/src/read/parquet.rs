@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{Compression, LogicalType, TimeUnit};
-use parquet::file::metadata::ParquetMetaData;
+use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
@@ -34,6 +34,7 @@ impl Rows {
         let file = SerializedFileReader::new(File::open(path)?)?;
         check_compression(file.metadata())?;
         let metadata = file.metadata().file_metadata();
+        check_range_index(metadata, &fields)?;
         let schema = metadata.schema();
         let total = metadata.num_rows().try_into()?;
         let names = schema.get_fields().iter().map(|column| column.name().to_owned());
@@ -50,6 +51,23 @@ impl Rows {
         let rows = RowIter::from_file_into(Box::new(file)).project(Some(wanted.clone()))?;
         Ok((Self { rows, columns: wanted, number: 0, total }, fields))
     }
+}
+
+/// Of an index of evenly spaced integers, pandas notes only the range. The values can't be rebuilt from that,
+/// since other tools keep the note when they sort or filter the rows.
+fn check_range_index(metadata: &FileMetaData, fields: &Fields) -> Result<()> {
+    let note = metadata.key_value_metadata().into_iter().flatten().find(|it| it.key == "pandas");
+    let note: Value = note.and_then(|it| serde_json::from_str(it.value.as_ref()?).ok()).unwrap_or_default();
+    let ranges = note["index_columns"].as_array().into_iter().flatten().filter(|it| it["kind"] == "range");
+    for name in ranges.map(|range| &range["name"]).filter(|name| !name.is_null()) {
+        let name = name.as_str().map_or_else(|| name.to_string(), str::to_owned);
+        let is_column = metadata.schema().get_fields().iter().any(|column| column.name() == name);
+        ensure!(
+            is_column || fields.ignored.contains(&name),
+            "it lacks the values of the index {name:?}; write it again with `index=True`, or --ignore that name"
+        );
+    }
+    Ok(())
 }
 
 /// Of two columns with one name, the library would read only one.
