@@ -199,6 +199,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A purge of other documents deleted the parts that a start had kept](bug-a-purge-deletes-unclaimed-parts.md)
 - [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
+- [A: After a force that lost a purge, replicas waited for each other for good](bug-a-rebuilds-wait-for-each-other.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: After a force, the last replica was of no use if it was ahead of its own log](bug-a-replica-ahead-of-its-log.md)
@@ -267,6 +268,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
 - [B: After a fork, the Python client returned another process's answer](bug-b-forked-clients-swap-answers.md)
 - [B: A formula after a space of no width got no apostrophe](bug-b-formula-after-a-space-of-no-width.md)
+- [B: A range index, a repeated column and a repeated nested key vanished](bug-b-given-values-vanish.md)
 - [B: a mailbox that had been one document, and had grown, was doubled](bug-b-grown-mailbox-doubled.md)
 - [B: An export missed a mark if the document was hidden for a moment](bug-b-hidden-for-a-moment.md)
 - [B: A joint of two mailboxes can read as ordinary mail](bug-b-joint-reads-as-ordinary-mail.md)
@@ -358,6 +360,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: an erasure waits for ever on a disk that writes have filled (partly open)](bug-c-no-room-to-erase.md)
 - [C: Purged content stayed in a part that had been expired twice](bug-c-part-that-was-expired-twice.md)
 - [C: a purge was abandoned if its client hung up](bug-c-purge-hang-up.md)
+- [C: A draft whose removal had failed kept purged content](bug-c-purged-content-in-a-draft.md)
 - [C: a rerun had less time than its report](bug-c-rerun-timeouts.md)
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
