@@ -423,7 +423,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: the list of signers lacks the writes of shelved patches](bug-e-chains-of-shelved-patches.md)
 - [E: A list of versions had no bound](bug-e-countless-versions.md)
 - [E: a deep search took a small, full node past its memory limit](bug-e-deep-search-on-a-small-full-node.md)
-- [E: deep searches in a row are refused, or pass a small node's limit, now and then (open)](bug-e-deep-searches-in-a-row.md)
+- [E: deep searches in a row were refused, or passed a small node's limit, now and then](bug-e-deep-searches-in-a-row.md)
 - [E: a duplicate of a node took its address for good](bug-e-duplicate-takes-an-address.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
 - [E: many large searches at once passed the memory limit](bug-e-frames-without-room.md)
@@ -435,7 +435,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a full node stays closed if its first start after an upgrade is interrupted](bug-e-interrupted-upgrade-stays-closed.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
-- [E: a load took a very small node past its memory limit (partly open)](bug-e-load-on-a-very-small-node.md)
+- [E: a load took a very small node past its memory limit](bug-e-load-on-a-very-small-node.md)
 - [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
 - [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)

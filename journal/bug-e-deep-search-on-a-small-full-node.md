@@ -11,6 +11,6 @@ A search that needs over a twentieth of the limit measures the process at each r
 The node above now serves the same hits and usually peaks at about 110 MiB.
 
 **The test.** `test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit`. It now leaves out the peak of the load before the searches, and has a second node, which must serve one.
-[Many in a row](bug-e-deep-searches-in-a-row.md) can still fail, rarely.
+[Many in a row](bug-e-deep-searches-in-a-row.md) needed another fix.
 
 **The cost.** A large search reads the size of its process at each reservation. One that used to be served by passing 95% of the limit is refused, and so is its rerun, until the node has more room.

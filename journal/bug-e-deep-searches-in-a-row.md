@@ -1,11 +1,19 @@
-# E: deep searches in a row are refused, or pass a small node's limit, now and then (open)
+# E: deep searches in a row were refused, or passed a small node's limit, now and then
 
 **How it showed.** 24 nodes of 128 MiB ran side by side on an overloaded machine, and each was asked 200 times in a row for 100,000 hits. Five of the 4,800 searches were `overloaded`
-by their scan. Two nodes peaked at 129 and 132 MiB, and most at about 100. No answer was wrong. The test of [the earlier fix](bug-e-deep-search-on-a-small-full-node.md) failed by such a refusal once in 26 runs.
+by their scan. Two nodes peaked at 129 and 132 MiB, and most at about 100. No answer was wrong.
 
-**The cause** is known only in part. That fix has the scan reserve 21 MB for its keys, beside the 13 MB that its worker holds for the same hits. Together they just pass the 32 MiB that searches are assured of,
-so the scan is refused if the process measures over about 88 MiB. It can, after an earlier search, probably because the allocator can't yet return what other threads have freed.
-The peaks have not been traced. The same freed memory may explain them, or a checkpoint, which is never refused.
+**Found by** the test of [the earlier fix](bug-e-deep-search-on-a-small-full-node.md), which failed by such a refusal once in 26 runs.
 
-**Still open.** No cure has been tried. Counting the keys only once would end these refusals, but would let scans begin nearer to the limit.
-`test_a_small_node_serves_deep_searches_in_a_row_within_its_memory_limit` is expected to fail. It is allowed to pass too, and mostly does, since both depend on timing.
+**Cause.** The allocator keeps a freed page for a second, and no reservation covers that. The node asked for those pages only every 100 ms, and only once it had measured itself at 60% of its limit.
+So a node whose documents took 32 MiB still held 90 after a search. The next scan was refused if the process measured over about 88.
+
+**Fix.** If the limit is at most 256 MiB, the allocator returns each page as soon as it is free. That node now holds 47 MiB after a search.
+In 1,200 searches on 12 nodes of a busy machine, none was refused, and the peaks were 62 to 74 MiB. Larger nodes are as they were.
+
+The scan still reserves for one copy of its keys that its worker has counted too. Only a node that really has little room notices that, and the coordinator then needs more than the scan.
+
+**Test.** `test_a_small_node_keeps_no_memory_that_it_has_freed` fails every time without the fix. `test_a_small_node_serves_deep_searches_in_a_row_within_its_memory_limit` must now pass.
+
+**Cost.** Such a node takes more page faults. In three runs at 128 MiB on a busy machine, a load of texts took 1.3 to 1.4 times the CPU time, and searches for 30,000 hits 1.4 to 1.8 times.
+Searches for ten hits showed no difference.

@@ -1,4 +1,4 @@
-# E: a load took a very small node past its memory limit (partly open)
+# E: a load took a very small node past its memory limit
 
 **How it showed.** While [deep searches](bug-e-deep-search-on-a-small-full-node.md) were measured, a node of 56 MiB was filled with documents that had only an id of 100 bytes.
 It peaked at 54 to 62 MiB before any search, and then fell to 38. 0.4.0 does the same. Nodes of 128 MiB peaked at 118 to 126, and one at 129 under texts and searches together.
@@ -16,5 +16,6 @@ No test covers the new measurement by itself.
 
 **The cost.** Before a large rewrite, a node that is over half full makes its allocator return the free pages.
 
-**What is left.** On a busy machine, 2 of 32 more loads at 56 MiB still passed the limit, at 57 and 60 MiB. We have not traced those. So
-`test_a_load_of_bare_documents_keeps_a_very_small_node_within_its_memory_limit`, which watches a whole node, is still expected to fail now and then.
+**A second cause.** On a busy machine, 2 of 32 more loads at 56 MiB still passed the limit, at 57 and 60 MiB. The allocator [kept freed pages](bug-e-deep-searches-in-a-row.md), which a small node now
+returns at once. 60 loads then peaked at 35 to 46 MiB. They are also refused less: a few times at most, against 11 to 60 times before.
+`test_a_load_of_bare_documents_keeps_a_very_small_node_within_its_memory_limit`, which watches a whole node, must now pass.

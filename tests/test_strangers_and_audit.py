@@ -99,6 +99,11 @@ class Node:
             int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]) >> 10
         )
 
+    def peak_without_files_mib(self):
+        """The limit is for the memory that no file backs. The program's own pages are about 40 MiB more."""
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return self.peak_mib() - (int(re.search(r"RssFile:\s+(\d+)", status)[1]) >> 10)
+
     def begin(self, request, name, length, sent=b""):
         """Sends the head of a request, and as much of what follows as is given."""
         client = self.connect()
@@ -440,7 +445,6 @@ def test_a_deep_search_keeps_a_small_full_node_within_its_memory_limit(
     assert peak_mib < limit_mib
 
 
-@pytest.mark.xfail(strict=False, raises=MemoryError, reason="a few runs in a hundred fail on a busy machine")
 def test_a_small_node_serves_deep_searches_in_a_row_within_its_memory_limit(tmp_path):
     statuses, peak_mib = search_deeply(tmp_path, 128, 20)
     assert statuses <= {200, 429}
@@ -456,13 +460,11 @@ def search_deeply(folder, limit_mib, searches):
         wait_until_idle(process)
         (process / "clear_refs").write_text("5")
         statuses = {node.ask(node.key, f"POST {CASES}/search", {"k": 100_000})[0] for _ in range(searches)}
-        files_mib = int(re.search(r"RssFile:\s+(\d+)", (process / "status").read_text())[1]) >> 10
-        peak_mib = node.peak_mib() - files_mib
+        peak_mib = node.peak_without_files_mib()
         assert node.ask(node.key, f"POST {CASES}/search", {"k": 1000})[0] == 200
         return statuses, peak_mib
 
 
-@pytest.mark.xfail(strict=False, raises=MemoryError, reason="the load passes the limit in a few runs")
 def test_a_load_of_bare_documents_keeps_a_very_small_node_within_its_memory_limit(tmp_path):
     with Node(tmp_path, "--memory-limit", "56MiB", documents=False) as node, ThreadPoolExecutor() as pool:
         load, status = pool.submit(load_bare_documents, node), Path(f"/proc/{node.process.pid}/status")

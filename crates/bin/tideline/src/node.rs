@@ -15,7 +15,7 @@ use tideline_transport::TlsNetwork;
 
 use crate::http;
 use crate::models::ModelFlags;
-use crate::process::block_on;
+use crate::process::block_on_within;
 use crate::tuning::Tuning;
 
 #[derive(clap::Args)]
@@ -39,7 +39,8 @@ pub fn run(Arguments { config, listen, mut tuning, models, access }: Arguments) 
     file.listen = listen.unwrap_or(file.listen);
     file.access = access.or(file.access);
     tuning.threads = tuning.threads.or(file.threads);
-    block_on(Some(tuning.threads()), start(file, config.parent().unwrap_or(Path::new("")), tuning, models))
+    let home = config.parent().unwrap_or(Path::new(""));
+    block_on_within(tuning.threads(), tuning.memory_limit(), start(file, home, tuning, models))
 }
 
 async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) -> Result<()> {

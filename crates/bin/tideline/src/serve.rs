@@ -14,7 +14,7 @@ use tideline_transport::LocalHub;
 
 use crate::http;
 use crate::models::ModelFlags;
-use crate::process::block_on;
+use crate::process::block_on_within;
 use crate::tuning::Tuning;
 
 #[derive(clap::Args)]
@@ -34,7 +34,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Result<()> {
-    block_on(Some(tuning.threads()), async {
+    block_on_within(tuning.threads(), tuning.memory_limit(), async {
         let stop = stop_signal()?;
         let models = models.open(Vec::new())?;
         let http = http::open(&listen, access, &data, &[&data]).await?;

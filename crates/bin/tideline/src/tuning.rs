@@ -51,7 +51,7 @@ impl Tuning {
         Ok(env)
     }
 
-    fn memory_limit(&self) -> u64 {
+    pub fn memory_limit(&self) -> u64 {
         self.memory_limit.or_else(available_memory_bytes).unwrap_or(u64::MAX)
     }
 
