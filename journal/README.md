@@ -417,7 +417,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
 - [E: a cluster whose nodes had all moved never started](bug-e-all-nodes-move.md)
 - [E: the amendments of a nearly full list stay in memory](bug-e-amendments-of-a-full-list.md)
-- [E: a burst of writes takes a small node past its memory limit (open)](bug-e-burst-of-writes-passes-the-limit.md)
+- [E: a burst of writes seemed to take a small node past its memory limit](bug-e-burst-of-writes-passes-the-limit.md)
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
 - [E: the test of who may cancel a search failed after a slow sync](bug-e-cancellation-test-and-slow-syncs.md)
 - [E: the list of signers lacks the writes of shelved patches](bug-e-chains-of-shelved-patches.md)

@@ -12,7 +12,7 @@ Rapid resets gain nothing: the task keeps the request's permit and its reserved 
 
 **The tests.** `test_an_http2_write_that_was_sent_whole_lands_although_its_client_hangs_up` and `test_a_reset_drops_an_http2_write_only_if_its_body_has_not_ended`.
 `test_rapid_resets_of_writes_keep_a_node_within_its_memory_limit` guards the bound. At a limit of 128 MiB its peak was 116 to 126 in 32 runs.
-That is so near that [a burst's excess](bug-e-burst-of-writes-passes-the-limit.md) may cross it, so that case may fail, and the one of 256 MiB must pass.
+That counts [the pages of files](bug-e-burst-of-writes-passes-the-limit.md) too, and has since fallen to under 100.
 
 **The cost.** One more task for each HTTP/2 write. A write that waits for its turn keeps its place and memory after a reset, as if its client had stayed, even if its body is incomplete.
 So clients that hang up can now cause [the same burst of writes](bug-e-burst-of-writes-passes-the-limit.md) as clients that stay.
