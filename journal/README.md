@@ -449,6 +449,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a start that replays many unsaved writes passes the memory limit](bug-e-replay-passes-the-limit.md)
 - [E: patches stay in memory for good](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
+- [E: a full node passed its memory limit while it read its saved patches](bug-e-saved-patches-read-whole.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
 - [E: backups, erasures and lists of signers read saved patches without reserving memory](bug-e-shelves-read-without-room.md)

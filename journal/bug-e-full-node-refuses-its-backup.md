@@ -8,5 +8,4 @@
 
 **Test.** `a_full_node_is_backed_up_although_its_saved_patches_do_not_fit`.
 
-**Cost, and what is left.** Four such nodes were backed up, and peaked at 134 to 140 MiB meanwhile. One took 141 MiB at the end of its start, which reads the same files for the replicas' digests.
-The cure is to read a file's rows in pieces, but they are encoded and checked as one (`a_full_node_reads_its_saved_patches_within_its_limit` is expected to fail).
+**Cost.** Four such nodes were backed up, and peaked at 134 to 140 MiB meanwhile. That needed [another fix](bug-e-saved-patches-read-whole.md).

@@ -22,6 +22,8 @@ const MAX_SHARDS_AT_ONCE: u64 = 16;
 const MEMORY_BYTES_PER_SHARD: u64 = 32 << 20;
 /// A page has at most the size of this many chunks, unless it is a single write, which is never split.
 const CHUNKS_PER_PAGE: u64 = 8;
+/// A page of tiny changes takes several times its size, so a node that is nearly full makes shorter ones.
+const SHRINKING_OF_PAGES: u64 = 4;
 
 pub(crate) fn shards_at_once(settings: &Settings) -> usize {
     (settings.memory_bytes / MEMORY_BYTES_PER_SHARD).clamp(1, MAX_SHARDS_AT_ONCE) as usize
@@ -97,7 +99,9 @@ impl Replication {
     pub(crate) async fn read_history(&self, range: HistoryRange, asker: NodeId) -> Result<HistoryPage> {
         let view = self.view(range.shard, range.needs, range.through, asker).await?;
         let _turn = self.turn_to_read(&view, range.after).await?;
-        let page = self.env.compute_in(Lane::Long, move || view.history(range.after, range.bytes as usize));
+        let is_full = self.env.memory.used_bytes() > self.env.memory.limit_bytes() / 10 * 9;
+        let bytes = if is_full { range.bytes / SHRINKING_OF_PAGES } else { range.bytes };
+        let page = self.env.compute_in(Lane::Long, move || view.history(range.after, bytes as usize));
         page.await.inspect_err(|_| self.report_damage(range.shard))
     }
 

@@ -107,7 +107,11 @@ impl Settings {
     /// Settings for tests, under which a few dozen small writes reach every threshold.
     pub fn small() -> Self {
         Self {
-            index: tideline_index::Settings::small(),
+            // Each shelf is one piece, as it was when the simulation's seeds were pinned.
+            index: tideline_index::Settings {
+                shelf_piece_bytes: usize::MAX,
+                ..tideline_index::Settings::small()
+            },
             cores: 2,
             call_timeout: Duration::from_secs(1),
             part_lifetime: 24,
@@ -134,6 +138,7 @@ impl Settings {
     pub fn fit_memory(&mut self, limit_bytes: u64) {
         self.memory_bytes = self.memory_bytes.min(limit_bytes / 8);
         self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
+        self.index.shelf_piece_bytes = self.index.shelf_piece_bytes.min((limit_bytes / 64) as usize);
         // A start lists every part in the files, needed or not, and the list can be as large as they are.
         self.part_file_bytes = self.part_file_bytes.min(limit_bytes / 32);
         self.checkpoint_after.bytes = self.checkpoint_after.bytes.min(limit_bytes / 64);

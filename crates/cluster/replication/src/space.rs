@@ -93,9 +93,13 @@ impl SpaceReservations {
 }
 
 /// Reserves the memory to read saved patches for a backup or an erasure. A full node never has the room for its
-/// largest files, and must still do both. So a twentieth of the limit is all that has to be free.
+/// largest files, and must still do both. So a twentieth of the limit is all that has to be free. The
+/// process decides that too, since the charges for countless small rows can be a tenth too high.
 pub(crate) fn reserve_to_read(memory: &Memory, bytes: u64) -> Result<Charge> {
-    drop(memory.reserve(bytes.min(memory.limit_bytes() / 20), Purpose::Necessity)?);
+    let least_bytes = bytes.min(memory.limit_bytes() / 20);
+    if !memory.process_has_room_for(least_bytes) {
+        drop(memory.reserve(least_bytes, Purpose::Necessity)?);
+    }
     Ok(memory.charge(bytes))
 }
 
@@ -115,5 +119,23 @@ pub(crate) fn require_bytes(free_bytes: u64, bytes: u64) -> Result<()> {
             let message = format!("{free} bytes of disk are free, and with the reserve {bytes} are needed");
             Err(Error::new(ErrorCode::DiskFull, message))
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn saved_patches_are_read_if_the_process_has_room_whatever_is_charged() {
+        let memory = Memory::new(1 << 40);
+        let _overestimate = memory.charge(1 << 40);
+        assert!(reserve_to_read(&memory, 1000).is_err(), "only the charges count until it is measured");
+        memory.clone().keep_measuring(|| ()).now_or_never();
+        assert!(reserve_to_read(&memory, 1000).is_ok());
+        memory.set_limit(1000);
+        assert!(reserve_to_read(&memory, 1000).is_err());
     }
 }

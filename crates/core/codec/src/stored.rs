@@ -121,7 +121,7 @@ pub fn decode_first<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> 
 }
 
 /// The tagged encoding that follows the prefix, or `None` for a value of format 1.
-fn tagged_part(bytes: &[u8]) -> Result<Option<&[u8]>, DecodeError> {
+pub(crate) fn tagged_part(bytes: &[u8]) -> Result<Option<&[u8]>, DecodeError> {
     match bytes.strip_prefix(PREFIX).and_then(<[u8]>::split_first) {
         None => Ok(None),
         Some((&FORMAT, tagged)) => Ok(Some(tagged)),

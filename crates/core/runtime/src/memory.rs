@@ -274,6 +274,12 @@ impl Memory {
         }
     }
 
+    /// Whether the process is measured, and would be within the limit with `bytes` more, whatever is charged.
+    pub fn process_has_room_for(&self, bytes: u64) -> bool {
+        let used_bytes = self.process.get().and_then(|process| anonymous_bytes(&process.statm));
+        used_bytes.is_some_and(|used| used + bytes <= self.limit_bytes())
+    }
+
     pub fn is_half_full(&self) -> bool {
         self.used_bytes() > self.limit_bytes() / 2
     }

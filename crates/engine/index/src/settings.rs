@@ -19,6 +19,9 @@ pub struct Settings {
     pub min_idle_deletes: usize,
     /// A file keeps its patches in memory if they take less than this there.
     pub min_shelved_bytes: usize,
+    /// Shelved patches are read again in pieces that take about this much memory. So does the list of
+    /// changes from which a hash chain is computed.
+    pub shelf_piece_bytes: usize,
     /// An attribute's log keeps this many of its newest operations, and one more for each document of its
     /// segment, even if later ones have replaced them. Snapshots from before those are slower to search.
     pub recent_patches: usize,
@@ -43,6 +46,7 @@ impl Default for Settings {
             min_dead_versions: 256,
             min_idle_deletes: 256,
             min_shelved_bytes: 64 << 10,
+            shelf_piece_bytes: 256 << 20,
             recent_patches: 256,
             common_term_documents: 256,
             max_unfolded_patches: 256,
@@ -62,6 +66,7 @@ impl Settings {
             min_dead_versions: 2,
             min_idle_deletes: 1,
             min_shelved_bytes: 400,
+            shelf_piece_bytes: 200,
             recent_patches: 0,
             common_term_documents: 3,
             max_unfolded_patches: 2,

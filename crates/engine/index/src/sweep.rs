@@ -1,13 +1,14 @@
 //! Goes through a shard's changes in the order of their numbers, with few of its shelved patches in memory at
 //! a time.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tideline_model::{Result, Snapshot};
 
 use crate::purge::ChangeRef;
-use crate::segment::Segment;
+use crate::segment::{Piece, Segment};
 
 /// The changes numbered above `after` and up to `through`, in batches. Their places are those of
 /// [`Self::segment`].
@@ -15,11 +16,10 @@ pub(crate) struct Sweep<'a> {
     segments: &'a [Arc<Segment>],
     after: Snapshot,
     through: Snapshot,
-    /// The shelves that are yet to be read, each as its first number and its place. The next one is last.
-    shelves: Vec<(Snapshot, usize)>,
-    /// The files that have been read for their shelves, each with the number of its last patch. Their places
-    /// follow those of `segments`.
-    unshelved: BTreeMap<u32, (Segment, Snapshot)>,
+    /// The pieces of shelves that are yet to be read, each with the place of its segment. The next one is last.
+    pieces: Vec<(Piece, usize)>,
+    /// The pieces that have been read, at most one for each file. Their places follow those of `segments`.
+    unshelved: BTreeMap<u32, (Segment, Piece)>,
     pending: Vec<ChangeRef>,
     has_begun: bool,
 }
@@ -40,38 +40,37 @@ impl<'a> Sweep<'a> {
     }
 
     fn of_shelves(segments: &'a [Arc<Segment>], after: Snapshot, through: Snapshot) -> Self {
-        let shelves = segments.iter().enumerate().filter_map(|(place, segment)| {
-            let shelf = segment.shelf.as_ref().filter(|it| after < it.last && it.first <= through)?;
-            Some((shelf.first, place))
+        let pieces = segments.iter().enumerate().flat_map(|(place, segment)| {
+            segment.shelf.iter().flat_map(|shelf| &shelf.pieces).map(move |&piece| (piece, place))
         });
-        let mut shelves = Vec::from_iter(shelves);
-        shelves.sort_unstable_by(|a, b| b.cmp(a));
+        let mut pieces = Vec::from_iter(pieces.filter(|(it, _)| after < it.last && it.first <= through));
+        pieces.sort_unstable_by_key(|&(piece, place)| Reverse((piece.first, place)));
         Self {
             segments,
             after,
             through,
-            shelves,
+            pieces,
             unshelved: BTreeMap::new(),
             pending: Vec::new(),
             has_begun: false,
         }
     }
 
-    /// About how much memory the files take that [`Self::next_batch`] will have read.
+    /// About how much memory the pieces take that [`Self::next_batch`] will have read.
     pub fn memory_for_next_batch(&self) -> u64 {
-        let Some(&(first, place)) = self.shelves.last() else { return 0 };
-        let staying = self.unshelved.values().filter(|(_, last)| *last >= first).map(|(whole, _)| whole);
-        staying.chain([&*self.segments[place]]).map(Segment::memory_to_unshelve).sum()
+        let Some((next, _)) = self.pieces.last() else { return 0 };
+        let staying = self.unshelved.values().map(|(_, piece)| piece).filter(|it| it.last >= next.first);
+        staying.chain([next]).map(Piece::memory_to_read).sum()
     }
 
-    /// About the most memory that those files take at any time, in a sweep between these numbers.
+    /// About the most memory that those pieces take at any time, in a sweep between these numbers.
     pub fn most_memory(segments: &[Arc<Segment>], after: Snapshot, through: Snapshot) -> u64 {
-        let mut held: Vec<&Segment> = Vec::new();
-        let shelves = Sweep::of_shelves(segments, after, through).shelves;
-        let sums = shelves.into_iter().rev().map(|(first, place)| {
-            held.retain(|segment| segment.shelf.as_ref().is_some_and(|shelf| shelf.last >= first));
-            held.push(&segments[place]);
-            held.iter().map(|segment| segment.memory_to_unshelve()).sum()
+        let mut held: Vec<Piece> = Vec::new();
+        let pieces = Sweep::of_shelves(segments, after, through).pieces;
+        let sums = pieces.into_iter().rev().map(|(next, _)| {
+            held.retain(|piece| piece.last >= next.first);
+            held.push(next);
+            held.iter().map(Piece::memory_to_read).sum()
         });
         sums.max().unwrap_or(0)
     }
@@ -79,12 +78,12 @@ impl<'a> Sweep<'a> {
     /// The next writes, whole and in no order. They may be none, although more follow.
     pub fn next_batch(&mut self) -> Result<Option<Vec<ChangeRef>>> {
         if std::mem::replace(&mut self.has_begun, true) {
-            let Some((first, place)) = self.shelves.pop() else { return Ok(None) };
-            self.unshelved.retain(|_, (_, last)| *last >= first);
-            self.unshelve(place)?;
+            let Some((next, place)) = self.pieces.pop() else { return Ok(None) };
+            self.unshelved.retain(|_, (_, piece)| piece.last >= next.first);
+            self.unshelve(next, place)?;
         }
-        Ok(Some(match self.shelves.last() {
-            Some(&(first, _)) => self.pending.extract_if(.., |change| change.0 < first).collect(),
+        Ok(Some(match self.pieces.last() {
+            Some((next, _)) => self.pending.extract_if(.., |change| change.0 < next.first).collect(),
             None => std::mem::take(&mut self.pending),
         }))
     }
@@ -94,13 +93,11 @@ impl<'a> Sweep<'a> {
         self.segments.get(place as usize).map_or_else(|| &self.unshelved[&place].0, Arc::as_ref)
     }
 
-    fn unshelve(&mut self, place: usize) -> Result<()> {
-        let shelved = &self.segments[place];
-        let last = shelved.shelf.as_ref().expect("it was listed for its shelf").last;
-        let whole = shelved.unshelved()?;
+    fn unshelve(&mut self, piece: Piece, place: usize) -> Result<()> {
+        let patches = self.segments[place].unshelved(piece)?;
         let place = (self.segments.len() + place) as u32;
-        self.add_patches(place, &whole);
-        self.unshelved.insert(place, (whole, last));
+        self.add_patches(place, &patches);
+        self.unshelved.insert(place, (patches, piece));
         Ok(())
     }
 

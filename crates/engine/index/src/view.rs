@@ -459,10 +459,16 @@ impl View {
     /// The number of the last write to this shard up to the snapshot, and the collection's hash
     /// chain after that write.
     pub fn chain(&self) -> Result<Option<(Snapshot, Digest)>> {
-        self.0.segments.iter().try_fold(None, |latest, segment| {
-            let whole = self.is_amid_shelf(segment).then(|| segment.unshelved()).transpose()?;
-            Ok(whole.as_ref().unwrap_or(segment).rows.chain_at(self.0.snapshot).max(latest))
-        })
+        let mut latest = None;
+        for segment in &*self.0.segments {
+            latest = latest.max(segment.rows.chain_at(self.0.snapshot));
+            if self.is_amid_shelf(segment) {
+                segment.each_stored_chain(|link| {
+                    latest = latest.max((link.0 <= self.0.snapshot).then_some(link))
+                })?;
+            }
+        }
+        Ok(latest)
     }
 
     /// Whether [`Self::chain`] can answer without reading a file.
@@ -488,8 +494,13 @@ impl View {
         for segment in self.0.segments.iter().sorted_by_key(|segment| segment.rows.first_number) {
             let through = links.get(count.saturating_sub(1)).map_or(self.0.snapshot, |&(last, _)| last);
             let shelf = segment.shelf.as_ref().filter(|shelf| after < shelf.last && shelf.first <= through);
-            let whole = shelf.map(|_| segment.unshelved()).transpose()?;
-            let chains = &whole.as_ref().unwrap_or(segment).rows.chains;
+            let mut stored = Vec::new();
+            if shelf.is_some() {
+                segment.each_stored_chain(|link| {
+                    stored.extend((link.0 > after && stored.len() < count).then_some(link))
+                })?;
+            }
+            let chains = if shelf.is_some() { &stored } else { &segment.rows.chains };
             let later = chains[chains.partition_point(|link| link.0 <= after)..].iter().copied();
             links = later.take_while(|link| link.0 <= through).merge(links).dedup().take(count).collect();
         }
@@ -500,9 +511,22 @@ impl View {
     /// segments' rows. It should be the same on every replica, and equal to the one in the cluster
     /// state.
     pub fn digest(&self) -> Digest {
+        const MOST_SWEEPS: usize = 8;
+        let changes: usize = self.0.segments.iter().map(|segment| segment.numbers().count()).sum();
+        let count =
+            (self.0.settings.shelf_piece_bytes / size_of::<ChangeRef>()).max(changes / MOST_SWEEPS + 1);
+        let (mut after, mut chain) = Default::default();
+        while after < self.0.snapshot {
+            let through = self.write_after_changes(after, count);
+            chain = self.extend_chain(chain, after, through);
+            after = through;
+        }
+        chain
+    }
+
+    fn extend_chain(&self, mut chain: Digest, after: Snapshot, through: Snapshot) -> Digest {
         // A damaged file gives a wrong chain, which is how the caller learns of it.
-        let mut sweep = self.changes_after(Snapshot::default());
-        let mut chain = Digest::default();
+        let mut sweep = Sweep::of_changes(&self.0.segments, after, through);
         while let Some(mut changes) = sweep.next_batch().unwrap_or_default() {
             changes.sort_unstable();
             let digest =
@@ -526,8 +550,7 @@ impl View {
         });
         let purges = Vec::from_iter(purges);
         for segment in &*self.0.segments {
-            let whole = segment.unshelved_for(&purges)?;
-            let segment = whole.as_ref().unwrap_or(segment);
+            page.purged.extend(segment.unerased_before(&purges)?.into_iter().map(|(_, _, number)| number));
             for &(id, purge) in &purges {
                 let numbers = segment.versions_of(id).map(|ordinal| segment.rows.number(ordinal));
                 page.purged.extend(numbers.filter(|&earlier| earlier < purge));
@@ -546,8 +569,9 @@ impl View {
     }
 
     fn writes_after(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
-        let mut sweep = self.changes_after(after);
-        let mut page = HistoryPage { through: self.0.snapshot, ..HistoryPage::default() };
+        let through = self.write_after_changes(after, bytes / PER_FIELD + 1);
+        let mut sweep = Sweep::of_changes(&self.0.segments, after, through);
+        let mut page = HistoryPage { through, ..HistoryPage::default() };
         let mut size = 0;
         while let Some(batch) = sweep.next_batch()? {
             let mut rest: BinaryHeap<_> = batch.into_iter().map(Reverse).collect();
@@ -567,6 +591,18 @@ impl View {
         Ok(page)
     }
 
+    /// The first write that follows `count` of the changes after `after`, or else the snapshot. Shelved patches
+    /// don't count. A sweep lists all of its other changes at once, so on a full node it must end early.
+    fn write_after_changes(&self, after: Snapshot, count: usize) -> Snapshot {
+        let later = || {
+            let segments = self.0.segments.iter().filter(|segment| segment.rows.last_number > after);
+            segments.flat_map(|segment| segment.numbers()).filter(|&number| number > after)
+        };
+        let last = later().nth(count).and_then(|_| later().k_smallest_relaxed(count).next_back());
+        let next = last.and_then(|last| later().filter(|&number| number > last).min());
+        next.map_or(self.0.snapshot, |next| self.0.snapshot.min(next))
+    }
+
     fn erased_if_purged(&self, change: Change, number: Snapshot) -> Change {
         let is_purged = purge::is_purged_after(&self.0.segments, change.id().as_str(), number);
         if is_purged { change.erased(self.0.schema.cluster_by.as_deref()) } else { change }
@@ -577,8 +613,10 @@ impl View {
     }
 }
 
+/// Every change counts as at least this in a page of history.
+const PER_FIELD: usize = 64;
+
 fn rough_bytes(change: &Change) -> usize {
-    const PER_FIELD: usize = 64;
     let content = |document: &Document| document.total_bytes() + PER_FIELD * document.attributes.len();
     let edit = change.patch().map_or(0, |patch| patch.edit.bytes());
     PER_FIELD + edit + change.document().map_or(change.id().as_str().len(), content)

@@ -384,3 +384,40 @@ fn a_cancelled_search_stops_building_a_patched_column() {
     assert!(region.change().bytes_allocated < 1 << 20, "the whole column was built");
     assert_eq!(["0", "999", "1000"].map(|tag| tagged(&shard, tag)), [1000, 1000, 0]);
 }
+
+#[test]
+fn saved_patches_are_read_in_pieces_that_are_far_smaller_than_their_file() {
+    let _turn = TURN.lock();
+    for id_length in [4, 250] {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(RealDisk::open(folder.path().to_owned()).unwrap());
+        let settings = Settings { shelf_piece_bytes: 1, ..Settings::default() };
+        let shard = ShardStore::open(disk, "shard", Schema::default(), settings).unwrap();
+        let ids = Vec::from_iter((0..1000).map(|number| format!("{number:0id_length$}")));
+        apply(&shard, &Vec::from_iter(ids.iter().map(|id| upsert(id, []))));
+        for round in 0..70 {
+            let edit =
+                Arc::new(Edit::new([("tag".to_owned(), Operation::Set(Value::Integer(round)))].into()));
+            let patch = |id: &String| Change::Patch(Patch::new(id.as_str().into(), edit.clone()));
+            apply(&shard, &Vec::from_iter(ids.iter().map(patch)));
+        }
+        let view = || shard.view(shard.applied());
+        let read = || (view().digest(), view().history(Snapshot(0), usize::MAX).unwrap().writes);
+        let unsaved = read();
+        shard.checkpoint().unwrap();
+        assert!(read() == unsaved);
+        let reserved = view().memory_to_read_history(Snapshot(0));
+        let bytes = peak_bytes(|| _ = view().digest()) as u64;
+        assert!(bytes.max(reserved) < shard.stored_bytes() / 2, "{bytes} bytes, and {reserved} reserved");
+    }
+}
+
+#[test]
+fn the_room_that_is_kept_to_delete_documents_is_about_what_their_deletes_take() {
+    let _turn = TURN.lock();
+    let shard = open(&MemoryDisk::default());
+    apply(&shard, &bare(10_000));
+    shard.checkpoint().unwrap();
+    let owed_bytes = shard.removal_bytes().owed;
+    assert!(owed_bytes >= 10_000 * 85, "{owed_bytes} bytes, though a row takes 37 as stored and 48 more");
+}

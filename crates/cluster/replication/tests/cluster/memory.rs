@@ -455,9 +455,7 @@ async fn a_full_node_is_backed_up_although_its_saved_patches_do_not_fit() {
     cluster.node(SPARE).replication.history("wide", Snapshot(0), through).await.unwrap();
 }
 
-/// A known issue: see the README.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "reading the patches passes the limit")]
 async fn a_full_node_reads_its_saved_patches_within_its_limit() {
     let (cluster, _full) = full_with_a_large_file_of_patches().await;
     let (node, wide) = (cluster.node(1), cluster.collection("wide"));

@@ -25,7 +25,7 @@ use tideline_vectors::{Basis, Codes, Head};
 
 use super::{Body, Rows, Segment};
 use crate::file_check::READ_BYTES;
-use crate::folder::{Folder, SegmentFile, compare, decode, unreadable, unwritable, verify};
+use crate::folder::{Folder, SegmentFile, compare, unreadable, unwritable, verify};
 
 const MAGIC: &[u8] = b"TLSG";
 /// The version of the footer and of the list of sections. A change inside a section is announced by
@@ -212,10 +212,13 @@ impl Mapped {
         self.check(section, &[&copy]).map(|()| copy)
     }
 
-    /// Reads the rows again, after they have been found well formed.
-    pub(super) fn rows_from_map(&self) -> Result<Rows> {
-        let copy = self.read(self.sections[Section::Rows as usize].0.clone(), None)?;
-        self.check(Section::Rows, &[&copy]).and_then(|()| decode(&copy))
+    /// Lets `read` take what it needs of the rows as they are stored in the map. They are checked afterwards
+    /// too, since the kernel may have read a page from the disk anew.
+    pub(super) fn read_rows<T>(&self, read: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
+        let stored = self.unchecked(Section::Rows);
+        self.check(Section::Rows, &[&stored])?;
+        let taken = read(&stored)?;
+        self.check(Section::Rows, &[&stored]).map(|()| taken)
     }
 
     /// Copies the codes to the heap, and verifies them. `place` is the file's disk and path, if it

@@ -5,6 +5,7 @@
 //! it. But nothing limits how many there are, so a segment that has many takes them out of its rows. They get
 //! the ordinals after the last row, and their ids are read from the map when needed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tideline_model::{Change, Digest, DocId, Error, Result, Snapshot};
@@ -104,15 +105,19 @@ impl Segment {
         let Some(shelf) = &other.shelf else { return };
         let rows = &self.rows;
         let is_in_doubt = |ordinal: u32| rows.is_purge(ordinal) && shelf.first < rows.number(ordinal);
-        if idle.iter().copied().any(is_in_doubt) {
-            let whole = other.unshelved();
-            let is_idle = |ordinal: u32| {
-                whole.as_ref().is_ok_and(|it| {
-                    it.content_before(rows.id(ordinal), rows.number(ordinal)).next().is_none()
-                })
-            };
-            idle.retain(|&ordinal| !is_in_doubt(ordinal) || is_idle(ordinal));
+        let purge = |ordinal: u32| (rows.id(ordinal), rows.number(ordinal));
+        let purges = Vec::from_iter(idle.iter().copied().filter(|&it| is_in_doubt(it)).map(purge));
+        if purges.is_empty() {
+            return;
         }
+        let patches = other
+            .shelved_before(&purges)
+            .map(|patches| BTreeSet::from_iter(patches.into_iter().map(|(id, _, number)| (id, number))));
+        let is_idle = |(id, purge)| {
+            patches.as_ref().is_ok_and(|it| it.range((id, Snapshot(0))..(id, purge)).next().is_none())
+                && other.content_before(id, purge).next().is_none()
+        };
+        idle.retain(|&ordinal| !is_in_doubt(ordinal) || is_idle(purge(ordinal)));
     }
 
     /// Takes these deletes, whose ordinals must ascend, out of a segment that has just been opened.

@@ -6,7 +6,7 @@ use tideline_runtime::{Disk, SMALL_FILE_BYTES};
 use tideline_vectors::Codes;
 
 use super::file::{Mapped, Section};
-use super::{Clusters, Segment};
+use super::{Clusters, Piece, Segment};
 use crate::folder::SegmentFile;
 
 /// The size of a segment's structs, however little it holds.
@@ -67,9 +67,9 @@ impl Segment {
         Ok(COPIES_OF_ROWS * file.section_bytes(Section::Rows))
     }
 
-    /// Likewise for [`Self::unshelved`].
+    /// About the most memory that any one read of the shelved patches takes.
     pub fn memory_to_unshelve(&self) -> u64 {
-        self.file.as_ref().map_or(0, |file| COPIES_OF_ROWS * file.section_bytes(Section::Rows))
+        self.shelf.iter().flat_map(|shelf| &shelf.pieces).map(Piece::memory_to_read).max().unwrap_or(0)
     }
 
     /// The part of [`Self::heap_bytes`] that a file takes as soon as it is open.
@@ -99,6 +99,13 @@ impl Segment {
             Some(_) => (self.rows.rough_bytes() + size_of_val(&self.rows.chains[..])) as u64,
         };
         clusters + stored_bytes + UNPACKED_BYTES_PER_ROW * u64::from(self.rows.changes())
+    }
+
+    /// About what [`Self::heap_bytes`] counts for the saved delete of one of these documents.
+    pub fn bytes_of_a_delete(&self) -> u64 {
+        let documents = self.rows.documents();
+        let id_bytes = (self.rows.id_start(documents) as u64).div_ceil(documents.max(1).into());
+        id_bytes + STORED_BYTES_PER_ROW + UNPACKED_BYTES_PER_ROW
     }
 
     /// About how much memory the idle deletes take.

@@ -20,6 +20,7 @@ pub(crate) mod patched;
 pub(crate) mod removals;
 mod rows;
 mod shelf;
+mod stored_rows;
 mod vectors;
 
 use std::ops::Range;
@@ -52,6 +53,7 @@ pub(crate) use file::{FileSink, Mapped, MemorySink, intern};
 pub(crate) use members::MembershipBits;
 pub(crate) use merge::{Merge, check_open};
 pub(crate) use rows::{Rows, Tombstone};
+pub(crate) use shelf::Piece;
 pub(crate) use vectors::{FittedBasis, Vectors, version_hash};
 
 /// A lower bound on the disk space that one token of ordinary text takes.

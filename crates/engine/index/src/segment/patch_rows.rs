@@ -34,6 +34,10 @@ impl PatchRows {
         all
     }
 
+    pub fn from_parts(edits: Vec<Arc<Edit>>, rows: Vec<(u32, Salt)>) -> Self {
+        Self { edits, rows }
+    }
+
     pub fn count(&self) -> u32 {
         self.rows.len() as u32
     }

@@ -62,8 +62,7 @@ impl ShardStore {
 
 /// The upserts and patches of the segment that these purges erase, by their ordinals in its file.
 fn to_erase(segment: &Segment, purges: &[(&str, Snapshot)]) -> Result<Vec<u32>> {
-    let whole = segment.unshelved_for(purges)?;
-    let segment = whole.as_ref().unwrap_or(segment);
+    let shelved = segment.unerased_before(purges)?.into_iter().map(|(_, ordinal, _)| ordinal);
     let ordinals = purges.iter().flat_map(|&(id, purge)| segment.content_before(id, purge));
-    Ok(ordinals.map(|ordinal| segment.ordinal_in_file(ordinal)).collect())
+    Ok(ordinals.map(|ordinal| segment.ordinal_in_file(ordinal)).chain(shelved).collect())
 }

@@ -31,7 +31,7 @@ impl ShardStore {
             let live = documents - u64::from(removals.dead());
             sum.held +=
                 segment.idle_bytes() + rows.bytes_of(rows.documents()..rows.patch_ordinals().start) as u64;
-            sum.owed += (rows.bytes_of(0..rows.documents()) as u64).div_ceil(documents.max(1)) * live;
+            sum.owed += segment.bytes_of_a_delete() * live;
         }
         sum
     }
