@@ -446,13 +446,13 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E23: an overload on one HTTP/2 connection was answered late](bug-e23-overload-in-one-connection.md)
 - [E: a cluster whose nodes had all moved never started](bug-e-all-nodes-move.md)
 - [E: the amendments of a nearly full list stay in memory](bug-e-amendments-of-a-full-list.md)
-- [E: a burst of writes takes a small node past its memory limit (open)](bug-e-burst-of-writes-passes-the-limit.md)
+- [E: a burst of writes seemed to take a small node past its memory limit](bug-e-burst-of-writes-passes-the-limit.md)
 - [E: a search waited for a dead node behind a busy relay](bug-e-busy-relay-excuses-the-dead.md)
 - [E: the test of who may cancel a search failed after a slow sync](bug-e-cancellation-test-and-slow-syncs.md)
 - [E: the list of signers lacks the writes of shelved patches](bug-e-chains-of-shelved-patches.md)
 - [E: A list of versions had no bound](bug-e-countless-versions.md)
 - [E: a deep search took a small, full node past its memory limit](bug-e-deep-search-on-a-small-full-node.md)
-- [E: deep searches in a row are refused, or pass a small node's limit, now and then (open)](bug-e-deep-searches-in-a-row.md)
+- [E: deep searches in a row were refused, or passed a small node's limit, now and then](bug-e-deep-searches-in-a-row.md)
 - [E: a duplicate of a node took its address for good](bug-e-duplicate-takes-an-address.md)
 - [E: the filter of a patch is weighed as a write](bug-e-filter-of-a-patch.md)
 - [E: many large searches at once passed the memory limit](bug-e-frames-without-room.md)
@@ -464,7 +464,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a full node stays closed if its first start after an upgrade is interrupted](bug-e-interrupted-upgrade-stays-closed.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
-- [E: a load took a very small node past its memory limit (partly open)](bug-e-load-on-a-very-small-node.md)
+- [E: a load took a very small node past its memory limit](bug-e-load-on-a-very-small-node.md)
 - [E: a log that was already too large was read whole](bug-e-log-already-too-large.md)
 - [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
@@ -479,6 +479,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: `tideline rerun` stayed with a node that had failed](bug-e-rerun-does-not-fail-over.md)
 - [E: patches stay in memory for good](bug-e-rows-stay-in-memory.md)
 - [E: a long run of combining marks took 26 times its size](bug-e-runs-of-marks.md)
+- [E: a full node passed its memory limit while it read its saved patches](bug-e-saved-patches-read-whole.md)
 - [E: a search that could never fit was told to try again](bug-e-search-that-can-never-be-sent.md)
 - [E: each `and` that holds a `match` kept an unreserved set](bug-e-sets-of-conditions.md)
 - [E: backups, erasures and lists of signers read saved patches without reserving memory](bug-e-shelves-read-without-room.md)

@@ -1,6 +1,7 @@
 //! Carries purges out on disk, by rewriting each file that holds a purged version or patch without
 //! its content. `crate::purge` hides that content from views until then.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use tideline_model::{Result, Snapshot};
@@ -68,12 +69,13 @@ impl ShardStore {
 /// The upserts and patches of the segment that these purges erase, by their ordinals in its file. There are
 /// none if only purges after `goal` have any.
 fn to_erase(segment: &Segment, purges: &[(&str, Snapshot)], goal: Snapshot) -> Result<Vec<u32>> {
-    let whole = segment.unshelved_for(purges)?;
-    let segment = whole.as_ref().unwrap_or(segment);
+    let shelved = segment.unerased_before(purges)?;
     let content = |&(id, purge)| segment.content_before(id, purge);
-    if purges.iter().filter(|it| it.1 <= goal).flat_map(content).next().is_none() {
+    let due = BTreeSet::from_iter(purges.iter().copied().filter(|it| it.1 <= goal));
+    let is_due = |id, number: Snapshot| due.range((id, number)..=(id, Snapshot(u64::MAX))).next().is_some();
+    if due.iter().flat_map(content).next().is_none() && !shelved.iter().any(|it| is_due(it.0, it.2)) {
         return Ok(Vec::new());
     }
-    let ordinals = purges.iter().flat_map(content);
-    Ok(ordinals.map(|ordinal| segment.ordinal_in_file(ordinal)).collect())
+    let ordinals = purges.iter().flat_map(content).map(|ordinal| segment.ordinal_in_file(ordinal));
+    Ok(ordinals.chain(shelved.into_iter().map(|(_, ordinal, _)| ordinal)).collect())
 }
