@@ -189,6 +189,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A move ended while the new replica had a write only in memory](bug-a-move-ends-without-a-copy.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A node that had moved never answered the roll call](bug-a-moved-node.md)
+- [A: Moves of lost shards took every slot, so nothing was repaired](bug-a-moves-of-lost-shards-take-every-slot.md)
 - [A: A voter got one snapshot after another from a leader with a tight disk](bug-a-one-snapshot-after-another.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)

@@ -56,7 +56,7 @@ pub struct Settings {
     /// How long a node may be silent before its vote and its replicas are moved to other nodes.
     pub dead_after: Duration,
     pub tick_interval: Duration,
-    /// How many replicas may be moving at once.
+    /// How many replicas may be moving at once. Repairs, and moves that may never end, can each add as many.
     pub concurrent_moves: usize,
     /// The versions that this node claims to support. Only tests claim anything but the program's own.
     pub versions: VersionRange,

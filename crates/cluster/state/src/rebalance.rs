@@ -72,8 +72,9 @@ fn without_a_leaver(
     (2 * alive > rest.len()).then_some(rest)
 }
 
-/// Returns the commands that cancel or redirect hopeless moves and start new ones, so that at most `limit` are under
-/// way. `without_room` has the nodes that have said that they can't take a shard, each with that shard.
+/// Returns the commands that cancel or redirect hopeless moves and start new ones, each only while fewer than `limit`
+/// of its own or a higher rank are under way. `without_room` has the nodes that have said that they can't take a shard,
+/// each with that shard.
 ///
 /// Moves off dead nodes come first, then moves off draining nodes, then new replicas for shards that have too
 /// few, and last moves from full nodes to emptier ones.
@@ -85,7 +86,7 @@ pub fn plan_moves(
 ) -> Vec<Command> {
     let mut planner = Planner::new(state, health, without_room);
     let mut commands = Vec::new();
-    let mut under_way = 0;
+    let mut under_way = Slots::default();
     for (shard_ref, shard) in state.shards() {
         let Some(moving) = shard.moving else { continue };
         let is_refused = without_room.contains(&(moving.to.node, shard_ref));
@@ -94,7 +95,9 @@ pub fn plan_moves(
         } else {
             commands.extend(planner.redirect(shard_ref, shard, moving, is_refused));
             let has_target = planner.health(moving.to.node) != Health::Dead;
-            under_way += usize::from(planner.has_source(shard) && has_target);
+            if planner.has_source(shard) && has_target {
+                under_way.take(planner.rank(shard));
+            }
         }
     }
     let mut planned = BTreeSet::new();
@@ -102,15 +105,40 @@ pub fn plan_moves(
         for (shard_ref, shard) in state.shards() {
             let is_free = shard.moving.is_none() && !planned.contains(&shard_ref);
             if is_free
-                && under_way + planned.len() < limit
+                && under_way.has_room(limit, || planner.rank(shard))
                 && let Some(command) = planner.plan(shard_ref, shard, reason)
             {
                 planned.insert(shard_ref);
+                under_way.take(planner.rank(shard));
                 commands.push(command);
             }
         }
     }
     commands
+}
+
+/// A move never waits for the slot of one with a lower rank, since that may never end.
+#[derive(Clone, Copy)]
+enum Rank {
+    /// No live replica has reported what a copy needs. The shard may be lost, or its nodes have just started.
+    Doubtful,
+    Ordinary,
+    /// One of the shard's replicas is gone.
+    Repair,
+}
+
+/// For each rank, how many moves of that or a higher one are under way.
+#[derive(Default)]
+struct Slots([usize; 3]);
+
+impl Slots {
+    fn take(&mut self, rank: Rank) {
+        self.0[..=rank as usize].iter_mut().for_each(|taken| *taken += 1);
+    }
+
+    fn has_room(&self, limit: usize, rank: impl FnOnce() -> Rank) -> bool {
+        self.0[Rank::Doubtful as usize] < limit || self.0[rank() as usize] < limit
+    }
 }
 
 /// Why a replica should move.
@@ -175,6 +203,19 @@ impl<'a> Planner<'a> {
     /// Whether a live replica exists that a new one could copy.
     fn has_source(&self, shard: &ShardState) -> bool {
         shard.replicas.iter().any(|replica| self.health(replica.node) == Health::Alive)
+    }
+
+    fn rank(&self, shard: &ShardState) -> Rank {
+        let can_be_copied = |replica: &ReplicaAssignment| {
+            self.health(replica.node) == Health::Alive && replica.durable >= Some(shard.trimmed.number)
+        };
+        if shard.last_write() > Snapshot(0) && !shard.replicas.iter().any(can_be_copied) {
+            Rank::Doubtful
+        } else if shard.replicas.iter().any(|replica| self.is_gone(replica.node)) {
+            Rank::Repair
+        } else {
+            Rank::Ordinary
+        }
     }
 
     fn is_healthy(&self, shard: &ShardState) -> bool {
@@ -448,6 +489,60 @@ mod tests {
         assert_eq!(plan_moves(&state, |_| Health::Alive, &full, 1), []);
         let commands = plan_moves(&state, with(Health::Silent, &[2]), &full, 1);
         assert!(matches!(commands[..], [Command::MoveReplica { from: NodeId(2), to: NodeId(3), .. }]));
+    }
+
+    /// Node 1 alone has the written shards of `attic`, and is drained. As many of them are moving as the limit of
+    /// two allows. It has reported them only if `has_reported`.
+    fn with_moves_that_never_end(has_reported: bool) -> ClusterState {
+        let mut state = cluster(6);
+        let spec = CollectionSpec {
+            name: "attic".into(),
+            shards: Some(30),
+            replicas: Some(1),
+            ..CollectionSpec::default()
+        };
+        apply(&mut state, Command::CreateCollection { spec, seen: Snapshot(0) });
+        let (attic, node) = (state.collection("attic").unwrap().id, NodeId(1));
+        for shard in &mut state.collection_mut(attic).shards {
+            let shard = std::sync::Arc::make_mut(shard);
+            shard.trimmed.number = Snapshot(1);
+            shard.replicas[0] =
+                ReplicaAssignment { node, durable: has_reported.then_some(Snapshot(1)), ..shard.replicas[0] };
+        }
+        let lost = state.shards().filter(|(shard, _)| shard.collection == attic).take(2);
+        for (shard, placed_at) in Vec::from_iter(lost.map(|(shard, it)| (shard, it.placed_at))) {
+            apply(&mut state, Command::MoveReplica { shard, placed_at, from: node, to: NodeId(4) });
+        }
+        apply(&mut state, Command::DrainNode { node, draining: true });
+        state
+    }
+
+    /// Begins all moves that are planned, and returns the nodes that they leave. They must all be of `cases`.
+    fn begin_moves(state: &mut ClusterState, health: impl Fn(NodeId) -> Health) -> Vec<u32> {
+        let cases = state.collection("cases").unwrap().id;
+        let mut leavers = Vec::new();
+        for command in plan(state, &health, 2) {
+            match command {
+                Command::MoveReplica { shard, from, .. } if shard.collection == cases => leavers.push(from.0),
+                _ => panic!("{command:?} was planned"),
+            }
+            apply(state, command);
+        }
+        assert_eq!(plan(state, &health, 2), []);
+        leavers
+    }
+
+    #[test]
+    fn moves_of_lost_shards_hold_up_no_others() {
+        assert_eq!(begin_moves(&mut with_moves_that_never_end(false), |_| Health::Alive), [1, 1]);
+        assert_eq!(begin_moves(&mut with_moves_that_never_end(false), with(Health::Dead, &[2])), [2, 2]);
+    }
+
+    #[test]
+    fn repairs_wait_only_for_other_repairs() {
+        let mut state = with_moves_that_never_end(true);
+        assert_eq!(plan(&state, |_| Health::Alive, 2), []);
+        assert_eq!(begin_moves(&mut state, with(Health::Dead, &[2])), [2, 2]);
     }
 
     fn raise_replicas(state: &mut ClusterState, replicas: u32) {
