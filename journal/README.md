@@ -228,7 +228,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
-- [A: The parts that a start keeps still give way to moves, and to a purge of one of their documents (open)](bug-a-unclaimed-parts-give-way.md)
+- [A: The parts that a start keeps gave way to moves, and to a purge of one of their documents](bug-a-unclaimed-parts-give-way.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
 - [A: An unclaimed part that couldn't be read kept purged documents on the disk](bug-a-unreadable-unclaimed-part.md)
 - [A: A witness of a single lost command never objected](bug-a-witness-of-one-command.md)

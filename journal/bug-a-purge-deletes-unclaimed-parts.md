@@ -14,4 +14,4 @@ A replica that doesn't serve reports no erasure, so `erasing` names the node for
 and `a_purged_document_is_not_salvaged_from_a_node_that_has_copied_the_purge_and_has_yet_to_serve` the salvage.
 
 **Cost.** While a shard has such parts, each of its purges has them read and moved to a new file before the sweep ends. That is usually a second's writes, and at most 1 GiB.
-A part with a purged document stays on a node whose replica can't serve, as that replica's files do. [Other deletions remain](bug-a-unclaimed-parts-give-way.md).
+A part with a purged document stays on a node whose replica can't serve, as that replica's files do. [Other deletions were cured later](bug-a-unclaimed-parts-give-way.md).

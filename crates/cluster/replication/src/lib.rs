@@ -23,6 +23,7 @@
 mod chains;
 mod exports;
 mod group;
+mod handover;
 mod history;
 mod in_flight;
 mod indexing;
@@ -105,6 +106,8 @@ pub struct Replication {
     unexplained: watch::Sender<BTreeSet<ShardRef>>,
     /// Signalled when a replica has a new checkpoint to report.
     progressed: Notify,
+    /// How many parts the file `unclaimed` lists, once this start has written it.
+    listed_unclaimed: tokio::sync::Mutex<Option<usize>>,
     /// Limits the bytes of the writes that this node is coordinating.
     coordinating: InFlightLimit,
     /// Limits the bytes of the parts that this node is storing for coordinators.
@@ -162,6 +165,7 @@ impl Replication {
             has_retired: Notify::new(),
             unexplained: watch::Sender::default(),
             progressed: Notify::new(),
+            listed_unclaimed: Default::default(),
             coordinating: InFlightLimit::new(settings.memory_bytes),
             storing: InFlightLimit::new(settings.memory_bytes),
             // All peers together may have four times what is being coordinated. Each write goes to about

@@ -39,6 +39,9 @@ pub(crate) enum Request {
     /// Asks for which of these shards the node has no use for the parts up to the last purge. The reply is a
     /// `Vec<ShardRef>`. Programs up to 0.4.0 drop this.
     PastPurges(Vec<ShardRef>),
+    /// Asks which unclaimed parts of the shard the node has. The reply is a `Result<Vec<(Digest, Unclaimed)>>`, in
+    /// the order in which they were stored. Programs up to 0.5.0 drop this.
+    Unclaimed(ShardRef),
 }
 
 /// Asks one shard for the collection's hash chain after each of its first `count` writes in a range.
@@ -106,6 +109,7 @@ impl Request {
             | Request::Part(_)
             | Request::Status
             | Request::Usage
+            | Request::Unclaimed(_)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
             | Request::Chunk { .. }

@@ -41,6 +41,9 @@ impl Replication {
             }
             Request::Status => encode(&self.status().replicas),
             Request::PastPurges(shards) => encode(&self.past_purges(shards)),
+            Request::Unclaimed(shard) => {
+                encode(&self.await_incarnation().await.map(|_| self.parts().unclaimed_of(shard)))
+            }
             Request::Usage => encode(&self.usage()),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {

@@ -11,6 +11,7 @@ use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, ShardId, Sn
 use tideline_state::{CheckpointProgress, ClusterState, Command, Incarnation, ShardRef, ShardState};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::handover::Handovers;
 use crate::messages::Request;
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
@@ -179,6 +180,7 @@ impl Replication {
 
     /// Reports to the log every checkpoint that the cluster state doesn't know of yet.
     async fn report_progress(self: Arc<Self>, incarnation: Incarnation) {
+        let mut handovers = Handovers::default();
         loop {
             self.progressed.notified().await;
             sleep(self.settings.maintenance_interval).await;
@@ -190,10 +192,12 @@ impl Replication {
                     known.since == progress.since && known.durable < Some(progress.durable)
                 })
             };
-            let (awaited, others): (Vec<_>, Vec<_>) =
-                (self.replicas().iter()).filter_map(|each| each.progress()).filter(is_news).partition(
-                    |progress| cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it)),
-                );
+            let mut news =
+                Vec::from_iter(self.replicas().iter().filter_map(|each| each.progress()).filter(is_news));
+            handovers.hold_back(&self, &cluster_state, &mut news).await;
+            let (awaited, others): (Vec<_>, Vec<_>) = news.into_iter().partition(|progress| {
+                cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it))
+            });
             let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
             let awaited =
                 awaited.chunks(REPLICAS_PER_REPORT).map(|progress| (progress.to_vec(), keep_for_copies));

@@ -220,7 +220,7 @@ impl Replication {
     /// is out of date after a forced recovery only makes the next start keep more. But a log that goes back no
     /// further than the file goes unnoticed, so every change is recorded at the next check.
     pub(crate) async fn keep_recording_history(self: Arc<Self>, incarnation: Incarnation, nonce: u64) {
-        let (mut recorded, mut listed) = (None, None);
+        let mut recorded = None;
         loop {
             // This comes first, so that the cluster state is no older than what it rests on.
             let settled = self.parts().settled();
@@ -236,7 +236,7 @@ impl Replication {
                 settled,
             };
             // The unclaimed parts count as settled, so their list must be on the disk first.
-            if self.list_unclaimed(&mut listed).await && recorded != Some(followed) {
+            if self.list_unclaimed().await && recorded != Some(followed) {
                 let disk = self.env.disk.clone();
                 match self.env.blocking(move || sealed::write(&*disk, FOLLOWED, &followed)).await {
                     Ok(()) => recorded = Some(followed),

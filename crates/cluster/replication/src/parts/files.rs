@@ -182,6 +182,29 @@ impl PartFiles {
         self.catalog.lock().unclaimed.clone()
     }
 
+    /// A shard's unclaimed parts in the order in which they are stored, without those that are set aside.
+    pub fn unclaimed_of(&self, shard: ShardRef) -> Vec<(Digest, Unclaimed)> {
+        let Catalog { entries, unclaimed, .. } = &*self.catalog.lock();
+        let own = unclaimed.iter().filter(|(name, part)| part.shard == shard && entries.contains_key(name));
+        let mut own = Vec::from_iter(own.map(|(&name, &part)| (name, part)));
+        own.sort_by_key(|(name, _)| (entries[name].file, entries[name].offset));
+        own
+    }
+
+    /// Stores these parts as unclaimed ones. Any that is here already moves to the end of the log.
+    pub fn append_unclaimed(&self, parts: &[(Part, Unclaimed)]) -> io::Result<()> {
+        let tail = &mut *self.tail.lock();
+        self.require_room_for(parts.iter().map(|(part, _)| part.bytes.len()))?;
+        let leased = Vec::from_iter(parts.iter().map(|(part, _)| (part.clone(), Lease::Until(Snapshot(0)))));
+        // They get a file to themselves, so that they need not be moved again.
+        tail.file = None;
+        self.append_to(tail, &leased, Instant::now())?;
+        tail.file = None;
+        let unclaimed = &mut self.catalog.lock().unclaimed;
+        parts.iter().for_each(|(part, about)| _ = unclaimed.entry(part.name).or_insert(*about));
+        Ok(())
+    }
+
     /// Leaves an unclaimed part to the next garbage collection.
     pub fn let_go(&self, name: Digest) {
         self.catalog.lock().unclaimed.remove(&name);
@@ -352,7 +375,7 @@ impl PartFiles {
         let named = self.catalog.lock().kept_to_copy(cluster_state);
         let mut has_read_all = true;
         for (file, entries) in named {
-            self.require_room_for(entries.values())?;
+            self.require_room_for(entries.values().map(|entry| entry.length))?;
             let mut parts = Vec::new();
             for (name, entry) in in_stored_order(entries) {
                 match self.read_from(&kept_path_of(file), name, entry) {
@@ -403,7 +426,7 @@ impl PartFiles {
     fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
-        self.require_room_for(entries.values())?;
+        self.require_room_for(entries.values().map(|entry| entry.length))?;
         let (mut parts, mut bytes) = (Vec::new(), 0);
         for (name, entry) in in_stored_order(entries) {
             parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
@@ -417,8 +440,8 @@ impl PartFiles {
         if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
     }
 
-    fn require_room_for<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> io::Result<()> {
-        let bytes: usize = entries.map(|entry| HEADER_BYTES + entry.length).sum();
+    fn require_room_for(&self, lengths: impl Iterator<Item = usize>) -> io::Result<()> {
+        let bytes: usize = lengths.map(|length| HEADER_BYTES + length).sum();
         if self.disk.free_bytes()? < self.min_free_bytes + bytes as u64 {
             return Err(io::Error::new(io::ErrorKind::StorageFull, format!("no room to move {bytes} bytes")));
         }

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_model::{Change, Digest, Error, PatchGroup, Result, ShardId, Snapshot, Write};
+use tideline_model::{Change, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Write};
 use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdempotencyHash, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
@@ -137,6 +137,10 @@ fn patched_attributes(write: &Write) -> Option<AttributeBits> {
     Some(AttributeBits::of(names))
 }
 
+pub(crate) fn is_erased(change: &Change) -> bool {
+    matches!(change, Change::Erased { .. } | Change::ErasedPatch { .. })
+}
+
 pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {
     let mut shares = BTreeMap::<ShardId, Vec<Change>>::new();
     for change in write.changes {
@@ -159,6 +163,21 @@ impl Part {
 
     pub fn is_intact(&self) -> bool {
         Digest::of(&self.bytes) == self.name
+    }
+
+    /// The part with the content of these documents erased, or `None` if nothing else is left. The digests of its
+    /// changes stay the same, so a salvage can still tell whether its write is saved.
+    pub fn without(&self, ids: &BTreeSet<DocId>) -> Option<Self> {
+        let Content { salt, shares, follows } = stored::decode(&self.bytes).ok()?;
+        let erase = |change: Change| if ids.contains(change.id()) { change.erased(None) } else { change };
+        let mut has_rest = false;
+        let shares = shares.into_iter().map(ShardChanges::from).map(|ShardChanges { restores, changes }| {
+            let changes = Vec::from_iter(changes.into_iter().map(erase));
+            has_rest |= !changes.iter().all(is_erased);
+            StoredChanges::from(ShardChanges { restores, changes })
+        });
+        let bytes = Bytes::from(stored::encode(&Content { salt, shares: shares.collect(), follows }));
+        has_rest.then(|| Self { shard: self.shard, name: Digest::of(&bytes), bytes })
     }
 
     pub fn shares(&self) -> Result<Vec<ShardChanges>> {

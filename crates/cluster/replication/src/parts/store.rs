@@ -122,6 +122,17 @@ impl PartStore {
         self.files.unclaimed()
     }
 
+    /// See [`PartFiles::unclaimed_of`].
+    pub fn unclaimed_of(&self, shard: ShardRef) -> Vec<(Digest, Unclaimed)> {
+        self.files.unclaimed_of(shard)
+    }
+
+    /// See [`PartFiles::append_unclaimed`].
+    pub async fn append_unclaimed(&self, parts: Vec<(Part, Unclaimed)>) -> io::Result<()> {
+        let files = self.files.clone();
+        self.env.blocking(move || files.append_unclaimed(&parts)).await
+    }
+
     pub fn unclaimed_bytes(&self) -> u64 {
         self.files.unclaimed_bytes()
     }

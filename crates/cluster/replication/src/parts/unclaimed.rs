@@ -33,7 +33,7 @@ pub(crate) struct Settled {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Unclaimed {
     pub shard: ShardRef,
-    bytes: u64,
+    pub bytes: u64,
     pub stored_after: Snapshot,
     /// Writes after this position are newer than the part.
     pub found_at: Snapshot,

@@ -18,7 +18,7 @@ use tideline_runtime::Disk;
 use tideline_state::{ClusterId, Reign, ShardRef};
 
 use self::order::{Order, merged};
-use crate::parts::{KEPT, Record, ShardChanges, Unclaimed, records_on};
+use crate::parts::{KEPT, Record, ShardChanges, Unclaimed, is_erased, records_on};
 use crate::{replica, unclaimed, unexplained};
 
 const PAGE_BYTES: usize = 64 << 20;
@@ -525,7 +525,9 @@ impl Verdicts {
                     unsaved.changes.entry(change.id().clone()).or_default();
                     continue;
                 }
-                let is_purged = best.is_some_and(|best| best.may_have_purged(&change, own));
+                // What is left of a purged document in such a part must not pass for a removal of a later one.
+                let is_purged = unclaimed.is_some() && is_erased(&change)
+                    || best.is_some_and(|best| best.may_have_purged(&change, own));
                 unsaved.add(change, is_saved, is_purged);
             }
         }

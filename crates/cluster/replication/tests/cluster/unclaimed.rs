@@ -162,7 +162,6 @@ async fn a_purge_among_many_that_find_nothing_erases_an_unclaimed_part_on_a_node
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "can't be salvaged")]
 async fn a_lost_write_can_be_salvaged_after_all_replicas_of_its_shard_have_moved() {
     let mut cluster = cluster().await;
     let shard = cluster.shard(DocId::from("last").shard(2).0);
@@ -178,7 +177,6 @@ async fn a_lost_write_can_be_salvaged_after_all_replicas_of_its_shard_have_moved
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "can't be salvaged")]
 async fn a_lost_write_can_be_salvaged_after_another_of_its_documents_is_purged() {
     let mut cluster = cluster().await;
     let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
@@ -189,6 +187,70 @@ async fn a_lost_write_can_be_salvaged_after_another_of_its_documents_is_purged()
     write(&mut cluster, [Change::Purge(other)]).await;
     await_erasure(&cluster).await;
     assert!(salvage(&disks(&cluster)).0.contains_key(&"last".into()), "the write can't be salvaged");
+}
+
+/// One lost write has the document `last`, and another of its shard with the secret. Returns the other's id.
+async fn lose_two(cluster: &mut Cluster) -> DocId {
+    let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
+    let changes = vec![upsert("last", "harmless"), upsert(other.as_str(), SECRET)];
+    cluster.node(SPARE).replication.write("cases", Write { changes }, None).await.unwrap();
+    until("all have the part", || holders(cluster) == 3).await;
+    restart_with_log(cluster, old_log).await;
+    other
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rest_of_a_part_outlasts_restarts_and_undoes_no_later_write() {
+    for bystanders in [0, 200] {
+        let mut cluster = cluster().await;
+        let other = lose_two(&mut cluster).await;
+        let changes = neighbours().take(1 + bystanders).map(Change::Purge).collect();
+        cluster.try_write(Write { changes }, None).await.unwrap();
+        await_erasure(&cluster).await;
+        assert_eq!(holders(&cluster), 0);
+        write(&mut cluster, [upsert(other.as_str(), "anew")]).await;
+        restart(&cluster).await;
+        let documents = salvage(&disks(&cluster)).0;
+        assert_eq!([&documents[&"last".into()].text, &documents[&other].text], ["harmless", "anew"]);
+        write(&mut cluster, [Change::Purge("last".into())]).await;
+        await_erasure(&cluster).await;
+        // As with all parts, the sweep comes with the next garbage collection.
+        sleep(Settings::small().maintenance_interval * 2).await;
+        assert!(!disks(&cluster).iter().any(|disk| has(disk, "harmless")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rest_of_a_part_keeps_its_place_among_the_others() {
+    for later in [None, Some("later")] {
+        let mut cluster = cluster().await;
+        lose(&mut cluster, upsert("last", "earlier")).await;
+        let other = lose_two(&mut cluster).await;
+        if let Some(text) = later {
+            lose(&mut cluster, upsert("last", text)).await;
+        }
+        write(&mut cluster, [Change::Purge(other)]).await;
+        await_erasure(&cluster).await;
+        assert_eq!(salvage(&disks(&cluster)).0[&"last".into()].text, later.unwrap_or("harmless"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_reaches_a_part_that_moves_before_or_meanwhile() {
+    for delay in (0..1000).step_by(100) {
+        let mut cluster = cluster().await;
+        let other = lose_two(&mut cluster).await;
+        let shard = cluster.shard(other.shard(2).0);
+        let placed_at = cluster.collection("cases").shard(shard.shard).unwrap().placed_at;
+        cluster.open_spare().await;
+        cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
+        sleep(Duration::from_millis(delay)).await;
+        write(&mut cluster, [Change::Purge(other)]).await;
+        await_erasure(&cluster).await;
+        sleep(Duration::from_secs(2)).await;
+        let target = cluster.node(SPARE).disk.copy();
+        assert_eq!((holders(&cluster), has(&target, SECRET), has(&target, "harmless")), (0, false, true));
+    }
 }
 
 #[tokio::test(start_paused = true)]
