@@ -190,6 +190,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A move ended while the new replica had a write only in memory](bug-a-move-ends-without-a-copy.md)
 - [A: After a force, the new copies of a shard that had moved were deleted](bug-a-moved-in-the-lost-stretch.md)
 - [A: A node that had moved never answered the roll call](bug-a-moved-node.md)
+- [A: Moves of lost shards took every slot, so nothing was repaired](bug-a-moves-of-lost-shards-take-every-slot.md)
 - [A: A voter got one snapshot after another from a leader with a tight disk](bug-a-one-snapshot-after-another.md)
 - [A: A replica deleted its outdated files before it had read the peer's](bug-a-outdated-files-deleted-early.md)
 - [A: A disk that came back after the node had run on another lost its parts](bug-a-own-disk-after-another.md)
@@ -229,7 +230,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Three tests moved replicas to a node that was draining](bug-a-tests-moved-to-a-draining-node.md)
 - [A: The model excused a new lineage that nobody had forced](bug-a-the-model-excused-any-lineage.md)
 - [A: A kept part could be left without a copy](bug-a-torn-copy-of-a-kept-part.md)
-- [A: The parts that a start keeps still give way to moves, and to a purge of one of their documents (open)](bug-a-unclaimed-parts-give-way.md)
+- [A: The parts that a start keeps gave way to moves, and to a purge of one of their documents](bug-a-unclaimed-parts-give-way.md)
 - [A: A node deleted whatever the log didn't name](bug-a-unexplained-data.md)
 - [A: An unclaimed part that couldn't be read kept purged documents on the disk](bug-a-unreadable-unclaimed-part.md)
 - [A: A witness of a single lost command never objected](bug-a-witness-of-one-command.md)
