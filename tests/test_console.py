@@ -625,12 +625,19 @@ def test_nothing_is_exported_if_a_relative_that_is_no_hit_joins_a_withholding(vi
     mail.write(patch=[{"id": "X.1", "set": {"privileged": True}}])
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-dat")
-    expect(page.locator("#search-error")).to_contain_text("the family of X now has a document marked privileged")
+    expect(page.locator("#search-error")).to_contain_text(
+        "the family of X now has a document marked privileged"
+    )
     assert not downloads
 
 
 def test_a_saved_answer_is_confirmed_only_with_its_own_hits(visit, cluster, mail):
-    search = {"text": "price", "count": True, "include": ["text", "highlights"], "facets": {"family": {"top": 5}}}
+    search = {
+        "text": "price",
+        "count": True,
+        "include": ["text", "highlights"],
+        "facets": {"family": {"top": 5}},
+    }
     answer = cluster.http.post(f"{cluster.urls[0]}/v1/collections/{mail.name}/search", json=search).json()
     page = visit(cluster, mail)
     for change in [{"hits": answer["hits"][1:]}, {"hits": answer["hits"][::-1]}, {"count": 1}]:
