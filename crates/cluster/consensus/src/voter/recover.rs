@@ -160,7 +160,14 @@ impl Voter {
         let committed = self.context.tail.committed_since_start();
         let answer = self.ask(announcement.edition.0.node, RecoveryRequest::Survey, ROUND_TIMEOUT).await;
         answer.is_some_and(|(_, reply)| {
-            reply.report.tip >= committed && reply.membership.log_id() <= announcement.membership.log_id()
+            let (VoterReport { tip, configs, learners, .. }, changed) =
+                (reply.report, reply.membership.log_id());
+            // The leader's marks may still name a change that a force has given up. Its report is of the log alone.
+            let precedes_force = changed.map(|it| Tip::from(it).lineage()) < tip.map(Tip::lineage);
+            let announced = members(&announcement.membership);
+            tip >= committed
+                && (changed <= announcement.membership.log_id() || precedes_force)
+                && configs.iter().flatten().chain(&learners).all(|node| announced.contains(node))
         })
     }
 

@@ -1274,3 +1274,21 @@ async fn a_voter_that_goes_back_whole_after_another_s_survey_makes_it_call_the_r
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_can_end_after_a_force_that_lost_a_change_of_members() {
+    let mut cluster = named(3, 4, 0).await;
+    let old = cluster.disks[&1].copy();
+    cluster.move_vote_off(3, 1).await;
+    sleep(MARKING).await;
+    cluster.crash_all(1..=4);
+    cluster.restart_on(1, old);
+    (2..=4).for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+    for _ in 0..3 {
+        sleep(A_WHILE).await;
+        cluster.logs().iter().filter(|log| !log.is_ready()).for_each(|log| log.force_recovery());
+    }
+    cluster.wait_for("the voters", |log| log.is_ready() || !log.status().voters.contains(&NodeId(4))).await;
+    sleep(MARKING).await;
+    assert!(cluster.log(1).is_rid_of(|node| node == NodeId(9)).await);
+}
