@@ -8,7 +8,7 @@ use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
-use tideline_api::{HistoryBody, Seal};
+use tideline_api::{HistoryBody, KeyEndBody, Seal};
 use tideline_client::Client;
 use tideline_model::{Change, DocId, Snapshot, Write};
 
@@ -292,7 +292,9 @@ fn record_missing_from(seal: &Seal, old: &ArchiveManifest) -> Option<String> {
     }
     let (old_ends, ends) = (&old.key_ends.as_ref()?.ends, &seal.key_ends.as_ref()?.ends);
     let mut retired = old_ends.iter().filter(|(_, end)| end.retired_at.is_some());
-    let (key, _) = retired.find(|(key, _)| ends.get(*key).is_some_and(|end| end.retired_at.is_none()))?;
+    // Programs up to 0.4.0 restore no ends. A key is then unknown, and not in use again.
+    let is_in_use = |end: &KeyEndBody| end.retired_at.is_none() && end.in_use_through > Snapshot(0);
+    let (key, _) = retired.find(|(key, _)| ends.get(*key).is_some_and(is_in_use))?;
     Some(format!("the retirement of the signing key {key}"))
 }
 

@@ -110,6 +110,28 @@ async fn an_archive_without_ends_shows_only_its_sealer_to_have_been_in_use() {
 }
 
 #[tokio::test]
+async fn a_cluster_that_has_restored_no_ends_may_go_on_with_an_archive_that_has_them() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let (archive, without_ends) = (folder.path().join("archive"), folder.path().join("without"));
+    rotate_between_answers(&firm, folder.path()).await;
+    back_up(&firm, &archive).await;
+    back_up_without_ends(&firm, &without_ends).await;
+    restore(&other, &without_ends).await;
+    back_up(&other, &archive).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "VERIFIED ONLY IF")]
+async fn a_retired_key_s_forgery_is_refuted_after_the_restore_of_an_archive_without_ends() {
+    let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let archive = folder.path().join("archive");
+    let (_, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
+    back_up_without_ends(&firm, &archive).await;
+    restore(&other, &archive).await;
+    assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "was retired");
+}
+
+#[tokio::test]
 async fn a_second_restore_lets_an_inherited_key_sign_for_no_write_after_the_first() {
     let ((folder, firm), (keys, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
     let [handed_over, own] = ["handed-over", "own"].map(|it| folder.path().join(it));
