@@ -339,6 +339,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: an archive's idempotency keys could stop all writes for a day](bug-c-archive-keys-stop-writes.md)
 - [C: a restored archive moved a retired key's end for every collection](bug-c-archive-revives-a-key.md)
 - [C: A backup deleted signing keys from an archive](bug-c-backup-forgets-signing-keys.md)
+- [C: Honest backups were refused after a restore in which 0.4.0 had a part](bug-c-backup-refused-after-an-older-restore.md)
 - [C: a basis outlasted the purge of vectors that it was fitted on](bug-c-basis-after-a-purge.md)
 - [C: a verdict on a condition didn't mention a purge at its head](bug-c-condition-hides-a-purge.md)
 - [C: The console confirmed a saved answer whose hits were altered](bug-c-console-confirms-altered-hits.md)
@@ -416,6 +417,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [D: idle connections made a node hang up on HTTP/2 uploads](bug-d-large-frames-close-connections.md)
 - [D: HTTP/2 requests with few headers were counted too low](bug-d-requests-with-few-headers.md)
 - [D: single bytes of an HTTP/2 body kept whole buffers alive](bug-d-scattered-bodies.md)
+- [D: A confined key reached hidden documents while its collection was made again](bug-d-scopes-of-a-dropped-namesake.md)
 - [D: several full budgets passed the memory limit together](bug-d-separate-budgets.md)
 - [D: connections that had sent nothing took seats in the lobby](bug-d-silent-connections-take-seats.md)
 - [D: Every local user could read the texts of an exported load file](bug-d-texts-of-a-load-file-are-public.md)
@@ -475,6 +477,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
 - [E: News of a leader threw away reads that were nearly done](bug-e-reads-start-again-after-an-election.md)
 - [E: a node that is refused a thread aborts](bug-e-refused-thread.md)
+- [E: After a force that lost a change of voters, no removal ended](bug-e-removal-after-a-force-never-ends.md)
 - [E: the replay for an old snapshot can't pause, and reserves nothing](bug-e-replay-of-old-patches.md)
 - [E: a start that replays many unsaved writes passes the memory limit](bug-e-replay-passes-the-limit.md)
 - [E: `tideline rerun` stayed with a node that had failed](bug-e-rerun-does-not-fail-over.md)

@@ -315,6 +315,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
         Request::Patch { key, patch, .. } => {
             let writer = WriteTarget {
                 collection: COLLECTION,
+                filter_made_for: None,
                 idempotency_key: Some(&key.to_string()),
                 access_filter: None,
             };

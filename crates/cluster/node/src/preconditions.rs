@@ -27,6 +27,8 @@ const MAX_TRIED_BYTES: u64 = 4 << 30;
 pub(crate) struct Preconditions<'a> {
     node: &'a Node,
     collection: &'a str,
+    /// The ids that the collection had when the documents were chosen, and the access filter was made.
+    presumed: Vec<CollectionId>,
     /// The documents to look up. The first `required` of them must exist.
     ids: Vec<DocId>,
     required: usize,
@@ -34,19 +36,11 @@ pub(crate) struct Preconditions<'a> {
     /// The patches that change an attribute which the access filter tests, and so could move a document
     /// outside the filter.
     moving: BTreeMap<DocId, Patch>,
-    /// The documents that a filter chose. They may have been deleted since, but not purged.
-    chosen: Option<(Choice, Vec<DocId>)>,
+    /// The documents that a filter chose after this snapshot. They may have been deleted since, but not purged.
+    chosen: Option<(Snapshot, Vec<DocId>)>,
     last_check: Mutex<Option<PassedCheck>>,
     /// Without an access filter, a snapshot up to which all the documents were found and none was purged.
     found_at: Mutex<Option<Snapshot>>,
-}
-
-/// Where a filter chose its documents.
-#[derive(Clone, Copy)]
-pub(crate) struct Choice {
-    pub collection: CollectionId,
-    /// The collection's last write before the choice.
-    pub after: Snapshot,
 }
 
 /// A check at whose snapshot every document passed the access filter, apart from those that didn't exist.
@@ -75,6 +69,7 @@ impl<'a> Preconditions<'a> {
             last_check: Mutex::default(),
             found_at: Mutex::default(),
             chosen: None,
+            presumed: Vec::new(),
         };
         let Some(access_filter) = &this.access_filter else { return Ok(this) };
         let tested = access_filter.attributes();
@@ -100,11 +95,15 @@ impl<'a> Preconditions<'a> {
         Ok(this)
     }
 
-    /// Adds the condition that neither the collection has been dropped since the choice, nor a document of the
-    /// write purged.
-    pub fn unless_purged(self, write: &Write, choice: Option<Choice>) -> Self {
+    /// Adds the condition that each of these is still the collection's id.
+    pub fn unless_replaced(self, presumed: Vec<CollectionId>) -> Self {
+        Self { presumed, ..self }
+    }
+
+    /// Adds the condition that no document of the write has been purged after the snapshot `after`.
+    pub fn unless_purged(self, write: &Write, after: Option<Snapshot>) -> Self {
         let ids = || write.changes.iter().map(|change| change.id().clone()).collect();
-        Self { chosen: choice.map(|choice| (choice, ids())), ..self }
+        Self { chosen: after.map(|after| (after, ids())), ..self }
     }
 
     /// Checks the documents at the newest snapshot of `cluster_state`, and returns what must still be true at
@@ -113,6 +112,11 @@ impl<'a> Preconditions<'a> {
     /// Without an access filter nothing has to stay true, because a patch of a document that is deleted in
     /// the meantime simply does nothing. A purge in the meantime gets the check repeated in any case.
     pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
+        let id = cluster_state.collection(self.collection)?.id;
+        if self.presumed.iter().any(|&presumed| presumed != id) {
+            let message = format!("{} was dropped and made again during the write", self.collection);
+            return Err(Error::new(ErrorCode::ShardUnavailable, message));
+        }
         self.require_chosen_unpurged(&cluster_state).await?;
         if self.access_filter.is_none() && self.are_all_here(&cluster_state)? {
             return Ok(None);
@@ -193,13 +197,9 @@ impl<'a> Preconditions<'a> {
 
     /// The refusal is that of a purge during the choice, after which a retry chooses again.
     async fn require_chosen_unpurged(&self, cluster_state: &ClusterState) -> Result<()> {
-        let Some((choice, ids)) = &self.chosen else { return Ok(()) };
-        let collection = cluster_state.collection(self.collection)?;
-        if collection.id != choice.collection {
-            let message = format!("{} was replaced after the filter had chosen", self.collection);
-            return Err(Error::new(ErrorCode::ShardUnavailable, message));
-        }
-        let purged = self.node.replication.purged_after(collection, choice.after).await?;
+        let Some((after, ids)) = &self.chosen else { return Ok(()) };
+        let purged =
+            self.node.replication.purged_after(cluster_state.collection(self.collection)?, *after).await?;
         if purged.is_empty() || !ids.iter().any(|id| purged.contains(id)) {
             return Ok(());
         }

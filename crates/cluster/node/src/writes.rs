@@ -5,8 +5,8 @@
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    AccessFilter, Change, Digest, DocId, Error, ErrorCode, Grant, Patch, PatchByFilter, Result, Search,
-    Snapshot, Write,
+    AccessFilter, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, Patch, PatchByFilter, Result,
+    Search, Snapshot, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -14,7 +14,7 @@ use tideline_scheduler::Lane;
 use tideline_search::Options;
 
 use crate::Node;
-use crate::preconditions::{Choice, Preconditions};
+use crate::preconditions::Preconditions;
 
 /// The most documents that one patch by filter may choose.
 pub const MAX_PATCHED_DOCUMENTS: u64 = 1 << 20;
@@ -39,6 +39,8 @@ pub struct WriteTarget<'a> {
     pub idempotency_key: Option<&'a str>,
     /// The filter that the API key forces.
     pub access_filter: Option<&'a AccessFilter>,
+    /// The collection whose schema that filter was made from, if it depends on one.
+    pub filter_made_for: Option<CollectionId>,
 }
 
 impl WriteTarget<'_> {
@@ -51,6 +53,14 @@ impl WriteTarget<'_> {
                 .map_or_else(|| key.to_owned(), |access_filter| format!("{}/{key}", access_filter.digest())),
         )
     }
+}
+
+/// Where a filter chose its documents.
+#[derive(Clone, Copy)]
+struct Choice {
+    collection: CollectionId,
+    /// The collection's last write before the choice.
+    after: Snapshot,
 }
 
 impl Node {
@@ -207,16 +217,20 @@ impl Node {
         if access_filter.is_none() && required.is_empty() && choice.is_none() {
             return self.replication.write_if(collection, write, key, None).await;
         }
-        let schema;
+        let mut presumed =
+            Vec::from_iter(choice.map(|it| it.collection).into_iter().chain(target.filter_made_for));
+        let found;
         let access_filter = match access_filter {
             Some(access_filter) => {
-                schema = self.collection(collection).await?.schema.clone();
-                Some(access_filter.validate(&schema)?)
+                found = self.collection(collection).await?;
+                presumed.push(found.id);
+                Some(access_filter.validate(&found.schema)?)
             }
             None => None,
         };
         let preconditions = Preconditions::new(self, collection, &write, required, access_filter).await?;
-        let preconditions = preconditions.unless_purged(&write, choice);
+        let preconditions =
+            preconditions.unless_replaced(presumed).unless_purged(&write, choice.map(|it| it.after));
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         self.replication.write_if(collection, write, key, Some(&check)).await
     }

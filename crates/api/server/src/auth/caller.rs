@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use tideline_api::{Secret, USER_HEADER};
-use tideline_model::{AccessFilter, AccessRole, Error, ErrorCode, Grant, Result};
+use tideline_model::{AccessFilter, AccessRole, CollectionId, Error, ErrorCode, Grant, Result};
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState};
 
@@ -161,15 +161,16 @@ impl Caller {
     }
 
     /// The filter that a document of the collection must pass for this caller to fetch or change
-    /// it. It covers both the key's own filter and its scopes.
+    /// it. It covers both the key's own filter and its scopes, and is valid only for the collection with this id.
     pub fn access_filter_in(
         &self,
         collection: &str,
         cluster_state: &ClusterState,
-    ) -> Result<Option<AccessFilter>> {
+    ) -> Result<Option<(AccessFilter, CollectionId)>> {
         match self.grant() {
             grant if grant.is_confined() => {
-                grant.access_filter_in(&cluster_state.collection(collection)?.schema)
+                let collection = cluster_state.collection(collection)?;
+                Ok(grant.access_filter_in(&collection.schema)?.map(|filter| (filter, collection.id)))
             }
             _ => Ok(None),
         }

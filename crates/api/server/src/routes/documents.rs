@@ -41,7 +41,8 @@ pub async fn write(
     let (((write, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     caller.confirm(&app).await?;
-    let access_filter = caller.access_filter_in(&name, &app.node.log.cluster_state())?;
+    let (access_filter, filter_made_for) =
+        caller.access_filter_in(&name, &app.node.log.cluster_state())?.unzip();
     let node = app.node.clone();
     let collection = name.clone();
     let task = async move {
@@ -50,6 +51,7 @@ pub async fn write(
             collection: &name,
             idempotency_key: key.as_deref(),
             access_filter: access_filter.as_ref(),
+            filter_made_for,
         };
         node.write(writer, write).await
     };
@@ -80,7 +82,8 @@ pub async fn patch(
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     caller.confirm(&app).await?;
-    let access_filter = caller.access_filter_in(&name, &app.node.log.cluster_state())?;
+    let (access_filter, filter_made_for) =
+        caller.access_filter_in(&name, &app.node.log.cluster_state())?.unzip();
     let node = app.node.clone();
     let collection = name.clone();
     let task = async move {
@@ -89,6 +92,7 @@ pub async fn patch(
             collection: &name,
             idempotency_key: key.as_deref(),
             access_filter: access_filter.as_ref(),
+            filter_made_for,
         };
         node.patch_by_filter(writer, patch).await
     };
@@ -131,7 +135,7 @@ pub async fn read(
     Path((name, id)): Path<(String, DocId)>,
     QueryString(SnapshotParameter { snapshot }): QueryString<SnapshotParameter>,
 ) -> HandlerResult {
-    fetch(&app, &caller, &name, id, snapshot).await
+    app.in_one_collection(&caller, &name, || fetch(&app, &caller, &name, id.clone(), snapshot)).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -156,7 +160,29 @@ pub async fn read_by_query(
     Path(name): Path<String>,
     QueryString(DocumentParameters { id, snapshot }): QueryString<DocumentParameters>,
 ) -> HandlerResult {
-    fetch(&app, &caller, &name, id, snapshot).await
+    app.in_one_collection(&caller, &name, || fetch(&app, &caller, &name, id.clone(), snapshot)).await
+}
+
+impl App {
+    /// Runs a read that looks the collection up more than once. It runs again if the collection was replaced
+    /// meanwhile, or a confined key could be shown one's documents by the other's schema.
+    pub(super) async fn in_one_collection<F>(
+        &self,
+        caller: &Caller,
+        name: &str,
+        read: impl Fn() -> F,
+    ) -> HandlerResult
+    where
+        F: Future<Output = HandlerResult>,
+    {
+        let id = || self.node.log.cluster_state().collection(name).ok().map(|collection| collection.id);
+        loop {
+            let (before, outcome) = (id(), read().await);
+            if !caller.grant().is_confined() || id() == before {
+                return outcome;
+            }
+        }
+    }
 }
 
 /// Fetches a document. One that the caller's filter hides gets exactly the same error as one that

@@ -36,6 +36,10 @@ pub async fn list(
     body: Body,
 ) -> HandlerResult {
     let (request, _share): (VersionsRequest, _) = app.other_bodies.read(body, parse).await?;
+    app.in_one_collection(&caller, &name, || look_up(&app, &caller, &name, &request)).await
+}
+
+async fn look_up(app: &App, caller: &Caller, name: &str, request: &VersionsRequest) -> HandlerResult {
     let (mut ids, since) = (request.ids.clone(), request.since);
     if ids.len() > VersionsRequest::MAX_IDS {
         return Err(Error::invalid(format!("ids: give at most {}", VersionsRequest::MAX_IDS)).into());
@@ -43,11 +47,11 @@ pub async fn list(
     ids.sort_unstable();
     ids.dedup();
     let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
-    let (snapshot, stretches) = app.node.searcher.versions(&name, &ids).await?;
+    let (snapshot, stretches) = app.node.searcher.versions(name, &ids).await?;
     if since > snapshot.max(app.node.log.cluster_state().position()) {
         return Err(Error::invalid(format!("since: snapshot {since} doesn't exist yet")).into());
     }
-    let deleted = may_have_deleted(&app, &caller, &name, &request).await?;
+    let deleted = may_have_deleted(app, caller, name, request).await?;
     let bytes = stretches.iter().map(|it| size_of_val(&it[..])).sum();
     let _held = app.node.env.memory.room_for_searches().hold(bytes)?;
     let (mut versions, mut count) = (BTreeMap::new(), 0);
@@ -62,7 +66,7 @@ pub async fn list(
         // don't count towards the limit either, which would give them away.
         let mut ranges = Vec::new();
         for range in asked {
-            if !may_see(&app, &caller, &name, &id, range.last.unwrap_or(snapshot)).await? {
+            if !may_see(app, caller, name, &id, range.last.unwrap_or(snapshot)).await? {
                 break;
             }
             ranges.push(range);
@@ -80,7 +84,7 @@ pub async fn list(
     let bytes = count * VERSION_BYTES + versions.keys().map(|id| id.as_str().len()).sum::<usize>();
     let response =
         app.responses.send(bytes, move || to_json(&VersionsResponse { snapshot, versions, deleted })).await?;
-    Ok(with_audited_snapshot(name, snapshot, response))
+    Ok(with_audited_snapshot(name.to_owned(), snapshot, response))
 }
 
 async fn may_have_deleted(

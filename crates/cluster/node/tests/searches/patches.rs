@@ -16,7 +16,8 @@ use tokio::time::Instant;
 use crate::cluster::Cluster;
 
 const MAIL: &str = "mail";
-const ANYONE: WriteTarget = WriteTarget { collection: MAIL, idempotency_key: None, access_filter: None };
+const ANYONE: WriteTarget =
+    WriteTarget { collection: MAIL, filter_made_for: None, idempotency_key: None, access_filter: None };
 
 fn keyword(word: &str) -> Value {
     Value::Keyword(word.into())
@@ -355,4 +356,22 @@ async fn a_patch_by_filter_reaches_no_later_collection_of_the_same_name() {
         let answer = node.searcher.search(MAIL, search, Default::default()).await.unwrap();
         assert!(answer.hits.is_empty(), "after {polls} polls");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_filter_that_was_made_for_a_dropped_collection_allows_no_write_to_its_namesake() {
+    let (_cluster, node) = node_with_mail().await;
+    let dropped = node.collection(MAIL).await.unwrap();
+    let access_filter = AccessFilter::new(in_matter("m1")).unwrap();
+    let confined =
+        WriteTarget { access_filter: Some(&access_filter), filter_made_for: Some(dropped.id), ..ANYONE };
+    write(&node, confined, [upsert("a", "m1")]).await.unwrap();
+    node.drop_collection(MAIL).await.unwrap();
+    let spec = CollectionSpec {
+        name: MAIL.into(),
+        schema: Schema::clone(&dropped.schema),
+        ..CollectionSpec::default()
+    };
+    node.create_collection(spec).await.unwrap();
+    assert_eq!(write(&node, confined, [upsert("a", "m1")]).await, Err(ErrorCode::ShardUnavailable));
 }
