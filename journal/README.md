@@ -344,6 +344,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a verdict on a condition didn't mention a purge at its head](bug-c-condition-hides-a-purge.md)
 - [C: The console confirmed a saved answer whose hits were altered](bug-c-console-confirms-altered-hits.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
+- [C: A drop at the end of a backup deleted the archive's idempotency keys](bug-c-drop-during-a-backup-deletes-keys.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: Purged content stays on a disk that has no room to erase it](bug-c-erasure-without-room.md)
 - [C: a retired key signed for later snapshots if its rotation had been forgotten](bug-c-forgotten-rotation.md)

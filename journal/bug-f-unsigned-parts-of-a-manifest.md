@@ -7,7 +7,7 @@
 | 5 | A saved answer lost its `hits`, or a hit its `text` or `attributes` | No. That is no change to the archive, and what is left is true. |
 | 5 | `metric`, `cluster_by` or `retired_at` was left out where it was null or the default | No. The signature is over the values, which are the same. |
 | 2 | A run's `bytes` | No. It is [now checked](bug-f-false-length-in-a-manifest.md). |
-| 4 | `shards` or `replicas` was changed or left out | No, since answers don't depend on the layout. But a restore without flags may make fewer replicas than the collection had. |
+| 4 | `shards` or `replicas` was changed or left out | No, since answers don't depend on the layout. A restore doesn't use them either. |
 | 1 | `key_ends` was removed | No answer, and no verdict with a given list. But a cluster that restores the archive gives out a list that knows less, so `VERIFIED` or `NOT VERIFIED` can become `VERIFIED ONLY IF`. |
 
 **Found by** the check of the promises (P49).

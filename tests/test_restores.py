@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow
 import pytest
 
-from support import eventually
+from support import Proxy, eventually
 from test_archives import Case
 
 NOTES = {"attributes": {"note": "keyword", "name": "keyword"}}
@@ -193,3 +193,26 @@ def test_a_page_of_history_does_not_grow_with_the_number_of_shards(cluster):
         after, seen = page["through"], seen + [write["number"] for write in page["writes"]]
     assert seen == numbers
     case.ok("DELETE", "")
+
+
+@pytest.mark.parametrize("has_news", [False, True])
+def test_a_drop_during_a_backup_takes_no_keys_out_of_the_archive(case, has_news):
+    first = case.write("a", idempotency_key="first")
+    case.backup()
+    if has_news:
+        case.write("b")
+
+    def drop(path, _, answer):
+        if ("/history" if has_news else "/seal") in path:
+            seen.append(path)
+            # New writes are read twice.
+            if len(seen) == 1 + has_news:
+                case.ok("DELETE", "")
+        return answer
+
+    seen = []
+    with Proxy(case.cluster, drop) as proxy:
+        assert (case.backup_through(proxy).returncode == 0) == has_news
+    assert (case.folder / "idempotency-keys").exists()
+    case.cluster.run("restore", case.name, "--archive", "archive")
+    assert case.write("a", idempotency_key="first") == first

@@ -73,8 +73,13 @@ pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Res
     }
     let files_before = archive.files(collection).await?;
     let written = async {
+        // The keys come first, so that a drop which lets the writes be copied can't take them away.
+        let (mut keys, last_write) = (keys::fetch(client, collection).await?, seal.last_write);
         let manifest = backup.write_runs(claim.manifest.as_ref(), seal).await?;
-        Ok((manifest, keys::fetch(client, collection).await?))
+        if manifest.seal.last_write != last_write {
+            keys = keys::fetch(client, collection).await?;
+        }
+        Ok((manifest, keys))
     };
     match written.await {
         Ok((manifest, keys)) => backup.finish(manifest, keys, &claim).await,
@@ -278,8 +283,7 @@ impl Backup<'_> {
     }
 }
 
-/// Describes something that an archive records beside the writes, and that would be lost with its manifest. A
-/// cluster forgets none of these, unless its log has gone back.
+/// Describes something that an archive records beside the writes, and that would be lost with its manifest.
 fn record_missing_from(seal: &Seal, old: &ArchiveManifest) -> Option<String> {
     if let Some(key) = old.seal.signers.iter().find(|key| !seal.signers.contains(key)) {
         return Some(format!("the signing key {key}"));

@@ -21,7 +21,11 @@ pub async fn fetch(client: &Client, collection: &str) -> Result<Option<Vec<u8>>>
     let mut after = None;
     loop {
         let page = match with_retries(|| client.idempotency_keys(collection, after.as_deref())).await {
-            Err(failure) if after.is_none() && lacks_the_route(&failure) => return Ok(None),
+            Err(failure) if after.is_none() && lacks_the_route(&failure) => {
+                // A collection that has just been dropped is not found either.
+                with_retries(|| client.collection(collection)).await?;
+                return Ok(None);
+            }
             page => page?,
         };
         let Some(last) = page.keys.last() else { return Ok(after.and(Some(file.finish()?))) };
