@@ -31,9 +31,10 @@ class Client:
         ca: str | os.PathLike[str] | None = None,
         timeout_s: float = 40,
         retry_for_s: float = 120,
-        # Gains: a burst opens no new connections; in steady use it gained nothing. Off because a small search
-        # takes 3.1 to 3.2 ms of the client's CPU instead of 2.5 to 2.6, and a proxy may not speak it. Turn it
-        # on if hundreds of threads search at once over HTTPS. See journal/http2.md.
+        # Gains: a burst opens no new connections; that wasn't measured for this client, and in steady use the
+        # load generator gained nothing. Off because a small search takes 3.1 to 3.2 ms of the client's CPU
+        # instead of 2.5 to 2.6, and a proxy may not speak it. Turn it on if hundreds of threads search at
+        # once over HTTPS. See journal/http2.md.
         http2: bool = False,
     ) -> None:
         urls = os.environ.get("TIDELINE_URL", DEFAULT_URL) if urls is None else urls

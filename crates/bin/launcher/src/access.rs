@@ -38,7 +38,7 @@ pub struct Access {
     pub audit: Option<PathBuf>,
     // Gains: other machines can use a node that has no keys. It gains no speed that we could measure. Off
     // because it gives everything to strangers. Turn it on only in a closed network, for data that doesn't
-    // matter. See journal/access.md.
+    // matter. journal/access.md has what keys cost.
     /// Allow listening beyond loopback without API keys. Anyone who can reach the port may then do
     /// anything
     #[arg(long, env = "TIDELINE_INSECURE")]

@@ -32,6 +32,10 @@ struct ClusterArguments {
     url: Vec<String>,
     #[command(flatten)]
     login: Login,
+    // Gains: past the highest rate, 9,262 to 10,589 searches a second were served in time, against 4,517 to
+    // 6,179, before HTTP/2's overload was mended in part. Off because a stall then opens thousands of
+    // connections. Turn it on to measure an overload, or to compare with a program that lacks HTTP/2. See
+    // journal/http2.md.
     /// Use HTTP/1.1, with a connection for each request in flight [default: HTTP/2 if the nodes speak it]
     #[arg(long)]
     http1: bool,
@@ -85,6 +89,8 @@ struct CorpusArguments {
     /// shard
     #[arg(long, requires = "load_only")]
     by_shard: bool,
+    // Gains: a run needn't wait for the load; that time wasn't measured for it. Off because the checks need
+    // exactly this corpus. Turn it on for further runs on the same collection. See journal/bench.md.
     /// Don't load the corpus, because the collection has it already
     #[arg(long)]
     skip_load: bool,

@@ -54,7 +54,8 @@ pub struct Settings {
     /// For how long parts that may hold purged documents are kept for a live replica that may be copying.
     pub keep_purged_for_copies: Duration,
     // Gains: a short run meets a full queue; no figure was recorded. Off because it refuses writes that a
-    // node could take. Set it only in the simulation. See journal/exhaustion.md for its runs with shortages.
+    // node could take. Set it only in the simulation. No journal entry is about it; journal/exhaustion.md has
+    // the runs with shortages, which use it.
     /// Lowers the length at which a queue refuses writes, so that a simulation can reach it.
     pub max_pending: Option<usize>,
     /// A replica writes a checkpoint once its unsaved writes exceed this, or the oldest of them is

@@ -34,7 +34,7 @@ pub struct Remove {
 pub struct ForceRecovery {
     // Gains: a cluster that has lost its majority serves again; there is nothing to measure. Off because that
     // can give up acknowledged writes. Give it only when the runbook says so, and the lost disks won't
-    // return. See journal/voter-recovery.md.
+    // return. See journal/runbook.md.
     /// Confirm that any writes which only the lost logs held are gone for good
     #[arg(long)]
     accept_data_loss: bool,

@@ -24,7 +24,8 @@ pub struct Init {
     #[command(flatten)]
     arguments: Arguments,
     // Gains: clients need no key or certificate. It gains no speed that we could measure. Off because it
-    // gives everything to strangers. Turn it on only for a trial in a closed network. See journal/access.md.
+    // gives everything to strangers. Turn it on only for a trial in a closed network. journal/access.md has
+    // what keys cost.
     /// Use neither API keys nor HTTPS. Anyone who can reach a node may then do anything
     #[arg(long)]
     insecure: bool,

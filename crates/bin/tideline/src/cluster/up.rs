@@ -19,7 +19,7 @@ pub struct Arguments {
     data: PathBuf,
     // Gains: keys, HTTPS and the audit log, at a cost below the noise. Off because this cluster listens only
     // on loopback, and every client would need the key and the certificate. Turn it on to try keys, or if
-    // others use the machine. See journal/access.md.
+    // others use the machine. journal/access.md has that cost.
     /// Create the cluster with API keys and HTTPS
     #[arg(long)]
     secure: bool,

@@ -23,7 +23,7 @@ pub struct Purge {
     yes: bool,
     // Gains: the command doesn't wait for files to be rewritten, or for a node that is down; the time wasn't
     // measured. Off because the content is then still on some disks. Turn it on if you watch `erasing`
-    // yourself. See journal/purges.md.
+    // yourself. journal/purges.md explains that.
     /// Return as soon as nobody can read the documents, without waiting for every node to erase
     /// them
     #[arg(long)]

@@ -164,8 +164,7 @@ impl Replication {
         }
     }
 
-    /// Rewrites one segment without its purged documents. This comes before any merge, and is retried until
-    /// it succeeds.
+    /// Rewrites one segment without its purged documents. This is retried until it succeeds.
     async fn erase(&self, replica: &Replica, index: Arc<Index>) {
         let space = self.space.clone();
         let erase = move || index.erase_once_within(|needs| space.reserve_to_erase(needs));

@@ -73,6 +73,9 @@ pub struct Arguments {
     /// it lacks
     #[arg(long)]
     repeat: bool,
+    // Gains: removed mail can be loaded again; there is nothing to measure. Off because a repeated import
+    // would undo a clawback. Give it only if the removal was a mistake, or an error asks for it. See
+    // journal/bug-b-repeat-brings-mail-back.md.
     /// When mail is imported again, also add what has been removed from the collection in this way
     #[arg(long, value_name = "HOW", value_delimiter = ',')]
     bring_back: Vec<Removal>,

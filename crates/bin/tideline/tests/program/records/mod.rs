@@ -94,12 +94,12 @@ async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result
     tideline(&format!("verify {} --archive {}", save(folder, "reply.json", reply), archive.display())).await
 }
 
-/// All files below a folder, sorted. It tolerates files that appear or disappear meanwhile.
 /// Signs a seal as a forger would, who makes it one that needs no cover.
 fn forged_seal(seal: Seal, key: &SecretKey) -> serde_json::Value {
     json!(Seal { sealed_at: seal.sealed_at.replace("+00:00", "Z"), ..seal }.signed(key))
 }
 
+/// All files below a folder, sorted. It tolerates files that appear or disappear meanwhile.
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut files: Vec<_> =
