@@ -89,8 +89,9 @@ def test_a_burst_of_thousands_of_writes_keeps_a_small_node_within_its_memory_lim
     for attempt in range(10):
         (folder := tmp_path / str(attempt)).mkdir()
         with Node(folder, "--memory-limit", "128MiB") as node, ExitStack() as clients:
+            file_pages_mib = node.file_pages_mib()
             for _ in range(300):
                 with suppress(OSError, StopIteration):
                     log_in(node, client := clients.enter_context(node.connect())).close()
                     client.sendall(writes)
-            assert node.peak_without_files_mib() <= 128
+            assert node.peak_mib() - min(file_pages_mib, node.file_pages_mib()) <= 128

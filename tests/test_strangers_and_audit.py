@@ -99,10 +99,10 @@ class Node:
             int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]) >> 10
         )
 
-    def peak_without_files_mib(self):
+    def file_pages_mib(self):
         """The limit is for the memory that no file backs. The program's own pages are about 40 MiB more."""
         status = Path(f"/proc/{self.process.pid}/status").read_text()
-        return self.peak_mib() - (int(re.search(r"RssFile:\s+(\d+)", status)[1]) >> 10)
+        return int(re.search(r"RssFile:\s+(\d+)", status)[1]) >> 10
 
     def begin(self, request, name, length, sent=b""):
         """Sends the head of a request, and as much of what follows as is given."""
