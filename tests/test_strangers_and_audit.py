@@ -460,7 +460,7 @@ def search_deeply(folder, limit_mib, searches):
         wait_until_idle(process)
         (process / "clear_refs").write_text("5")
         statuses = {node.ask(node.key, f"POST {CASES}/search", {"k": 100_000})[0] for _ in range(searches)}
-        peak_mib = node.peak_without_files_mib()
+        peak_mib = node.peak_mib() - node.file_pages_mib()
         assert node.ask(node.key, f"POST {CASES}/search", {"k": 1000})[0] == 200
         return statuses, peak_mib
 
