@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::{Disk, Env};
-use tideline_signature::SecretKey;
+use tideline_signature::{PublicKey, SecretKey};
 use tideline_state::Command;
 
 const FILE: &str = "signing-key";
@@ -30,6 +30,10 @@ pub struct ReceiptSigner {
     key: Mutex<Option<Arc<SecretKey>>>,
     /// Held while a key is loaded or made, so that concurrent searches don't each make one.
     replacing: tokio::sync::Mutex<()>,
+    /// The last key that this start has made.
+    made: Mutex<Option<PublicKey>>,
+    /// A saved key that a rotation missed, because the log had lost it.
+    missed: Mutex<Option<PublicKey>>,
 }
 
 impl ReceiptSigner {
@@ -41,6 +45,8 @@ impl ReceiptSigner {
             me,
             key: Default::default(),
             replacing: Default::default(),
+            made: Default::default(),
+            missed: Default::default(),
         });
         tokio::spawn(signer.clone().keep_key_registered());
         signer
@@ -49,7 +55,7 @@ impl ReceiptSigner {
     /// Returns the key to sign with. If the caller has just read the log, this is never a key that was
     /// retired before that read.
     pub async fn key(&self) -> Result<Arc<SecretKey>> {
-        let key = match self.held() {
+        let mut key = match self.held() {
             Some(key) => key,
             None => self.replace().await,
         };
@@ -60,9 +66,28 @@ impl ReceiptSigner {
                 let message = format!("node {} is waiting for its place in the cluster", self.me);
                 return Err(Error::new(ErrorCode::NoQuorum, message));
             }
+            if self.has_missed_a_rotation(key.public()).await? {
+                *self.missed.lock() = Some(key.public());
+            }
+            // Another caller may have found that out meanwhile, and have registered the next key.
+            if self.is_retired(&key) {
+                key = self.replace().await;
+            }
             self.log.commit(Command::AddSigner { key: key.public(), node: self.me }).await??;
         }
         Ok(key)
+    }
+
+    /// Whether a saved key is unknown to the log, and may be older than the last rotation. If the node has
+    /// registered another key since that rotation, the saved one replaced it, and so is newer still. It is then
+    /// kept, so that its receipts from a lost stretch of the log rerun.
+    async fn has_missed_a_rotation(&self, key: PublicKey) -> Result<bool> {
+        if *self.made.lock() == Some(key) {
+            return Ok(false);
+        }
+        let cluster_state = self.log.read_index().await?;
+        let is_awaited = cluster_state.nodes_without_signer().any(|node| node.spec.id == self.me);
+        Ok(is_awaited && cluster_state.rotated_at().is_some() && cluster_state.signer(&key).is_none())
     }
 
     fn held(&self) -> Option<Arc<SecretKey>> {
@@ -74,6 +99,7 @@ impl ReceiptSigner {
         let (cluster_state, key) = (self.log.cluster_state(), key.public());
         match cluster_state.signer(&key) {
             Some(signer) => cluster_state.is_retired(signer),
+            None if *self.missed.lock() == Some(key) => true,
             // This node may have missed a rotation in a lost log, of which only a restored archive tells.
             None => {
                 let mut ends = cluster_state.collections().filter_map(|it| it.key_ends.get(&key));
@@ -127,6 +153,7 @@ impl ReceiptSigner {
         let bootstrap_disk = self.bootstrap_disk.clone();
         let seed = words.as_flattened().try_into().expect("32 bytes");
         let key = Arc::new(SecretKey::from_seed(&seed));
+        *self.made.lock() = Some(key.public());
         if let Err(error) = self.env.blocking(move || bootstrap_disk.replace(FILE, &seed)).await {
             tracing::warn!(%error, "can't save the signing key, so the next start will make another");
         }

@@ -465,3 +465,27 @@ async fn a_saved_answer_with_any_content_forged_is_not_verified() {
         assert!(refusal.contains(part_of_hit), "{object}/{field}: {refusal}");
     }
 }
+
+/// Such a key is what a node has whose registration of it was lost in a forced recovery.
+#[tokio::test]
+async fn a_saved_key_that_the_log_lacks_is_taken_into_use_unless_its_node_missed_a_rotation() {
+    let (_folder, mut cluster) = small_cluster().await;
+    let (client, returning) = (cluster.client(0), cluster.client(2));
+    let settings = Default::default();
+    with_retries(|| client.create_collection("cases", &settings)).await.unwrap();
+    with_retries(|| client.rotate_signers()).await.unwrap();
+    for misses_a_rotation in [false, true] {
+        with_retries(|| returning.seal("cases")).await.unwrap();
+        cluster.kill(2);
+        let seed = [misses_a_rotation.into(); 32];
+        std::fs::write(cluster.nodes()[2].data.with_file_name("marks").join("signing-key"), seed).unwrap();
+        if misses_a_rotation {
+            with_retries(|| client.rotate_signers()).await.unwrap();
+        }
+        cluster.restart(2).unwrap();
+        cluster.wait_ready().await.unwrap();
+        let seal = with_retries(|| returning.seal("cases")).await.unwrap();
+        let saved = SecretKey::from_seed(&seed).public().to_string();
+        assert_eq!(seal.signers.contains(&saved), !misses_a_rotation);
+    }
+}
