@@ -61,6 +61,17 @@ impl ClusterState {
         keepers.map(|node| node.spec.id).chain(collection.erasing()).collect()
     }
 
+    /// Whether the node may still have purged documents in a dropped collection of the same name. The log
+    /// forgets who held that, so this is true of any node that has neither started nor reported since the drop.
+    pub fn may_keep_namesake(&self, collection: &Collection, node: &NodeState) -> bool {
+        let Some(&dropped) = self.dropped.get(&*collection.name) else { return false };
+        let replicas = self.shards().filter_map(|(_, shard)| shard.holder(node.spec.id));
+        collection.shards.iter().any(|shard| shard.last_purge > Snapshot(0))
+            && node.may_hold_replicas()
+            && node.incarnation.is_some_and(|start| start.0 < dropped)
+            && !replicas.filter_map(|it| Some(it.durable?.max(it.since))).any(|reported| reported > dropped)
+    }
+
     pub fn signers(&self) -> impl Iterator<Item = (&PublicKey, &SignerRecord)> {
         self.signers.iter()
     }

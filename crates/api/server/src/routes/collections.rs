@@ -135,6 +135,11 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
     let schema = &collection.schema;
     let cluster_state = app.node.log.cluster_state();
     let name_of = |id| Some(cluster_state.node(id)?.spec.name.clone());
+    let mut erasing = cluster_state.erasing(collection);
+    // A node that is up deletes a dropped collection at once.
+    let silent = cluster_state.nodes().filter(|node| !app.node.log.seems_alive(node.spec.id));
+    erasing
+        .extend(silent.filter(|node| cluster_state.may_keep_namesake(collection, node)).map(|it| it.spec.id));
     CollectionBody {
         name: collection.name.to_string(),
         dimensions: schema.dimensions,
@@ -147,7 +152,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         snapshot: collection.last_write,
         holds: collection.holds.keys().cloned().collect(),
         last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
-        erasing: cluster_state.erasing(collection).into_iter().filter_map(name_of).collect(),
+        erasing: erasing.into_iter().filter_map(name_of).collect(),
         restoring: collection.is_restoring,
     }
 }

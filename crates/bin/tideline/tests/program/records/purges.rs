@@ -299,3 +299,26 @@ async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
         serve.client.drop_collection("cases").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_node_that_missed_a_drop_and_a_restore_is_erasing_until_it_returns() {
+    let (folder, mut cluster) = small_cluster().await;
+    let (client, disk) = (cluster.client(0), cluster.nodes()[2].data.clone());
+    let place =
+        format!("--archive {} --url {}", folder.path().join("archive").display(), cluster.nodes()[0].url);
+    fill(&client).await;
+    tideline(&format!("backup {place}")).await.unwrap();
+    eventually("the content to be stored", async || leaks(&disk).pop()).await;
+    cluster.kill(2);
+    with_retries(|| client.set_draining("n3", true)).await.unwrap();
+    with_retries(|| client.drop_collection("cases")).await.unwrap();
+    tideline(&format!("restore --replicas 2 {place}")).await.unwrap();
+    with_retries(|| async { client.purge("cases", &["memo".into()]).await }).await.unwrap();
+    let are_erasing =
+        async |nodes: &[&str]| (client.collection("cases").await.ok()?.erasing == nodes).then_some(());
+    eventually("only the absent node to be named", || are_erasing(&["n3"])).await;
+
+    cluster.restart(2).unwrap();
+    eventually("no node to be named", || are_erasing(&[])).await;
+    eventually("its disk to be clean", async || leaks(&disk).is_empty().then_some(())).await;
+}
