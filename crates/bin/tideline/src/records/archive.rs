@@ -2,6 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_archive::{Archive, BackupSummary};
+use tideline_client::Failure;
+use tideline_model::ErrorCode;
 
 use crate::connection::ConnectionArguments;
 
@@ -58,6 +60,8 @@ pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> 
     Ok(())
 }
 
+/// Restores each collection in turn. It goes on past one whose name is taken, since that may be one which an
+/// earlier run has restored and a backup has saved again.
 pub async fn restore(
     Restore { mut collections, archive: location, shards, replicas, connection }: Restore,
 ) -> Result<()> {
@@ -67,10 +71,19 @@ pub async fn restore(
         collections = archive.collections().await?;
         ensure!(!collections.is_empty(), "{location} holds no backup");
     }
+    let mut refused = Vec::new();
     for name in collections {
-        let restored = tideline_archive::restore(&client, &name, &archive, shards, replicas).await;
-        let restored = restored.with_context(|| format!("restoring {name}"))?;
-        println!("{name}: up to write {}, on {} shards", restored.snapshot, restored.shards);
+        match tideline_archive::restore(&client, &name, &archive, shards, replicas).await {
+            Ok(restored) => {
+                println!("{name}: up to write {}, on {} shards", restored.snapshot, restored.shards)
+            }
+            Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Conflict) => {
+                eprintln!("{name}: {error:#}");
+                refused.push(name);
+            }
+            Err(error) => return Err(error).with_context(|| format!("restoring {name}")),
+        }
     }
+    ensure!(refused.is_empty(), "not restored: {}", refused.join(", "));
     Ok(())
 }

@@ -7,6 +7,7 @@ use tideline_api::{BeginRestore, Seal};
 use tideline_model::Snapshot;
 use tideline_signature::SecretKey;
 
+use super::signers::{back_up, fill};
 use super::tideline;
 use crate::support::{Serve, with_retries};
 
@@ -51,4 +52,18 @@ async fn a_node_restores_a_run_that_is_too_much_for_its_memory_at_once() {
     with_retries(|| small.client.ready()).await.unwrap();
     move_cases(&old, &small).await;
     assert_eq!(small.ok("POST /v1/collections/cases/search", json!({"count": true})).await["count"], 240_000);
+}
+
+#[tokio::test]
+async fn a_restore_goes_on_past_a_collection_that_was_restored_and_backed_up_again() {
+    let ((folder, old), (_folder, new)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let archive = folder.path().join("archive");
+    fill(&old, "cases", "breakfast").await;
+    let answer = fill(&old, "merger", "lunch").await;
+    back_up(&old, &archive).await;
+    let restore = format!("restore --archive {} --url {}", archive.display(), new.url);
+    tideline(&format!("{restore} cases")).await.unwrap();
+    back_up(&new, &archive).await;
+    assert!(tideline(&restore).await.unwrap_err().contains("cases exists"));
+    new.ok("POST /v1/rerun", json!({"receipt": answer["receipt"]})).await;
 }
