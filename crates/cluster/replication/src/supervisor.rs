@@ -94,6 +94,10 @@ impl Replication {
         let node = self.me();
         let cluster_state = self.log.read_index().await?;
         self.compare_disk_with_log(&cluster_state, on_disk).await?;
+        // Each refusal would take an entry of the log, for as long as the node runs.
+        if cluster_state.has_removed(node) {
+            return Err(Error::new(ErrorCode::NotFound, format!("node {node} has been removed")));
+        }
         let replaces = cluster_state.incarnation(node);
         let supports = self.log.versions().newest;
         Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))

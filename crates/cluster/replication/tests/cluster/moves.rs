@@ -9,7 +9,7 @@ use tideline_state::Command;
 use tideline_transport::Service;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SPARE, VOTER, until};
+use crate::harness::{Cluster, SPARE, VOTER, sample, until};
 
 const RESERVE_BYTES: u64 = 100_000;
 
@@ -204,4 +204,17 @@ async fn a_target_that_lacks_the_memory_to_copy_is_not_waited_for() {
     cluster.node(SPARE).env.memory.set_limit(u64::MAX);
     cluster.write(1).await;
     cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_node_that_starts_again_does_not_fill_the_log() {
+    let mut cluster = Cluster::new().await;
+    let disk = cluster.kill(SPARE);
+    cluster.commit(Command::RemoveNode(NodeId(SPARE))).await;
+    cluster.start(SPARE, disk);
+    sleep(Duration::from_secs(10)).await;
+    let before = cluster.try_write(sample(0), None).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let entries = cluster.try_write(sample(1), None).await.unwrap().0 - before.0;
+    assert!(entries < 30, "{entries}");
 }
