@@ -200,6 +200,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A serving node stayed ready although it could not replace a damaged part](bug-a-ready-with-a-damaged-part.md)
 - [A: A node with a full disk was ready without a copy of what it had fetched](bug-a-ready-without-a-copy.md)
 - [A: A node deleted the parts of a start that the log had lost](bug-a-reign-without-the-registration.md)
+- [A: a removed node that was started again added ten entries a second to the log](bug-a-removed-node-fills-the-log.md)
 - [A: Replaced seeds served an empty cluster while the other nodes were away](bug-a-replaced-seed.md)
 - [A: After a force, the last replica was of no use if it was ahead of its own log](bug-a-replica-ahead-of-its-log.md)
 - [A: `cluster add` reused an id, and overwrote the folders of live nodes](bug-a-reused-node-id.md)
@@ -340,6 +341,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a verdict on a condition didn't mention a purge at its head](bug-c-condition-hides-a-purge.md)
 - [C: The console confirmed a saved answer whose hits were altered](bug-c-console-confirms-altered-hits.md)
 - [C: backups did not notice a damaged file](bug-c-damaged-archive-file.md)
+- [C: `erasing` left out a node that was down during a drop and a restore](bug-c-erasing-after-a-drop.md)
 - [C: `erasing` left out a node that had lost its replicas while it was down](bug-c-erasing-of-former-holders.md)
 - [C: Purged content stays on a disk that has no room to erase it](bug-c-erasure-without-room.md)
 - [C: a retired key signed for later snapshots if its rotation had been forgotten](bug-c-forgotten-rotation.md)
@@ -362,8 +364,10 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [C: a rerun after a purge got its time twice](bug-c-rerun-twice-its-time.md)
 - [C: a collection could not be restored in the memory that it was loaded in](bug-c-restore-in-little-memory.md)
 - [C: After a force and a restore, writes that were sent again were acknowledged and not applied](bug-c-restore-inherits-keys-of-a-forced-log.md)
+- [C: a repeated restore stopped at a collection that had been backed up again](bug-c-restore-stops-at-a-restored-collection.md)
 - [C: a retired key was in use again if its node joined after the restore](bug-c-retired-key-joins-after-the-restore.md)
 - [C: a retired key was in use again after its rotation was lost with the log](bug-c-rotation-lost-with-the-log.md)
+- [C: after a force, a rotation missed the key of a node that was down](bug-c-rotation-misses-a-lost-key.md)
 - [C: a retired key signed for later snapshots in a cluster that had restored the archive](bug-c-rotations-that-a-list-lacks.md)
 - [C: a backup that raced a rotation was sealed by a retired key](bug-c-seal-races-a-rotation.md)
 - [C: an honest receipt from a lost log was refused after a second restore](bug-c-second-restore-forgets-a-lost-log.md)
