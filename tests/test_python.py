@@ -95,6 +95,20 @@ def test_a_named_index_is_uploaded_like_a_column(empty):
         empty.upload(frame.rename_axis("row"))
 
 
+def test_an_index_that_differs_from_the_column_of_its_name_is_refused(empty):
+    frame = pd.DataFrame({"id": ["a", "b"], "privileged": [False, None], "date": [1, 2]})
+    for values in [True, None], [False, False], [None, None]:
+        level = pd.Index(values, name="privileged")
+        for index in level, [frame["id"], level], [frame["privileged"], level]:
+            with pytest.raises(ValueError, match="index 'privileged' differs"):
+                empty.upload(frame.set_index(index, drop=False))
+    assert empty.ranking().count == 0
+    for index in "id", "privileged", ["id", "privileged"], pd.Index([1.0, 2.0], name="date"):
+        for table in frame, frame.convert_dtypes(), frame.astype({"id": "category"}):
+            empty.upload(table.set_index(index, drop=False))
+    assert empty.document("a").attributes == {"privileged": False, "date": 1}
+
+
 def test_a_named_index_that_arrow_has_only_as_a_range_is_refused(empty):
     frame = pd.DataFrame({"id": ["a", "b"]}, pd.RangeIndex(1, 3, name="date"))
     with pytest.raises(ValueError, match="index 'date'"):

@@ -69,6 +69,7 @@ def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[
 def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
     if hasattr(documents, "iloc"):
         _check_names(documents.columns)
+        _check_index_against_columns(documents)
         # A named index was a column once, and dropping it could silently lose a mark such as `privileged`.
         if named := [it for it in documents.index.names if it is not None and it not in documents.columns]:
             documents = documents.reset_index(named)
@@ -87,6 +88,18 @@ def _check_names(columns: Iterable[Any]) -> None:
     """Of two columns with one name, a row would keep only the last."""
     if twice := [name for name, count in Counter(columns).items() if count > 1]:
         raise ValueError(f"two columns are named {twice[0]!r}")
+
+
+def _check_index_against_columns(frame: Any) -> None:
+    """An index with the name of a column is left out, so it must say nothing else."""
+
+    def values(series: Any) -> list[Any]:
+        return [None if is_missing else it for it, is_missing in zip(series, series.isna(), strict=True)]
+
+    for level, name in enumerate(frame.index.names):
+        is_column = name is not None and name in frame.columns
+        if is_column and values(frame.index.get_level_values(level)) != values(frame[name]):
+            raise ValueError(f"the index {name!r} differs from the column of that name; drop or rename one")
 
 
 def _check_range_index(schema: Any) -> None:
