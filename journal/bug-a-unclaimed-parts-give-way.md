@@ -21,6 +21,7 @@ It does so before its first report. Until that the move can't end, and `erasing`
 
 **Test.** `a_lost_write_can_be_salvaged_after_all_replicas_of_its_shard_have_moved` and `a_lost_write_can_be_salvaged_after_another_of_its_documents_is_purged` fail without the fix.
 `the_rest_of_a_part_outlasts_restarts_and_undoes_no_later_write`, `the_rest_of_a_part_keeps_its_place_among_the_others` and `a_purge_reaches_a_part_that_moves_before_or_meanwhile` guard it.
+`a_lost_write_can_be_salvaged_after_moves_whose_handovers_fail` is marked as expected to fail.
 
 **Cost.** A move makes one more call to each replica, and may end two seconds later if one doesn't answer. With parts to fetch it may take a minute longer. A purge that names a document of such a part
 rewrites all those of its shard. A salvage lists the purged id among its doubts, without content, for as long as the rest stays.

@@ -96,6 +96,35 @@ async fn a_rebuilt_replica_needs_neither_its_peers_nor_the_kept_files() {
     cluster.check().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_with_kept_parts_is_erasing_until_they_are_deleted() {
+    let mut cluster = cluster().await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    cluster.try_write(given_up(), None).await.unwrap();
+    sleep(Duration::from_millis(50)).await;
+    let marks = cluster.node(VOTER).marks.copy();
+    let disks = [1, 2, 3].map(|node| cluster.node(node).disk.copy());
+    (1..=VOTER).for_each(|node| _ = cluster.kill(node));
+    cluster.start_with_marks(VOTER, old_log, marks);
+    force(&cluster).await;
+    (1..).zip(disks.clone()).for_each(|(node, disk)| cluster.start(node, disk));
+    cluster.await_ready().await;
+    cluster.try_write(Write { changes: vec![Change::Purge("d1".into())] }, None).await.unwrap();
+    let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
+    let remove_kept = |disk: &MemoryDisk, folder: &str| {
+        let kept = disk.files().into_iter().filter(|it| it.0.starts_with(folder) && it.0.contains(".kept"));
+        kept.map(|it| disk.remove(&it.0).unwrap()).count()
+    };
+    disks.iter().for_each(|disk| _ = remove_kept(disk, "shards/"));
+    assert!(disks.iter().all(|disk| !contents(disk, ".kept").is_empty()));
+    for _ in 0..300 {
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(erasing().len(), 3);
+    }
+    disks.iter().for_each(|disk| _ = remove_kept(disk, "parts/"));
+    until("nothing is left", || erasing().is_empty()).await;
+}
+
 /// The peers confirm the new writes while they are waiting for node 1.
 #[tokio::test(start_paused = true)]
 async fn a_replica_is_rebuilt_although_the_forced_log_has_gone_on() {

@@ -41,6 +41,8 @@ struct NetworkState {
     copied_bytes: AtomicU64,
     /// Whether large pieces of files arrive with a flipped bit, as from a peer whose damage nobody has noticed.
     spoils_chunks: AtomicBool,
+    /// Whether the requests for unclaimed parts are lost.
+    loses_handovers: AtomicBool,
     /// How many calls each node has made to each service.
     calls: Mutex<BTreeMap<(u32, Service), u64>>,
     /// For a sender and a receiver, how many more calls to `Service::Replication` arrive but lose their reply.
@@ -83,6 +85,10 @@ impl Network for TestNetwork {
         let peer = self.network_state.processes.lock().get(&to.0).cloned();
         let peer = peer.filter(|_| !self.is_dead.load(Relaxed)).ok_or(NoReply::NotSent)?;
         *self.network_state.calls.lock().entry((self.me, service)).or_default() += 1;
+        let is_handover = || request.windows(9).any(|it| it == b"Unclaimed");
+        if self.network_state.loses_handovers.load(Relaxed) && is_handover() {
+            return Err(NoReply::Lost);
+        }
         let from = self.me();
         let network_state = self.network_state.clone();
         let delivery = tokio::spawn(async move {
@@ -247,6 +253,10 @@ impl Cluster {
 
     pub fn spoil_chunks(&self, spoils: bool) {
         self.network_state.spoils_chunks.store(spoils, Relaxed);
+    }
+
+    pub fn lose_handovers(&self) {
+        self.network_state.loses_handovers.store(true, Relaxed);
     }
 
     pub fn copied_bytes(&self) -> u64 {

@@ -163,7 +163,19 @@ async fn a_purge_among_many_that_find_nothing_erases_an_unclaimed_part_on_a_node
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_write_can_be_salvaged_after_all_replicas_of_its_shard_have_moved() {
-    let mut cluster = cluster().await;
+    salvage_after_all_replicas_have_moved(cluster().await).await;
+}
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write can't be salvaged")]
+async fn a_lost_write_can_be_salvaged_after_moves_whose_handovers_fail() {
+    let cluster = cluster().await;
+    cluster.lose_handovers();
+    salvage_after_all_replicas_have_moved(cluster).await;
+}
+
+async fn salvage_after_all_replicas_have_moved(mut cluster: Cluster) {
     let shard = cluster.shard(DocId::from("last").shard(2).0);
     lose(&mut cluster, upsert("last", SECRET)).await;
     cluster.open_spare().await;
