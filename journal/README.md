@@ -506,6 +506,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: `erasing` left out a replica that still had the purged parts](bug-f-erasing-leaves-out-a-holder-of-parts.md)
 - [F: `verify` accepted a false length of a file in a manifest](bug-f-false-length-in-a-manifest.md)
 - [F: The lab could not upgrade from 0.3.0 or 0.4.0](bug-f-lab-upgrades-only-across-versions.md)
+- [F: Each new leader began the wait for a dead node again](bug-f-leaders-restart-the-wait-for-the-dead.md)
 - [F: A move to a full disk was never planned anew](bug-f-move-to-a-full-disk.md)
 - [F: A move waited for ever for a target that lacked memory](bug-f-move-to-a-node-without-memory.md)
 - [F: A move never ended once its new set had lost its majority](bug-f-move-without-a-majority.md)

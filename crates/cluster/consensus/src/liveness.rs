@@ -26,6 +26,8 @@ pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(500);
 pub const SILENT_AFTER: Duration = Duration::from_secs(4);
 /// A node that has had no announcement for this long regards itself as cut off from the leader.
 pub const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+/// A longer gap between the announcements of two leaders is taken for an outage.
+const LONGEST_ELECTION: Duration = Duration::from_secs(8);
 
 /// A leader and its term. A later leader compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +68,32 @@ impl Announcement {
     }
 }
 
+/// For how long the announcements have listed each node as missing, whichever leaders issued them.
+#[derive(Default)]
+struct Absences(BTreeMap<NodeId, Duration>);
+
+impl Absences {
+    /// Takes in an announcement that came `gap` after the one before.
+    ///
+    /// After a pause, a partition or an outage all counts start again, since a node may have been back meanwhile.
+    /// A slow election keeps them, but its time doesn't count.
+    fn note(&mut self, missing: impl Iterator<Item = NodeId>, gap: Duration, has_new_leader: bool) {
+        if gap > if has_new_leader { LONGEST_ELECTION } else { CUT_OFF_AFTER } {
+            self.0.clear();
+        }
+        let counted = if gap > CUT_OFF_AFTER { Duration::ZERO } else { gap };
+        let absence = |node| self.0.get(&node).map_or(Duration::ZERO, |&before| before + counted);
+        self.0 = missing.map(|node| (node, absence(node))).collect();
+    }
+
+    /// For how long any leader has listened for `node`. The earlier ones count only once this one has listened for
+    /// long enough to hear of a node that is alive.
+    fn listened_for(&self, node: NodeId, listened: Duration) -> Duration {
+        let absence = self.0.get(&node).filter(|_| listened > SILENT_AFTER);
+        absence.map_or(listened, |&absence| listened.max(absence))
+    }
+}
+
 /// The latest leader and announcement that this node knows of, and when it last heard of the nodes below it
 /// in the tree.
 pub struct Liveness {
@@ -78,6 +106,7 @@ pub struct Liveness {
     /// The leader before the latest one, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
     heard_at: Mutex<BTreeMap<NodeId, Instant>>,
+    absences: Mutex<Absences>,
 }
 
 impl Liveness {
@@ -89,6 +118,7 @@ impl Liveness {
             announced_at: Mutex::default(),
             deposed: Mutex::default(),
             heard_at: Mutex::default(),
+            absences: Mutex::default(),
         }
     }
 
@@ -140,7 +170,11 @@ impl Liveness {
 
     pub fn accept_announcement(&self, announcement: Arc<Announcement>) {
         let mut announced_at = self.announced_at.lock();
-        if self.announcement().is_none_or(|known| known.edition < announcement.edition) {
+        let known = self.announcement().map(|known| known.edition);
+        if known < Some(announcement.edition) {
+            let gap = announced_at.map_or(Duration::MAX, |at| at.elapsed());
+            let has_new_leader = known.is_none_or(|(leader, _)| leader != announcement.edition.0);
+            self.absences.lock().note(announcement.missing.keys().copied(), gap, has_new_leader);
             *announced_at = Some(Instant::now());
             self.hear_of_leader(announcement.edition.0);
             self.router.set_silent_nodes(announcement.missing.keys().copied().collect());
@@ -168,17 +202,46 @@ impl Liveness {
     /// Decides the health of `node`, for a leader that has been listening for the time `listened`.
     ///
     /// Until a new leader hears of a node, it keeps its predecessor's verdict. Adding a voter deposes the
-    /// leader, and that must not make dead nodes look alive again.
+    /// leader, and that must not make dead nodes look alive again. Nor must changes of leader put off the
+    /// verdict `Dead` for ever.
     pub fn judge(&self, node: NodeId, listened: Duration, dead_after: Duration) -> Health {
         let silence = self.heard_at.lock().get(&node).map_or(Duration::MAX, Instant::elapsed);
         if silence <= SILENT_AFTER {
             return Health::Alive;
         }
+        let listened = self.absences.lock().listened_for(node, listened);
         let witnessed = match silence.min(listened) {
             long if long > dead_after => Health::Dead,
             long if long > SILENT_AFTER => Health::Silent,
             _ => Health::Alive,
         };
         self.announcement().map_or(witnessed, |announcement| witnessed.max(announcement.health(node)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(4);
+
+    /// The seconds for which a leader of five seconds takes the node to have been listened for. It was missing for
+    /// a minute, and then came these announcements: the gap in seconds, whether it is missing, and a new leader.
+    fn listened_after(announcements: &[(u64, bool, bool)]) -> u64 {
+        let mut absences = Absences::default();
+        for &(gap, is_missing, has_new_leader) in [(1, true, false); 61].iter().chain(announcements) {
+            absences.note(is_missing.then_some(NODE).into_iter(), Duration::from_secs(gap), has_new_leader);
+        }
+        assert_eq!(absences.listened_for(NODE, SILENT_AFTER), SILENT_AFTER, "a leader must listen first");
+        absences.listened_for(NODE, Duration::from_secs(5)).as_secs()
+    }
+
+    #[test]
+    fn an_absence_outlasts_elections_but_no_pause_outage_or_sign_of_life() {
+        assert_eq!(listened_after(&[(2, true, true)]), 62);
+        assert_eq!(listened_after(&[(7, true, true)]), 60);
+        assert_eq!(listened_after(&[(4, true, false)]), 5);
+        assert_eq!(listened_after(&[(9, true, true)]), 5);
+        assert_eq!(listened_after(&[(1, false, false), (1, true, true)]), 5);
     }
 }

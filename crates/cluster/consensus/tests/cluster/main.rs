@@ -316,3 +316,22 @@ async fn a_node_that_ran_through_a_forced_recovery_reads_nothing_until_it_starts
     cluster.expect_collections(0).await;
     assert_eq!(cluster.log(4).lineage(), cluster.log(1).lineage());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_voter_is_replaced_although_no_leader_lasts_for_the_whole_wait() {
+    let mut cluster = Cluster::new(5, 0);
+    cluster.settings.dead_after = A_WHILE;
+    (1..=6).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    sleep(A_WHILE).await;
+    cluster.crash(5);
+    let crashed = Instant::now();
+    while cluster.log(6).status().voters.contains(&NodeId(5)) {
+        assert!(crashed.elapsed() < 3 * A_WHILE, "the dead voter stays");
+        sleep(Duration::from_secs(6)).await;
+        cluster.cut_off(&[cluster.leader()]);
+        sleep(Duration::from_secs(3)).await;
+        cluster.cut_off(&[]);
+    }
+    assert!(crashed.elapsed() > A_WHILE);
+}
