@@ -579,7 +579,9 @@ impl Catalog {
             let Some(lease) = lease.or(is_held.then_some(entry.lease)) else {
                 // The part may have arrived after the sweep that should have erased it, so another sweep is due.
                 if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
-                    self.has_released = true;
+                    self.swept_at = Snapshot(0);
+                    // In a stream of purges the last one is never trimmed, so `discarded_at` may still be 0.
+                    self.has_released |= cluster_state.shard(entry.shard).is_some();
                 }
                 return false;
             };
