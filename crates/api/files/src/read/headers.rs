@@ -2,14 +2,12 @@
 
 use encoding_rs::ISO_2022_JP;
 
-use super::mime::header_name;
-
 pub fn mend(headers: &str) -> String {
     let mut mended = String::with_capacity(headers.len());
     let (mut has_addresses, mut follows_address) = (false, false);
     for line in headers.split_inclusive('\n') {
         if !line.starts_with([' ', '\t']) {
-            let name = header_name(line.as_bytes()).unwrap_or_default();
+            let name = line.split_once(':').unwrap_or_default().0.trim_ascii_end().to_lowercase();
             has_addresses = ["from", "to", "cc", "bcc"].contains(&name.as_str());
         }
         for character in pad_encoded_words(&decode_japanese(line)).chars() {

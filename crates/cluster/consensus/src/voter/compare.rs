@@ -9,7 +9,6 @@ use tideline_model::NodeId;
 use tokio::time::timeout;
 
 use super::Voter;
-use super::recover::SURVEY_TIMEOUT;
 use crate::kinship::{
     Candidate, Outline, has_history, indexes_for, is_accepted, is_needlessly_ahead, misfits, names_as_voter,
 };
@@ -17,6 +16,8 @@ use crate::liveness::ProcessId;
 use crate::message::{LogRequest, RecoveryReply};
 use crate::recovery::RecoveryRequest;
 
+/// A survey writes nothing, so it can have a short timeout.
+pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const OUTLINE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A majority that runs Raft soon has a leader, unless its links or disks fail.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);

@@ -16,7 +16,7 @@ use tideline_model::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
-use super::compare::Replies;
+use super::compare::{Replies, SURVEY_TIMEOUT};
 use super::roll_call::RollCall;
 use crate::context::Context;
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
@@ -28,8 +28,7 @@ use crate::store::{DISK_RETRY, JournalRecord};
 use crate::types::{Entry, LogId, Membership, NOBODY, Vote, members};
 use crate::witness::absence;
 
-/// A survey writes nothing, so it can have a short timeout. The other rounds must allow for a few syncs of a slow disk.
-pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The rounds after the survey must allow for a few syncs of a slow disk.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once a majority that has forgotten nothing has answered, the other nodes get only this long.
 const GRACE: Duration = Duration::from_millis(50);
