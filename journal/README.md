@@ -470,6 +470,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: an HTTP/2 write that had been sent whole was dropped at a hang-up or a reset](bug-e-http2-write-dropped-at-a-hang-up.md)
 - [E: purges of absent ids stayed in memory](bug-e-idle-purges-fill-memory.md)
 - [E: a full node stays closed if its first start after an upgrade is interrupted](bug-e-interrupted-upgrade-stays-closed.md)
+- [E: A backup of one very large write of patches passes a full node's memory limit (open)](bug-e-large-write-of-patches-is-read-whole.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
 - [E: a load took a very small node past its memory limit](bug-e-load-on-a-very-small-node.md)
@@ -521,6 +522,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: The simulated operator put no logs back beside an empty learner](bug-f-operator-misreads-a-count.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
 - [F: With two replicas, a full one kept purged text on the other](bug-f-purge-beside-a-full-fellow.md)
+- [F: A purge doesn't reach the files that are kept after a force (open)](bug-f-purges-miss-kept-files.md)
 - [F: The last two nodes waited for good after a restart right after a removal](bug-f-restart-right-after-a-removal.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)

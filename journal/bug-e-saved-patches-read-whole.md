@@ -15,7 +15,7 @@ And the room that is kept to delete every document counted 64 bytes for each bes
 - The room that is kept for a delete is 85 bytes beside its id. A read of patches also goes ahead if the process really has a twentieth of its limit free, whatever is charged.
 
 Two nodes that were filled in the same way then rested at 113 MiB, peaked at 121 and 125 in a backup, and at 118 and 122 in a start. That margin is thin.
-One write is never divided, and a start still opens each file whole, so far larger writes than our 1,000 patches may need more.
+One write is never divided, and a start still opens each file whole, so [far larger writes](bug-e-large-write-of-patches-is-read-whole.md) than our 1,000 patches need more.
 
 **Tests.** `a_full_node_reads_its_saved_patches_within_its_limit`, `saved_patches_are_read_in_pieces_that_are_far_smaller_than_their_file`,
 `the_room_that_is_kept_to_delete_documents_is_about_what_their_deletes_take` and `saved_patches_are_read_if_the_process_has_room_whatever_is_charged`.

@@ -96,8 +96,8 @@ async fn a_rebuilt_replica_needs_neither_its_peers_nor_the_kept_files() {
     cluster.check().await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_node_with_kept_parts_is_erasing_until_they_are_deleted() {
+/// A force has lost a write that nodes 1 to 3 have, and one of its documents has been purged since.
+async fn purged_after_a_force() -> (Cluster, [MemoryDisk; 3]) {
     let mut cluster = cluster().await;
     let old_log = cluster.node(VOTER).disk.copy();
     cluster.try_write(given_up(), None).await.unwrap();
@@ -110,6 +110,22 @@ async fn a_node_with_kept_parts_is_erasing_until_they_are_deleted() {
     (1..).zip(disks.clone()).for_each(|(node, disk)| cluster.start(node, disk));
     cluster.await_ready().await;
     cluster.try_write(Write { changes: vec![Change::Purge("d1".into())] }, None).await.unwrap();
+    (cluster, disks)
+}
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the kept files are still to be erased")]
+async fn a_purge_reaches_the_files_that_are_kept_after_a_force() {
+    let (cluster, _disks) = purged_after_a_force().await;
+    sleep(Duration::from_secs(60)).await;
+    let erasing = cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
+    assert!(erasing.is_empty(), "the kept files are still to be erased");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_kept_parts_is_erasing_until_they_are_deleted() {
+    let (cluster, disks) = purged_after_a_force().await;
     let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
     let remove_kept = |disk: &MemoryDisk, folder: &str| {
         let kept = disk.files().into_iter().filter(|it| it.0.starts_with(folder) && it.0.contains(".kept"));

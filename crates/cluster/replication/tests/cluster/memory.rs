@@ -435,10 +435,15 @@ async fn replicas_that_wait_for_silent_peers_keep_no_others_of_a_full_node_from_
 
 /// The nodes are 85% full, and reading the saved patches of "wide" counts for more than the rest.
 async fn full_with_a_large_file_of_patches() -> (Cluster, [Charge; 3]) {
+    full_with(long_patches(1)).await
+}
+
+async fn full_with(patches: Write) -> (Cluster, [Charge; 3]) {
     let cluster = cluster().await;
     let spec = CollectionSpec { shards: Some(1), ..wide_collection() };
     cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
-    for write in [Write { changes: vec![upsert("0".into())] }, long_patches(1)] {
+    let documents = patches.changes.iter().map(|patch| upsert(patch.id().to_string())).collect();
+    for write in [Write { changes: documents }, patches] {
         cluster.node(SPARE).replication.write("wide", write, None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
@@ -458,6 +463,22 @@ async fn a_full_node_is_backed_up_although_its_saved_patches_do_not_fit() {
 #[tokio::test(start_paused = true)]
 async fn a_full_node_reads_its_saved_patches_within_its_limit() {
     let (cluster, _full) = full_with_a_large_file_of_patches().await;
+    require_room_to_read_patches(&cluster).await;
+}
+
+/// A known issue: see the README.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reading the patches passes the limit")]
+async fn a_full_node_reads_one_large_write_of_patches_within_its_limit() {
+    let patch = |id: u32| {
+        let set = Operation::Set(Value::Keyword(id.to_string().repeat(256 << 10)));
+        Change::Patch(Patch::new(id.to_string().into(), Edit::new([("note".to_owned(), set)].into())))
+    };
+    let (cluster, _full) = full_with(Write { changes: (0..4).map(patch).collect() }).await;
+    require_room_to_read_patches(&cluster).await;
+}
+
+async fn require_room_to_read_patches(cluster: &Cluster) {
     let (node, wide) = (cluster.node(1), cluster.collection("wide"));
     let (shard, _) = wide.shards_with_refs().next().unwrap();
     let view = node.replication.view(shard, wide.last_write, wide.last_write, NodeId(1)).await.unwrap();
