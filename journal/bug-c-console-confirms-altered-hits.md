@@ -6,8 +6,9 @@
 
 **Cause.** It took the receipt from the file, and ignored the rest.
 
-**Fix.** It compares the file's ids, scores and figures with the rerun's.
+**Fix.** It compares the file's ids, scores and figures with the rerun's. A tester of this fix still passed a file without one of its facets, one with `{}` for a number,
+and one with a field twice. Those are refused too.
 
-**Test.** `test_a_saved_answer_is_confirmed_only_with_its_own_hits`.
+**Test.** `test_a_saved_answer_is_confirmed_only_with_its_own_hits` and `test_a_saved_answer_is_not_confirmed_if_it_hides_something`.
 
 **Cost.** None.

@@ -648,3 +648,18 @@ def test_a_saved_answer_is_confirmed_only_with_its_own_hits(visit, cluster, mail
         Path("altered.json").write_text(json.dumps(answer | change))
         page.set_input_files("#rerun", "altered.json")
         expect(page.locator("#search-error")).to_contain_text("not those of their receipt")
+
+
+@pytest.mark.parametrize("flaw", ["no facet", "no number", "twice"])
+def test_a_saved_answer_is_not_confirmed_if_it_hides_something(visit, cluster, mail, flaw):
+    search = {"text": "price", "count": True, "facets": {"family": {"top": 5}}}
+    answer = cluster.http.post(f"{cluster.urls[0]}/v1/collections/{mail.name}/search", json=search).json()
+    text, reason = {
+        "no facet": (json.dumps(answer | {"facets": {}}), "not those of their receipt"),
+        "no number": (json.dumps(answer | {"count": {}}), "not those of their receipt"),
+        "twice": ('{"hits":[],' + json.dumps(answer)[1:], "has a field twice"),
+    }[flaw]
+    Path("altered.json").write_text(text)
+    page = visit(cluster, mail)
+    page.set_input_files("#rerun", "altered.json")
+    expect(page.locator("#search-error")).to_contain_text(reason)

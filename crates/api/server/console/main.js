@@ -34,6 +34,23 @@ function turnTo(page) {
   reveal(page);
 }
 
+// Each key in JSON has one colon outside the strings.
+function keysWritten(json) {
+  let [keys, isInString] = [0, false];
+  for (let place = 0; place < json.length; place++) {
+    if (json[place] === "\\") place++;
+    else if (json[place] === '"') isInString = !isInString;
+    else if (json[place] === ":" && !isInString) keys++;
+  }
+  return keys;
+}
+
+function keysKept(value) {
+  if (value === null || typeof value !== "object") return 0;
+  const parts = Object.values(value);
+  return parts.reduce((keys, part) => keys + keysKept(part), Array.isArray(value) ? 0 : parts.length);
+}
+
 // The text is one receipt, a whole answer with its receipt, or one receipt on each line.
 function savedIn(text) {
   for (const parts of [[text], text.trim().split("\n")]) {
@@ -49,6 +66,7 @@ function savedIn(text) {
 // Whether `answer` has all that `saved` says. A later version's answer may have more fields.
 function confirms(answer, saved) {
   if (saved === null || typeof saved !== "object") return (answer ?? null) === saved;
+  if (typeof (answer ?? {}) !== "object" || Array.isArray(answer) !== Array.isArray(saved)) return false;
   if (Array.isArray(saved) && answer?.length !== saved.length) return false;
   return Object.entries(saved).every(([name, part]) => confirms(answer?.[name], part));
 }
@@ -60,18 +78,22 @@ async function rerunSaved(saved, signal) {
   if (!saved.receipt) return answer;
   const { receipt, profile, timeout_ms, ...said } = saved;
   if (said.hits) said.hits = said.hits.map(({ id, score, score_bits, sort }) => ({ id, score, score_bits, ...(sort === undefined ? {} : { sort }) }));
-  if (!confirms(answer, said)) throw new Error("The hits or figures in this file are not those of their receipt.");
+  const lacksFacet = (said.hits || said.facets) && Object.keys(answer.facets ?? {}).some((name) => !said.facets?.[name]);
+  if (lacksFacet || !confirms(answer, said)) throw new Error("The hits or figures in this file are not those of their receipt.");
   return answer;
 }
 
 async function rerun(file, signal) {
   turnTo("search");
   clearResult();
-  const saved = savedIn(await file.text());
+  const text = await file.text();
+  const saved = savedIn(text);
   const receipts = saved.map((it) => it?.receipt ?? it);
   const [receipt] = receipts;
   if (!receipt || !receipts.every((it) => it?.signature)) throw new Error(`${file.name} is not a receipt, or a file of receipts.`);
   if (receipt.kind && receipt.kind !== "terms") throw new Error(`${file.name} is the receipt of an explanation. Use “tideline rerun”.`);
+  // Of two fields with one name, a reader may see the first, and only the last would be checked.
+  if (keysWritten(text) !== keysKept(saved)) throw new Error(`${file.name} has a field twice.`);
   const answer = await rerunSaved(saved[0], signal);
   // An export has a receipt for each page. All must hold, although only the first page is shown.
   for (const later of saved.slice(1)) await rerunSaved(later, signal);
