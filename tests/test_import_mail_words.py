@@ -57,6 +57,14 @@ def test_addresses_without_a_comma_stay_apart(imported):  # noqa: F811
 MARKED = {
     "open quote": HTML + b'<p>See <a href="http://x>this</a></p><p>Shred it</p>',
     "quote that runs to the next": HTML + b'<a href="http://x>Shred</a> it <a href="y">now</a>',
+    "quote in a font": HTML + b'<font face="Arial>Shred it</font><a href="x">now</a>',
+    "quote without an end tag": HTML + b'<a href="http://x>Shred it<br><a href="y">now</a>',
+    "quote that runs into the text": HTML + b'<font face="Arial>Shred the "old" files</font>',
+    "indented invitation": invitation(b"BEGIN:VEVENT\r\n SUMMARY:Shred\r\n LOCATION:Houston"),
+    "bare backslashes": invitation(rb"DESCRIPTION:C:\deals\new"),
+    "invitation as plain text": multipart(
+        b"mixed", b"\nHi", attached(b"text/plain", b"BEGIN:VCALENDAR\nSUMMARY:Shr\n ed\nEND:VCALENDAR")
+    ),
     "rtf": multipart(b"mixed", b"\nHi", attached(b"text/rtf", b"{\\rtf1 M\\'fcller}")),
     "file in an invitation": invitation(b"ATTACH;ENCODING=BASE64;VALUE=BINARY:U2hyZWQ="),
 }

@@ -6,6 +6,9 @@ use super::transfer::lines;
 pub const MEDIA_TYPES: [&str; 5] =
     ["text/calendar", "text/x-vcalendar", "text/vcard", "text/x-vcard", "text/directory"];
 
+/// A writer breaks a line at about 75 bytes, so a line that is shorter than this had room for more.
+const SHORT_LINE_BYTES: usize = 60;
+
 pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
     let has_line =
         |wanted: &[u8]| lines(bytes).any(|line| line.trim_ascii_end().eq_ignore_ascii_case(wanted));
@@ -16,10 +19,33 @@ pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
         charset::decode(bytes, label)
     } else {
         let text = charset::decode(&unfold(bytes), label);
-        Text { text: unescape(&text.text), ..text }
+        let is_damaged = text.is_damaged || has_indented_property(bytes) || has_bare_backslash(&text.text);
+        Text { text: unescape(&text.text), is_damaged }
     };
     text.is_damaged |= is_wide || text.text.lines().any(is_encoded);
     text
+}
+
+/// Whether a text of another media type is an invitation or a card with broken lines or escapes.
+pub fn is_unread(text: &str) -> bool {
+    ["BEGIN:VCALENDAR", "BEGIN:VCARD"].iter().any(|start| text.trim_start().starts_with(start))
+        && ["\n ", "\n\t", "\\n", "\\N"].iter().any(|sign| text.contains(sign))
+}
+
+/// Such a line passes for the rest of the one before it, and two words are joined.
+fn has_indented_property(bytes: &[u8]) -> bool {
+    lines(bytes).zip(lines(bytes).skip(1)).any(|(before, line)| {
+        let rest = line.trim_ascii_start();
+        let name = rest.iter().take_while(|&&byte| byte.is_ascii_uppercase() || byte == b'-').count();
+        let is_property = name > 1 && matches!(rest.get(name), Some(b':' | b';'));
+        before.len() < SHORT_LINE_BYTES && rest.len() < line.len() && is_property
+    })
+}
+
+/// If the writer didn't escape backslashes, `\n` may be the start of a word.
+fn has_bare_backslash(text: &str) -> bool {
+    let is_unknown = |rest: &str| rest.starts_with(|it: char| it.is_alphanumeric() && !"nN".contains(it));
+    text.split("\\\\").any(|piece| piece.split('\\').skip(1).any(is_unknown))
 }
 
 /// A line may be broken even within a character, so this works on bytes.

@@ -191,6 +191,7 @@ impl Family {
         };
         // Its commands and escapes lie within words.
         text.is_damaged |= kind == "text/rtf" || text.text.starts_with("{\\rtf");
+        text.is_damaged |= !calendar::MEDIA_TYPES.contains(&kind) && calendar::is_unread(&text.text);
         text.is_damaged |= content.is_damaged || transfer::has_encoded_part(&content.bytes);
         if parameter("delsp").is_some_and(|it| it.eq_ignore_ascii_case("yes")) {
             text.text = join_flowed_lines(&text.text);

@@ -180,10 +180,15 @@ fn shown_by_outlook(comment: &str) -> Option<&str> {
     (condition.contains("mso") || condition.contains("vml")).then_some(html)
 }
 
-/// An address whose quote isn't closed runs on to the next one, over the text between.
+/// A value whose quote isn't closed runs on to the next one, over the text between. That one opens another value,
+/// or it is in the text, whose next words are then taken for attributes.
 fn has_open_quote(tag: &Tag) -> bool {
-    let mut addresses = tag.attrs.iter().filter(|it| ["href", "src"].contains(&&*it.name.local));
-    addresses.any(|it| it.value.contains("</") && !it.value.starts_with("data:"))
+    let has_stray_words = tag.attrs.iter().any(|it| it.name.local.contains(['"', '\'', '<']));
+    tag.attrs.iter().any(|it| {
+        let is_address = ["href", "src"].contains(&&*it.name.local) && !it.value.starts_with("data:");
+        (is_address && it.value.contains("</"))
+            || (it.value.contains('>') && (has_stray_words || it.value.trim_end().ends_with('=')))
+    })
 }
 
 fn is_styled_as_block(tag: &Tag) -> bool {
