@@ -310,6 +310,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An import resumed into another cluster that had the same ids](bug-b-resume-into-a-copy.md)
 - [B: A suspended import wiped tags when it woke after its resume](bug-b-resume-of-a-live-import.md)
 - [B: a resume mistook which records were in](bug-b-resume-of-moved-records.md)
+- [B: A reviewer's tag blocked a resume](bug-b-resume-refused-after-a-tag.md)
 - [B: A resume wiped tags and brought purged mail back](bug-b-resume-replays-a-write.md)
 - [B: A late resume skipped a write that never committed](bug-b-resume-skips-a-lost-write.md)
 - [B: a resume from an older progress file, or with another key, wrote records again](bug-b-resume-without-its-keys.md)

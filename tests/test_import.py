@@ -149,7 +149,7 @@ def test_killed_with_writes_unanswered_it_resumes_and_writes_each_once(cluster, 
         child.wait()
         is_killed.set()
         assert 70 <= json.loads(cluster.run(*command))["skipped"] <= 100
-    assert "conflict" in probes and len(set(written)) == 20
+    assert "conflict" in probes and len(written) == len(set(written)) == 20
     assert len(contents(empty)) == 200
 
 

@@ -133,7 +133,7 @@ def test_a_resume_knows_its_collection_after_tags_and_purges(cluster, empty, is_
     assert marked(empty) == tagged - purged and set(texts(empty)) == set(as_texts(RECORDS)) - purged
 
 
-def test_mail_resumes_though_an_older_version_read_it_otherwise(cluster, mail):  # noqa: F811
+def test_mail_that_an_older_version_read_otherwise_is_finished_by_a_repeat(cluster, mail):  # noqa: F811
     Path("box").mkdir()
     Path("box/a.mbox").write_bytes(messages(range(3)))
     Path("box/b.eml").write_text("no message")
@@ -143,8 +143,90 @@ def test_mail_resumes_though_an_older_version_read_it_otherwise(cluster, mail): 
     as_older_versions_wrote_it(done=done | {"digest": done["digest"][::-1]})
     tagged = mark_all(mail)
     Path("box/b.eml").write_bytes(messages([3]))
-    cluster.run(*command)
+    assert "give --repeat" in cluster.refuse(*command)
+    progress_file().unlink()
+    cluster.run(*command, "--repeat", "--rejects=rejects.jsonl")
     assert marked(mail) == tagged and len(texts(mail)) == 4
+
+
+def test_a_resume_does_not_take_the_next_custodians_mail_for_the_same(cluster, mail):  # noqa: F811
+    Path("box").mkdir()
+    Path("box/a.mbox").write_bytes(messages(range(3)))
+    Path("box/b.eml").write_text("no message")
+    command = ["import", mail.name, "box", "--create", "--batch-size=1"]
+    assert "3 records are in" in cluster.refuse(*command)
+    as_older_versions_wrote_it()
+    Path("box/a.mbox").write_bytes(messages([7, 1, 2]))
+    Path("box/b.eml").unlink()
+    assert "records have changed" in cluster.refuse(*command) and len(texts(mail)) == 3
+
+
+def test_a_key_with_scopes_saves_the_same_chain_as_any_other(cluster, empty):
+    scoped = cluster.client().create_collection(f"{empty.name}s", **SCHEMA, cluster_by="custodian")
+    records = [it | {"custodian": "lay"} for it in RECORDS]
+    save("in.jsonl", records[:20] + [{}])
+    cluster.refuse("import", scoped.name, "in.jsonl", "--batch-size=10", new_key(cluster, scopes=["lay"]))
+    assert json.loads(progress_file().read_text())["chain"]
+    save("in.jsonl", records)
+    resume(cluster, scoped)
+
+
+@pytest.mark.parametrize("key", [{}, {"filter": {"not": {"eq": {"date": 1}}}}], ids=["plain", "filter"])
+@pytest.mark.parametrize("has_texts", [False, True])
+def test_a_resume_sees_another_import_beyond_the_mended_record(cluster, empty, has_texts, key):
+    records = [it | {"custodian": "lay"} for it in RECORDS]
+    empty.write([{"id": "other", "text": "advice"}] + RECORDS * has_texts)
+    stop_after(cluster, empty, records, 20)
+    empty.write(records[21:])
+    tagged = mark_all(empty)
+    empty.write(patch=[{"id": "other", "set": {"date": 1}}])
+    said = cluster.refuse("import", empty.name, "in.jsonl", new_key(cluster, **key))
+    assert "something else has imported D21" in said and marked(empty) == tagged
+
+
+def test_a_resume_writes_what_comes_before_the_next_bad_record(cluster, empty):
+    stop_after(cluster, empty, RECORDS, 20)
+    stop_after(cluster, empty, RECORDS, 40)
+    assert texts(empty) == as_texts(RECORDS[:40])
+
+
+@pytest.mark.parametrize("is_any_in", [False, True])
+def test_a_key_with_a_filter_resumes_after_a_document_was_hidden_from_it(cluster, empty, is_any_in):
+    empty.write([{"id": "other", "text": "advice"}, *RECORDS])
+    records = [it | {"custodian": "lay"} for it in RECORDS]
+    key = new_key(cluster, filter=UNMARKED)
+    if is_any_in:
+        stop_after(cluster, empty, records, 20)
+    else:
+        save("in.jsonl", records)
+        lose_first_write(cluster, empty.name, "in.jsonl", key)
+    empty.write(patch=[{"id": "other", "set": {"privileged": True}}])
+    resume(cluster, empty, key)
+    assert len(texts(empty, filter={"eq": {"custodian": "lay"}})) == 60
+
+
+def test_a_resume_goes_on_if_its_witness_was_tagged_before_a_slower_write(cluster, empty):
+    stop_after(cluster, empty, [it | {"privileged": False} for it in RECORDS], 20)
+    tagged = mark_all(empty)
+    progress = json.loads(progress_file().read_text())
+    # As if the first write had committed only now.
+    progress["witness"][1] = empty.describe()["snapshot"]
+    progress_file().write_text(json.dumps(progress))
+    resume(cluster, empty)
+    assert marked(empty) == tagged and len(texts(empty)) == 60
+
+
+def test_a_progress_file_that_lists_no_writes_brings_no_purged_record_back(cluster, empty):
+    stop_after(cluster, empty, RECORDS, 20)
+    as_older_versions_wrote_it(key_filter=None)
+    empty.write(RECORDS[20:30])
+    cluster.run("purge", empty.name, "D25", "--yes")
+    assert "D25, which has been deleted or purged" in cluster.refuse("import", empty.name, "in.jsonl")
+    rest = RECORDS[:25] + RECORDS[26:]
+    save("in.jsonl", rest)
+    tagged = mark_all(empty)
+    resume(cluster, empty)
+    assert marked(empty) == tagged and texts(empty) == as_texts(rest)
 
 
 def test_a_second_run_does_not_take_over_from_one_that_is_alive(cluster, empty):

@@ -15,6 +15,9 @@ use crate::table::progress_bar;
 /// This keeps a batch well below the 64 MiB limit on a body, even if JSON escapes every byte as
 /// six.
 const BATCH_BYTES: usize = 4 << 20;
+/// How much more a resume reads to see whether something else has imported the rest.
+const FURTHER_RECORDS: usize = 1000;
+const FURTHER_BYTES: usize = 4 * BATCH_BYTES;
 const STEPS_A_FILE: u64 = 1000;
 
 /// A position in the sequence of valid records, with a hash of all the records before it.
@@ -64,6 +67,8 @@ pub struct Batches {
     mark: ImportPosition,
     /// The records that have been read beyond that.
     ahead: VecDeque<Record>,
+    /// Why no more could be read. It is reported once those records have been taken.
+    fault: Option<anyhow::Error>,
     bar: ProgressBar,
 }
 
@@ -87,6 +92,7 @@ impl Batches {
             written: Written::default(),
             mark: ImportPosition::default(),
             ahead: VecDeque::new(),
+            fault: None,
             bar,
         }
     }
@@ -156,6 +162,19 @@ impl Batches {
         Ok(self.ahead.make_contiguous())
     }
 
+    /// The records that have been looked at and some more, up to the next bad one.
+    pub fn look_further(&mut self) -> &[Record] {
+        let (end, mut bytes) = (self.ahead.len() + FURTHER_RECORDS, 0);
+        while self.ahead.len() < end
+            && bytes < FURTHER_BYTES
+            && let Ok(Some(record)) = self.read().map_err(|fault| self.fault = Some(fault))
+        {
+            bytes += record.document.total_bytes();
+            self.ahead.push_back(record);
+        }
+        self.ahead.make_contiguous()
+    }
+
     pub fn finish(self) -> Totals {
         self.bar.finish_and_clear();
         self.totals
@@ -177,6 +196,9 @@ impl Batches {
     }
 
     fn read(&mut self) -> Result<Option<Record>> {
+        if let Some(fault) = self.fault.take() {
+            return Err(fault);
+        }
         while let Some(source) = self.sources.get(self.files_done) {
             let open = || Reader::open(source, &self.options, self.schema.clone());
             let reader = match &mut self.reader {

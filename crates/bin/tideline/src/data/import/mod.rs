@@ -145,17 +145,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         return print_summary(&arguments, &batches.finish(), 0, None);
     }
     let is_all_mail = arguments.sources()?.iter().all(Source::is_mail);
-    if progress.is_new() && !is_all_mail {
+    if !is_all_mail {
         warn_of_replacing(&remote).await;
     }
-    let is_unchanged = progress.skip_done(&remote, &mut batches, known_mail.as_mut()).await?;
-    if !is_unchanged && is_all_mail && progress.continues(input) && progress.may_be_older() {
-        eprintln!("The last run read this mail otherwise, so all of it is compared with the collection");
-        progress.rewind();
-        batches.finish();
-        batches = arguments.batches(&remote)?;
-    }
-    progress.resume(&remote, &mut batches).await?;
+    progress.skip_done(&remote, &mut batches, known_mail.as_mut()).await?;
+    progress.resume(&remote, &mut batches, is_all_mail).await?;
     let skipped = batches.mark().records;
     let mut import = Import { remote, progress, known_mail, in_flight: VecDeque::new() };
     import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;

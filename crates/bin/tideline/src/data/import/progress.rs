@@ -21,6 +21,9 @@ use super::written::Written;
 use crate::data::Remote;
 
 const UNSETTLED: &str = "can't settle a write that the last run began";
+const IF_SAME_MAIL: &str = ". If this is the same mail, from which an older version read other words, delete that \
+                            file and give --repeat --rejects FILE, which keeps tags. Another custodian's mail \
+                            needs its own --set custodian=NAME";
 
 /// The file that records how far an import has come, so that it can resume.
 pub struct ProgressFile {
@@ -60,6 +63,9 @@ struct SavedProgress {
     /// It identifies the collection, unless it can't be read. Older versions saved none.
     #[serde(default)]
     chain: Option<Chain>,
+    /// The snapshot of the witness's own write, which may be below the highest. Older versions saved none.
+    #[serde(default)]
+    witness_written_at: Option<Snapshot>,
 }
 
 impl ProgressFile {
@@ -79,34 +85,25 @@ impl ProgressFile {
         self.is_saved && self.note.input == input
     }
 
-    /// Advances `batches` past what an earlier run imported. Returns whether those records are still the same.
+    /// Advances `batches` past what an earlier run imported.
     pub async fn skip_done(
         &self,
         remote: &Remote,
         batches: &mut Batches,
         known_mail: Option<&mut KnownMail>,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         self.note.skip_done(remote, batches, known_mail).await.with_context(|| cant_resume(&self.path))
     }
 
-    /// Whether the file may be from an older version, which read other words from some mail.
-    pub fn may_be_older(&self) -> bool {
-        self.note.chain.is_none()
-    }
-
-    /// Goes back to the first record. That is safe only for mail, which is left out if the collection has it.
-    pub fn rewind(&mut self) {
-        self.note.done = ImportPosition::default();
-    }
-
     /// Finds out what an earlier run has written beyond the records that have been skipped.
-    pub async fn resume(&mut self, remote: &Remote, batches: &mut Batches) -> Result<()> {
+    pub async fn resume(&mut self, remote: &Remote, batches: &mut Batches, is_all_mail: bool) -> Result<()> {
         let done = self.note.done;
         ensure!(
             batches.mark() == done,
-            "{}: the first {} records have changed",
+            "{}: the first {} records have changed{}",
             cant_resume(&self.path),
-            done.records
+            done.records,
+            if is_all_mail { IF_SAME_MAIL } else { "" }
         );
         let key_filter = key_filter(remote).await?;
         if self.is_saved {
@@ -129,7 +126,7 @@ impl ProgressFile {
             return Ok(());
         };
         let unsettled = std::mem::take(&mut self.note.unsettled);
-        let end = unsettled.iter().map(|write| write.end).fold(self.note.done.records + 1, u64::max);
+        let end = unsettled.iter().map(|write| write.end).fold(self.note.done.records, u64::max);
         let known = unsettled.iter().map(|write| write.before).chain(self.snapshot()).max();
         let ahead = batches.look_ahead(end)?;
         for write in unsettled {
@@ -139,7 +136,7 @@ impl ProgressFile {
             }
         }
         let Some(known) = known else { return Ok(()) };
-        refuse_overtaken(remote, ahead, &self.note.written, known).await
+        refuse_overtaken(remote, batches.look_further(), &self.note.written, known).await
     }
 
     /// Asks for the chain once in a run, at a snapshot that has some of this import. If that fails, the witness
@@ -193,12 +190,8 @@ impl ProgressFile {
         self.note.written = written;
         self.note.unsettled.retain(|write| write.end > done.records);
         self.note.last_written = Some((id, highest));
+        self.note.witness_written_at = Some(snapshot);
         self.save()
-    }
-
-    /// Whether there is no earlier run to go on from.
-    pub fn is_new(&self) -> bool {
-        !self.is_saved
     }
 
     pub fn explain(&self) {
@@ -255,14 +248,14 @@ impl SavedProgress {
         remote: &Remote,
         batches: &mut Batches,
         mut known_mail: Option<&mut KnownMail>,
-    ) -> Result<bool> {
-        let Some((id, snapshot)) = &self.last_written else { return Ok(true) };
+    ) -> Result<()> {
+        let Some((id, snapshot)) = &self.last_written else { return Ok(()) };
         let is_another = || format!("{} doesn't show what the last run wrote", remote.name);
         if let Some(chain) = &self.chain {
             chain.check(remote).await.with_context(is_another)?;
         }
         eprintln!("Resuming after record {}", self.done.records);
-        let mut witness = Witness::new(id.clone(), *snapshot);
+        let mut witness = Witness::new(id.clone(), *snapshot, self.witness_written_at);
         while let skipped = batches.skip_towards(self.done.records)?
             && !skipped.is_empty()
         {
@@ -272,10 +265,10 @@ impl SavedProgress {
                 known_mail.leave_out(remote, skipped, &mut batches.totals).await?;
             }
         }
+        // Records that have changed are refused next, with a better reason.
         if batches.mark() != self.done {
-            return Ok(false);
+            return Ok(());
         }
-        witness.check(remote, &self.written).await.with_context(is_another)?;
-        Ok(true)
+        witness.check(remote, &self.written).await.with_context(is_another)
     }
 }

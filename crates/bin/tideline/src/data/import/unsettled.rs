@@ -3,7 +3,7 @@
 //! Writing a document again would remove the tags that reviewers have given it since. So the progress file
 //! lists the records of each write before it is sent, and a resumed run passes over those that are in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
@@ -113,14 +113,34 @@ pub async fn refuse_overtaken(
     let check = async |Record { document: read, .. }: &Record| {
         let Some(now) = remote.document(&read.id, None).await? else { return Ok(()) };
         ensure!(
-            now.text != read.text || !is_new_since(remote, &now, known).await?,
-            "something else has imported {} since the last run, and perhaps the records after it. Writing them \
+            !is_imported_since(remote, now, read, known).await?,
+            "it seems that something else has imported {} since the last run, and perhaps the records after it. Writing them \
              again would remove their tags, so take those that are in out of the input",
             read.id
         );
         Ok(())
     };
     stream::iter(next).map(check).buffered(LOOKUPS_AT_ONCE).try_collect().await
+}
+
+/// Whether a document has got its record's text, attributes or vector after the snapshot.
+async fn is_imported_since(remote: &Remote, now: Document, read: &Document, known: Snapshot) -> Result<bool> {
+    if now.text != read.text {
+        return Ok(false);
+    }
+    let has_content = has_content_of(remote, now.clone(), read)?;
+    match remote.document(&read.id, Some(known)).await {
+        Ok(Some(before)) if before.text == now.text && before.vector == now.vector => {
+            Ok(has_content && !has_content_of(remote, before, read)?)
+        }
+        Ok(_) => Ok(true),
+        // The snapshot is closed to this key. Only a document that is untouched and lacks something is cleared.
+        Err(failure) if matches!(failure.code(), Some(ErrorCode::Forbidden | ErrorCode::SnapshotPurged)) => {
+            let versions = remote.versions(std::slice::from_ref(&read.id), known).await?;
+            Ok(has_content || versions.is_none_or(|changed| !changed.is_empty()))
+        }
+        Err(failure) => Err(failure.into()),
+    }
 }
 
 /// The progress files of older versions list no writes. So this looks for each record that they can have held,
@@ -130,6 +150,7 @@ pub async fn find_unlisted(
     ahead: &[Record],
     known: Option<Snapshot>,
 ) -> Result<Vec<Fingerprint>> {
+    refuse_removed(remote, ahead, known.unwrap_or_default()).await?;
     let lookups = stream::iter(ahead).map(|record| is_in(remote, record, known));
     let found: Vec<bool> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
     // A record that a later one with the same id has replaced counts as written too.
@@ -137,6 +158,20 @@ pub async fn find_unlisted(
     let last: BTreeMap<&DocId, usize> = places().filter(|&(_, place)| found[place]).collect();
     let written = places().filter(|(id, place)| last.get(id).is_some_and(|last| place <= last));
     Ok(written.map(|(_, place)| ahead[place].fingerprint.clone()).collect())
+}
+
+/// A record that was written and then deleted or purged would pass for one that never arrived.
+async fn refuse_removed(remote: &Remote, ahead: &[Record], known: Snapshot) -> Result<()> {
+    let next = ahead.iter().filter(|it| it.mail_origin.is_none());
+    let ids = Vec::from_iter(BTreeSet::from_iter(next.map(|it| it.document.id.clone())));
+    for (id, versions) in remote.versions(&ids, known).await?.unwrap_or_default() {
+        ensure!(
+            versions.last().is_none_or(|version| version.last.is_none()),
+            "an older version began this import, and may have written {id}, which has been deleted or purged. \
+             Take it out of the input, so that it doesn't come back"
+        );
+    }
+    Ok(())
 }
 
 async fn is_in(remote: &Remote, record: &Record, known: Option<Snapshot>) -> Result<bool> {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tideline_api::{FilterBody, SearchRequest};
-use tideline_model::{DocId, ErrorCode, Snapshot};
+use tideline_model::{DocId, Document, ErrorCode, Snapshot};
 
 use super::batches::Record;
 use super::unsettled::has_content_of;
@@ -27,7 +27,10 @@ impl Chain {
     /// It is `None` if a purge or the API key keeps the snapshot from being searched.
     pub async fn at(remote: &Remote, snapshot: Snapshot) -> Result<Option<Self>> {
         let filter = Some(FilterBody::Or(Vec::new()));
-        let request = SearchRequest { k: Some(1), filter, snapshot: Some(snapshot), ..Default::default() };
+        // A key with scopes must name one. The chain is the same for all.
+        let scope = remote.key().await?.scopes.and_then(|scopes| scopes.into_iter().next());
+        let request =
+            SearchRequest { k: Some(1), filter, scope, snapshot: Some(snapshot), ..Default::default() };
         match remote.search(&request).await {
             Ok(answer) => Ok(Some(Self { snapshot, hash: answer.receipt.chain })),
             Err(failure) => match failure.code() {
@@ -50,6 +53,8 @@ impl Chain {
 pub struct Witness {
     id: DocId,
     snapshot: Snapshot,
+    /// The snapshot of its own write. Someone may have changed it before a slower write made `snapshot`.
+    written_at: Option<Snapshot>,
     /// The last skipped record with that id.
     record: Option<Record>,
     /// The last skipped records of all, newest first.
@@ -57,8 +62,8 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(id: DocId, snapshot: Snapshot) -> Self {
-        Self { id, snapshot, record: None, substitutes: VecDeque::new() }
+    pub fn new(id: DocId, snapshot: Snapshot, written_at: Option<Snapshot>) -> Self {
+        Self { id, snapshot, written_at, record: None, substitutes: VecDeque::new() }
     }
 
     pub fn note_skipped(&mut self, skipped: &[Record]) {
@@ -78,16 +83,44 @@ impl Witness {
         for (id, record) in [(&self.id, self.record.as_ref())].into_iter().chain(others) {
             let held = match remote.document(id, Some(self.snapshot)).await {
                 Err(failure) if failure.code() == Some(ErrorCode::SnapshotPurged) => continue,
+                Err(failure) if failure.code() == Some(ErrorCode::Forbidden) => {
+                    return self.check_now(remote).await;
+                }
                 held => held?,
             };
             let Some(held) = held else { bail!("it has no {id} at snapshot {}", self.snapshot) };
-            // The id of mail is a hash of its bytes, from which another version may have read other words.
-            if let Some(record) = record.filter(|record| record.mail_origin.is_none()) {
-                let is_same = has_content_of(remote, held, &record.document)?;
-                ensure!(is_same, "{id} differs from its record at snapshot {}", self.snapshot);
-            }
+            let is_same = shows(remote, held, record)?
+                || (self.written_at.is_some() && shows_at(remote, id, record, self.written_at).await?);
+            ensure!(is_same, "{id} differs from its record at snapshot {}", self.snapshot);
             return Ok(());
         }
         bail!("{} and the documents written with it have been purged", self.id)
     }
+
+    /// A key with a filter or scopes loses a snapshot once a document that it saw there is hidden from it.
+    async fn check_now(&self, remote: &Remote) -> Result<()> {
+        ensure!(
+            shows_at(remote, &self.id, self.record.as_ref(), None).await?,
+            "snapshot {} is closed to this key, and {} is hidden or differs from its record now. Keep the \
+             progress file, and resume with a key that sees everything",
+            self.snapshot,
+            self.id
+        );
+        Ok(())
+    }
+}
+
+async fn shows_at(
+    remote: &Remote,
+    id: &DocId,
+    record: Option<&Record>,
+    at: Option<Snapshot>,
+) -> Result<bool> {
+    remote.document(id, at).await?.map_or(Ok(false), |held| shows(remote, held, record))
+}
+
+/// The id of mail is a hash of its bytes, from which another version may have read other words.
+fn shows(remote: &Remote, held: Document, record: Option<&Record>) -> Result<bool> {
+    let record = record.filter(|record| record.mail_origin.is_none());
+    record.map_or(Ok(true), |record| has_content_of(remote, held, &record.document))
 }
