@@ -311,6 +311,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An import resumed into another cluster that had the same ids](bug-b-resume-into-a-copy.md)
 - [B: A suspended import wiped tags when it woke after its resume](bug-b-resume-of-a-live-import.md)
 - [B: a resume mistook which records were in](bug-b-resume-of-moved-records.md)
+- [B: A resume removes the tags of what another command has imported far ahead (open)](bug-b-resume-overwrites-far-ahead.md)
 - [B: A reviewer's tag blocked a resume](bug-b-resume-refused-after-a-tag.md)
 - [B: A resume wiped tags and brought purged mail back](bug-b-resume-replays-a-write.md)
 - [B: A late resume skipped a write that never committed](bug-b-resume-skips-a-lost-write.md)

@@ -302,3 +302,13 @@ def test_a_record_to_which_the_model_gives_the_zero_vector_is_named(node, zero_v
 def test_a_record_to_which_the_model_gives_the_zero_vector_is_set_aside(node, zero_vectors):  # noqa: F811
     node.run(*zero_vectors)
     assert [it["id"] for it in rejects()] == ["D01"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume looks only at its next 1,000 records")
+def test_a_resume_keeps_the_tags_of_records_far_ahead_that_another_command_has_imported(cluster, empty):
+    records = [{"id": f"N{number}", "text": "price"} for number in range(1100)]
+    stop_after(cluster, empty, records, 20)
+    empty.write(records[1090:])
+    tagged = mark_all(empty)
+    cluster.spawn("import", empty.name, "in.jsonl").communicate(timeout=TIMEOUT_S)
+    assert marked(empty) == tagged
