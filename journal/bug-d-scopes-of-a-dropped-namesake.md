@@ -10,4 +10,4 @@
 
 **Test.** `a_filter_that_was_made_for_a_dropped_collection_allows_no_write_to_its_namesake`, and `tests/test_namesakes.py` with real processes. Those depend on timing, so they can pass without the cure.
 
-**Cost.** None.
+**Cost.** A confined key's write in flight across such a change must be sent again.

@@ -216,3 +216,20 @@ def test_a_drop_during_a_backup_takes_no_keys_out_of_the_archive(case, has_news)
     assert (case.folder / "idempotency-keys").exists()
     case.cluster.run("restore", case.name, "--archive", "archive")
     assert case.write("a", idempotency_key="first") == first
+
+
+def test_a_backup_takes_no_keys_from_a_collection_that_replaces_its_own(case):
+    case.write("a", idempotency_key="first")
+    case.backup()
+    seals = []
+
+    def replace(path, _, answer):
+        if path.endswith("/seal") and not seals:
+            seals.append(answer)
+            case.ok("DELETE", "")
+            case.ok("PUT", "", {})
+        return answer
+
+    with Proxy(case.cluster, replace) as proxy:
+        assert "was replaced during the backup" in case.backup_through(proxy).stderr
+    assert (case.folder / "idempotency-keys").exists()

@@ -74,10 +74,10 @@ pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Res
     let files_before = archive.files(collection).await?;
     let written = async {
         // The keys come first, so that a drop which lets the writes be copied can't take them away.
-        let (mut keys, last_write) = (keys::fetch(client, collection).await?, seal.last_write);
+        let (mut keys, last_write) = (keys::fetch(client, &seal).await?, seal.last_write);
         let manifest = backup.write_runs(claim.manifest.as_ref(), seal).await?;
         if manifest.seal.last_write != last_write {
-            keys = keys::fetch(client, collection).await?;
+            keys = keys::fetch(client, &manifest.seal).await?;
         }
         Ok((manifest, keys))
     };

@@ -6,16 +6,17 @@
 
 use std::io::{BufRead, BufReader, Write};
 
-use anyhow::{Context, Result};
-use tideline_api::IdempotencyKeys;
+use anyhow::{Context, Result, ensure};
+use tideline_api::{IdempotencyKeys, Seal};
 use tideline_client::{Client, Failure};
 use tideline_model::ErrorCode;
 
 use crate::format::KEYS;
 use crate::{Archive, with_retries};
 
-/// Returns the file of the collection's keys, or `None` if the cluster gives none.
-pub async fn fetch(client: &Client, collection: &str) -> Result<Option<Vec<u8>>> {
+/// Returns the file of the sealed collection's keys, or `None` if the cluster gives none.
+pub async fn fetch(client: &Client, seal: &Seal) -> Result<Option<Vec<u8>>> {
+    let collection = &seal.collection;
     let mut file = zstd::Encoder::new(Vec::new(), 1)?;
     file.include_checksum(true)?;
     let mut after = None;
@@ -28,6 +29,9 @@ pub async fn fetch(client: &Client, collection: &str) -> Result<Option<Vec<u8>>>
             }
             page => page?,
         };
+        // The first salt is the position at which the collection was made or restored.
+        let is_later = page.salts.first().is_some_and(|&made| made > seal.through.0);
+        ensure!(!is_later, "{collection} was replaced during the backup");
         let Some(last) = page.keys.last() else { return Ok(after.and(Some(file.finish()?))) };
         after = Some(last.hash.clone());
         writeln!(file, "{}", serde_json::to_string(&page)?)?;
