@@ -179,9 +179,11 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
 - [A: Voters that were far behind took good logs for foreign ones](bug-a-laggards-outvote-good-logs.md)
 - [A: The parts of the last writes were deleted if the log and the marks lost nothing else](bug-a-last-second-of-the-log.md)
+- [A: The last voter refused its own marks after a crash right after the last removal](bug-a-last-voter-refuses-its-marks.md)
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A learner hid two old disks](bug-a-learner-hides-old-disks.md)
 - [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
+- [A: A lone voter refused its own log beside a drained voter of an earlier program](bug-a-lone-voter-beside-a-drained-one.md)
 - [A: A lone voter that knew of a former node didn't listen for later ones](bug-a-lone-voter-with-former-nodes.md)
 - [A: A voter behind a slow link never got commands with long descriptions of nodes](bug-a-long-descriptions-on-a-slow-link.md)
 - [A: A young cluster that had lost every log named no way out](bug-a-lost-logs-name-no-way-out.md)

@@ -30,6 +30,9 @@ pub struct Outline {
     /// The last entry that the log holds and that its node knows to be committed.
     committed: Option<Tip>,
     entries: BTreeMap<u64, (Tip, Option<Digest>)>,
+    /// The last change of members, if it leaves a single voter. 0.5.0 doesn't send it.
+    #[serde(default)]
+    alone_since: Option<Tip>,
 }
 
 impl Outline {
@@ -45,7 +48,9 @@ impl Outline {
         let held =
             indexes.iter().filter_map(|&index| at(index)).map(|it| (it.log_id.into(), fingerprint(&it)));
         let entries = held.chain(purged.map(|tip| (tip, None))).map(|entry: (Tip, _)| (entry.0.index, entry));
-        Self { purged, committed: covered.max(witnessed), entries: entries.collect() }
+        let membership = image.membership();
+        let alone_since = membership.log_id().filter(|_| membership.voter_ids().count() == 1).map(Tip::from);
+        Self { purged, committed: covered.max(witnessed), entries: entries.collect(), alone_since }
     }
 }
 
@@ -97,7 +102,8 @@ pub fn belies_marks(image: &Image, me: NodeId, committed: Option<Tip>, change: O
         _ => image.entries(marked.index..=marked.index).pop().is_none_or(|it| marked != it.log_id.into()),
     };
     // Every program records a change before it writes the next. Only a lone voter is held to that, since others
-    // may get changes in a snapshot, and are judged by their fellows.
+    // may get changes in a snapshot, and are judged by their fellows. If the log shows only one change, that was
+    // recorded before a snapshot hid the others.
     let last_but_one = image.changes_of_members().take(2).last().map(Tip::from);
     let is_unrecorded = change.is_some() && change < last_but_one && image.membership().voter_ids().eq([me]);
     committed.filter(is_passed).is_some_and(is_missing) || is_unrecorded
@@ -158,6 +164,12 @@ impl Candidate<'_> {
         let VoterReport { witnessed, forgotten, .. } = self.reply.report;
         let mut known = [Some(self.tip()), witnessed, forgotten].into_iter().flatten();
         known.any(|known| tip.is_none_or(|tip| known >= tip && known.index >= tip.index))
+    }
+
+    /// Whether this node's marks name the very change that left `other` with a single voter, and its log ends before it.
+    fn has_lost_vote_to(&self, other: &Self) -> bool {
+        let change = other.outline.as_ref().and_then(|outline| outline.alone_since);
+        change > Some(self.tip()) && change == self.reply.report.committed_membership
     }
 
     fn judge(&self, other: &Self) -> Verdict {
@@ -224,11 +236,16 @@ pub fn misfits(logs: &[Candidate], blank: usize, is_forced: bool) -> BTreeSet<No
 }
 
 /// What the nodes that take themselves for voters say about `log`. If most of its own voters vouch for it, it owes
-/// no proof to the others, which may have lost their votes while they were away.
+/// no proof to the others, which may have lost their votes while they were away. A lone voter's log owes none to
+/// those that know that they have.
 fn verdicts_on(log: &Candidate, logs: &[Candidate]) -> BTreeMap<NodeId, Verdict> {
     let report = &log.reply.report;
     let voters = logs.iter().filter(|it| it.node != log.node && names_as_voter(&it.reply.report, it.node));
-    let mut verdicts: BTreeMap<_, _> = voters.map(|voter| (voter.node, voter.judge(log))).collect();
+    let judge = |voter: &Candidate| match voter.judge(log) {
+        Verdict::Unproven if voter.has_lost_vote_to(log) => None,
+        verdict => Some((voter.node, verdict)),
+    };
+    let mut verdicts: BTreeMap<_, _> = voters.filter_map(judge).collect();
     let vouches = |node: &&NodeId| {
         **node == log.node || matches!(verdicts.get(node), Some(Verdict::Fits | Verdict::MayFit))
     };

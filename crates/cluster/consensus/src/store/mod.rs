@@ -287,14 +287,22 @@ impl Store {
         if saved >= snapshot.meta.last_log_id {
             return;
         }
-        loop {
-            let disk = self.0.env.disk.clone();
-            let bytes = snapshot.snapshot.clone();
-            let Err(error) = self.0.env.blocking(move || disk.replace(SNAPSHOT, &bytes)).await else { break };
+        while let Err(error) = self.write_snapshot(snapshot).await {
             self.0.env.failures.report("compact_log", &Error::disk("saving the log's snapshot", &error));
             sleep(DISK_RETRY).await;
         }
         self.0.state.lock().image.snapshot = Some(snapshot.clone());
+    }
+
+    /// A snapshot hides all changes of members but its last. So a lone voter records that one first, or its log might
+    /// not fit its marks after a crash. See [`crate::kinship::belies_marks`].
+    async fn write_snapshot(&self, snapshot: &RaftSnapshot) -> io::Result<()> {
+        let membership = &snapshot.meta.last_membership;
+        if let Some(changed_at) = membership.log_id().filter(|_| membership.voter_ids().count() == 1) {
+            self.bootstrap_state().raise(changed_at.into()).await?;
+        }
+        let (disk, bytes) = (self.0.env.disk.clone(), snapshot.snapshot.clone());
+        self.0.env.blocking(move || disk.replace(SNAPSHOT, &bytes)).await
     }
 
     async fn keep_writing(self) {

@@ -466,7 +466,10 @@ async fn its_node_s_own_marks_keep_a_foreign_log_from_restarted_voters_of_an_ear
 
 /// A cluster that was founded by three nodes, of which only the first is left.
 async fn shrunk(seed: u64) -> Cluster {
-    let mut cluster = Cluster::ready(3, 3, seed).await;
+    shrink(Cluster::ready(3, 3, seed).await).await
+}
+
+async fn shrink(mut cluster: Cluster) -> Cluster {
     for node in [3, 2] {
         cluster.log(1).commit(Command::RemoveNode(NodeId(node))).await.unwrap().unwrap();
         let has_left =
@@ -535,6 +538,72 @@ fn the_last_voter_goes_on_alone_right_after_the_others_have_left() {
             }
             cluster.start(1);
             cluster.expect_collections(0).await;
+        });
+    }
+}
+
+/// The log then shows only the last change of members, and no mark has been written since.
+#[test]
+fn the_last_voter_goes_on_alone_if_it_compacts_its_log_right_after_the_others_have_left() {
+    for (seed, ticks) in (0..crate::SEEDS).flat_map(|seed| [8, 16, 24, 48].map(|ticks| (seed, ticks))) {
+        simulate(async {
+            let mut cluster = shrunk(seed).await;
+            for tick in 0..ticks {
+                cluster.log(1).commit(Command::Tick(tick)).await.unwrap().ok();
+            }
+            cluster.crash(1);
+            cluster.start(1);
+            cluster.expect_collections(0).await;
+        });
+    }
+}
+
+/// Node 1 votes alone, and is stopped. Node 2 has been drained, and runs an earlier program, which keeps no `seen`.
+async fn lone_beside_drained(seed: u64) -> Cluster {
+    let mut cluster = Cluster::ready(3, 3, seed).await;
+    for (node, voters) in [(NodeId(3), 2), (NodeId(2), 1)] {
+        let leave = match voters {
+            2 => Command::RemoveNode(node),
+            _ => Command::DrainNode { node, draining: true },
+        };
+        cluster.log(1).commit(leave).await.unwrap().unwrap();
+        cluster.wait_for("fewer voters", |log| log.status().voters.len() == voters).await;
+        sleep(MARKING).await;
+    }
+    cluster.create_many(1, "own", 60).await;
+    sleep(MARKING).await;
+    cluster.crash_all(1..=3);
+    ["seen", "held"].into_iter().for_each(|file| cluster.bootstrap_disk[&2].remove(file).unwrap());
+    cluster.hide_field_of(&[2], "outlined_by");
+    cluster.start(2);
+    cluster
+}
+
+/// The drained node's log may end before the change that took its vote.
+#[test]
+fn a_lone_voter_restarts_beside_a_drained_voter_of_an_earlier_program() {
+    for seed in 0..crate::SEEDS {
+        simulate(async {
+            let mut cluster = lone_beside_drained(seed).await;
+            cluster.start(1);
+            cluster.expect_collections(60).await;
+        });
+    }
+}
+
+/// The foreign log too has shrunk to one voter, but in another term.
+#[test]
+fn a_drained_voter_of_an_earlier_program_vouches_for_no_foreign_lone_voter() {
+    for has_own_marks in [false, true] {
+        simulate(async {
+            let (data, marks) = foreign_image(shrink(upgraded(3, 1).await).await, 3, 120).await;
+            let mut cluster = lone_beside_drained(0).await;
+            cluster.disks.insert(1, data);
+            if !has_own_marks {
+                cluster.bootstrap_disk.insert(1, marks);
+            }
+            cluster.start(1);
+            cluster.expect_refusal([1], "don't fit").await;
         });
     }
 }
