@@ -30,9 +30,6 @@ pub struct Outline {
     /// The last entry that the log holds and that its node knows to be committed.
     committed: Option<Tip>,
     entries: BTreeMap<u64, (Tip, Option<Digest>)>,
-    /// The last change of members, if it leaves a single voter. 0.5.0 doesn't send it.
-    #[serde(default)]
-    alone_since: Option<Tip>,
 }
 
 impl Outline {
@@ -48,9 +45,7 @@ impl Outline {
         let held =
             indexes.iter().filter_map(|&index| at(index)).map(|it| (it.log_id.into(), fingerprint(&it)));
         let entries = held.chain(purged.map(|tip| (tip, None))).map(|entry: (Tip, _)| (entry.0.index, entry));
-        let membership = image.membership();
-        let alone_since = membership.log_id().filter(|_| membership.voter_ids().count() == 1).map(Tip::from);
-        Self { purged, committed: covered.max(witnessed), entries: entries.collect(), alone_since }
+        Self { purged, committed: covered.max(witnessed), entries: entries.collect() }
     }
 }
 
@@ -166,12 +161,6 @@ impl Candidate<'_> {
         known.any(|known| tip.is_none_or(|tip| known >= tip && known.index >= tip.index))
     }
 
-    /// Whether this node's marks name the very change that left `other` with a single voter, and its log ends before it.
-    fn has_lost_vote_to(&self, other: &Self) -> bool {
-        let change = other.outline.as_ref().and_then(|outline| outline.alone_since);
-        change > Some(self.tip()) && change == self.reply.report.committed_membership
-    }
-
     fn judge(&self, other: &Self) -> Verdict {
         let (worse, better) = if self.tip() <= other.tip() { (self, other) } else { (other, self) };
         // Within a lineage, the better log has every entry that was committed in the worse.
@@ -236,16 +225,11 @@ pub fn misfits(logs: &[Candidate], blank: usize, is_forced: bool) -> BTreeSet<No
 }
 
 /// What the nodes that take themselves for voters say about `log`. If most of its own voters vouch for it, it owes
-/// no proof to the others, which may have lost their votes while they were away. A lone voter's log owes none to
-/// those that know that they have.
+/// no proof to the others, which may have lost their votes while they were away.
 fn verdicts_on(log: &Candidate, logs: &[Candidate]) -> BTreeMap<NodeId, Verdict> {
     let report = &log.reply.report;
     let voters = logs.iter().filter(|it| it.node != log.node && names_as_voter(&it.reply.report, it.node));
-    let judge = |voter: &Candidate| match voter.judge(log) {
-        Verdict::Unproven if voter.has_lost_vote_to(log) => None,
-        verdict => Some((voter.node, verdict)),
-    };
-    let mut verdicts: BTreeMap<_, _> = voters.filter_map(judge).collect();
+    let mut verdicts: BTreeMap<_, _> = voters.map(|voter| (voter.node, voter.judge(log))).collect();
     let vouches = |node: &&NodeId| {
         **node == log.node || matches!(verdicts.get(node), Some(Verdict::Fits | Verdict::MayFit))
     };
