@@ -183,7 +183,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A learner hid two old disks](bug-a-learner-hides-old-disks.md)
 - [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
-- [A: A lone voter refused its own log beside a drained voter of an earlier program](bug-a-lone-voter-beside-a-drained-one.md)
+- [A: A lone voter refuses its own log beside a drained voter of an earlier program (open)](bug-a-lone-voter-beside-a-drained-one.md)
 - [A: A lone voter that knew of a former node didn't listen for later ones](bug-a-lone-voter-with-former-nodes.md)
 - [A: A voter behind a slow link never got commands with long descriptions of nodes](bug-a-long-descriptions-on-a-slow-link.md)
 - [A: A young cluster that had lost every log named no way out](bug-a-lost-logs-name-no-way-out.md)
@@ -270,6 +270,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
+- [B: A key with a filter is refused some honest resumes (open)](bug-b-filtered-key-cannot-always-resume.md)
+- [B: A resume took the next custodian's mail for the same, if no acknowledgment had been saved](bug-b-first-resume-merges-custodians.md)
 - [B: After a fork, the Python client returned another process's answer](bug-b-forked-clients-swap-answers.md)
 - [B: A formula after a space of no width got no apostrophe](bug-b-formula-after-a-space-of-no-width.md)
 - [B: A range index, a repeated column and a repeated nested key vanished](bug-b-given-values-vanish.md)

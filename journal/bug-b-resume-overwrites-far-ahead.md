@@ -2,6 +2,8 @@
 
 **How it shows.** An import stops. Another command imports some of its later records, and reviewers tag them. The resume writes them again, which removes the tags from the newest snapshot.
 
+That is so beyond its next 1,000 records. Within those it misses an import that changed nothing, one whose attributes have all been changed since, and one from before an earlier resume.
+
 **Found by** a tester of [the cure for resumes](bug-b-resume-replays-a-write.md).
 
 **Cause.** An import replaces any document whose id it has. A resume can't know whether that is still meant.

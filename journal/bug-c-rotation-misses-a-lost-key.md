@@ -11,4 +11,4 @@
 **Test.** `a_saved_key_that_the_log_lacks_is_taken_into_use_unless_its_node_missed_a_rotation`.
 
 **Cost.** Receipts of the key that is given up rerun only once an archive that names it is restored. They still verify with a list from before the force. The log can't show whether a rotation came before the lost stretch, so this also
-concerns a node that joined in that stretch, if the cluster had ever rotated. A node that runs an earlier program, or that can't save its new key and starts again, still takes the old key.
+concerns a node that joined or returned in that stretch, if the cluster had ever rotated. A backup then refuses an archive that has the key. A node that runs an earlier program, or that can't save its new key and starts again, still takes the old key.

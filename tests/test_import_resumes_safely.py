@@ -312,3 +312,24 @@ def test_a_resume_keeps_the_tags_of_records_far_ahead_that_another_command_has_i
     tagged = mark_all(empty)
     cluster.spawn("import", empty.name, "in.jsonl").communicate(timeout=TIMEOUT_S)
     assert marked(empty) == tagged
+
+
+def test_a_resume_without_any_acknowledgment_does_not_take_other_mail_for_the_same(cluster, mail):  # noqa: F811
+    Path("earlier.mbox").write_bytes(messages([9]))
+    cluster.run("import", mail.name, "earlier.mbox", "--create")
+    Path("in.mbox").write_bytes(messages(range(3)))
+    with Proxy(cluster, lambda path, _, answer: "forbidden" if path.endswith("/write") else answer) as proxy:
+        cluster.refuse("import", mail.name, "in.mbox", "--url", proxy.url)
+    Path("in.mbox").write_bytes(messages([7, 1, 2]))
+    assert "records have changed" in cluster.refuse("import", mail.name, "in.mbox")
+    Path("in.mbox").write_bytes(messages(range(4)))
+    cluster.run("import", mail.name, "in.mbox")
+    assert len(texts(mail)) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key can't see who wrote that document")
+def test_a_key_with_a_filter_resumes_although_a_record_repeats_its_document(cluster, empty):
+    empty.write([{"id": "other", "text": "advice"}, RECORDS[30]])
+    stop_after(cluster, empty, RECORDS, 20)
+    empty.write(patch=[{"id": "other", "set": {"privileged": True}}])
+    resume(cluster, empty, new_key(cluster, filter=UNMARKED))

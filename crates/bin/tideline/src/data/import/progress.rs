@@ -4,6 +4,7 @@
 //! The file is never ahead of the cluster, but may be a few writes behind. It lists those writes,
 //! so that a resumed run can settle them first.
 
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write as _};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -108,6 +109,12 @@ impl ProgressFile {
         let key_filter = key_filter(remote).await?;
         if self.is_saved {
             self.settle(remote, batches, key_filter).await?;
+        }
+        // No digest covers the first writes. The ids of mail do, since they are hashes of its bytes.
+        if is_all_mail && done.records == 0 && self.note.written.ids().next().is_some() {
+            let ids = BTreeSet::from_iter(batches.look_further().iter().map(|it| &it.document.id));
+            let is_same = self.note.written.ids().all(|id| ids.contains(id));
+            ensure!(is_same, "{}: the first records have changed{IF_SAME_MAIL}", cant_resume(&self.path));
         }
         self.note.key_filter = Some(key_filter);
         self.start = remote.snapshot().await?;

@@ -168,7 +168,8 @@ async fn refuse_removed(remote: &Remote, ahead: &[Record], known: Snapshot) -> R
         ensure!(
             versions.last().is_none_or(|version| version.last.is_none()),
             "an older version began this import, and may have written {id}, which has been deleted or purged. \
-             Take it out of the input, so that it doesn't come back"
+             Take it out of the input, so that it doesn't come back. If it was removed before that import began, \
+             import it by itself afterwards"
         );
     }
     Ok(())
