@@ -12,4 +12,4 @@ with a replica that is gone. No rule of the log has changed, and no move is canc
 **Test.** `moves_of_lost_shards_hold_up_no_others` and `repairs_wait_only_for_other_repairs` fail without the fix.
 
 **Cost.** Up to 24 moves may be under way in place of 8. A replica that is lost while its node runs keeps its last report, so its move holds a slot until that node restarts.
-It holds up repairs only if its own shard also has a replica that is gone.
+It holds up repairs only if its own shard also has a replica that is gone. [The commonest such case was cured next](bug-a-last-replica-lacks-a-write.md).

@@ -206,10 +206,12 @@ impl<'a> Planner<'a> {
     }
 
     fn rank(&self, shard: &ShardState) -> Rank {
-        let can_be_copied = |replica: &ReplicaAssignment| {
-            self.health(replica.node) == Health::Alive && replica.durable >= Some(shard.trimmed.number)
-        };
-        if shard.last_write() > Snapshot(0) && !shard.replicas.iter().any(can_be_copied) {
+        let live = shard.replicas.iter().filter(|replica| self.health(replica.node) == Health::Alive);
+        let reports = live.filter_map(|replica| replica.durable);
+        // Any half of the replicas has each queued write. Fewer must show it, as they do with their next checkpoint.
+        let has_half = 2 * reports.clone().count() >= shard.replicas.len();
+        let needed = if has_half { shard.trimmed.number } else { shard.last_write() };
+        if shard.last_write() > Snapshot(0) && reports.max() < Some(needed) {
             Rank::Doubtful
         } else if shard.replicas.iter().any(|replica| self.is_gone(replica.node)) {
             Rank::Repair
@@ -543,6 +545,48 @@ mod tests {
         let mut state = with_moves_that_never_end(true);
         assert_eq!(plan(&state, |_| Health::Alive, 2), []);
         assert_eq!(begin_moves(&mut state, with(Health::Dead, &[2])), [2, 2]);
+    }
+
+    /// Nodes 1, 2 and 3 have the shards of `attic`, with one write in each queue. Node 1 has yet to report it.
+    fn with_a_queued_write() -> ClusterState {
+        let mut state = ClusterState::default();
+        add_nodes(&mut state, 1..=3);
+        let spec = CollectionSpec { name: "attic".into(), shards: Some(4), ..CollectionSpec::default() };
+        apply(&mut state, Command::CreateCollection { spec, seen: Snapshot(0) });
+        add_nodes(&mut state, 4..=6);
+        let attic = state.collection("attic").unwrap().id;
+        for shard in &mut state.collection_mut(attic).shards {
+            let shard = std::sync::Arc::make_mut(shard);
+            shard.holder_mut(NodeId(1)).unwrap().durable = Some(Snapshot(0));
+            shard.pending.push_back(crate::PendingWrite {
+                link: crate::ChainLink { number: Snapshot(1), ..Default::default() },
+                collection_chain: Default::default(),
+                part: Default::default(),
+                bytes: 1,
+                ids: Default::default(),
+                patched: None,
+            });
+        }
+        state
+    }
+
+    #[test]
+    fn shards_whose_last_replica_lacks_a_write_hold_up_no_repairs() {
+        let health = with(Health::Dead, &[2, 3]);
+        let mut state = with_a_queued_write();
+        plan(&state, &health, 2).into_iter().for_each(|command| apply(&mut state, command));
+        assert_eq!(plan(&state, &health, 2), []);
+        // The last shard's replica only had yet to report the write.
+        let (honest, shard) = state.shards().last().unwrap();
+        let (node, incarnation) = (NodeId(1), state.incarnation(NodeId(1)).unwrap());
+        let since = shard.holder(node).unwrap().since;
+        let progress = vec![CheckpointProgress { shard: honest, since, durable: Snapshot(1) }];
+        apply(&mut state, Command::Report { node, incarnation, progress, keep: Default::default() });
+        let commands = plan(&state, &health, 2);
+        assert!(
+            matches!(commands[..], [Command::MoveReplica { shard, .. }] if shard == honest),
+            "{commands:?}"
+        );
     }
 
     fn raise_replicas(state: &mut ClusterState, replicas: u32) {
