@@ -178,6 +178,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
 - [A: Voters that were far behind took good logs for foreign ones](bug-a-laggards-outvote-good-logs.md)
+- [A: A large unclaimed part killed a small node at every start](bug-a-large-unclaimed-part.md)
+- [A: Moves of shards whose last replica lacked a write took every slot for repairs](bug-a-last-replica-lacks-a-write.md)
 - [A: The parts of the last writes were deleted if the log and the marks lost nothing else](bug-a-last-second-of-the-log.md)
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A learner hid two old disks](bug-a-learner-hides-old-disks.md)

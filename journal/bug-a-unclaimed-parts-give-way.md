@@ -17,6 +17,7 @@ It does so before its first report. Until that the move can't end, and `erasing`
 
 - If the rest of a part can't be stored, the erasure goes ahead and the rest is lost.
 - A move ends without them after two failed tries or a minute. A replica that is down, or runs 0.5.0, hands over nothing.
+- A part that is [too large for the node's memory](bug-a-large-unclaimed-part.md) is neither fetched nor rewritten.
 - A short disk and 30 days end them. Without such limits, crashes would fill the disk with writes that were never confirmed.
 
 **Test.** `a_lost_write_can_be_salvaged_after_all_replicas_of_its_shard_have_moved` and `a_lost_write_can_be_salvaged_after_another_of_its_documents_is_purged` fail without the fix.

@@ -93,11 +93,12 @@ impl Replication {
         let disk = self.env.disk.clone();
         let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await?;
         let mut all = self.parts().unclaimed();
-        offer.retain(|(name, _)| !all.contains_key(name));
+        offer.retain(|(name, about)| !all.contains_key(name) && about.fits_memory(&self.settings));
         all.extend(offer.iter().copied());
         let beyond = BTreeSet::from_iter(beyond_budget(&all, free_bytes, &self.settings));
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         for (name, about) in offer.into_iter().filter(|(name, _)| !beyond.contains(name)) {
+            let _turn = self.taking_over.acquire_many((about.bytes >> 10) as u32).await;
             let index = self.replica(shard).and_then(|it| it.serving_index());
             let Some(index) = index.filter(|_| Instant::now() < deadline) else {
                 outcome = Err(unavailable("it takes too long, or the replica has stopped"));

@@ -108,6 +108,10 @@ pub struct Replication {
     progressed: Notify,
     /// How many parts the file `unclaimed` lists, once this start has written it.
     listed_unclaimed: tokio::sync::Mutex<Option<usize>>,
+    /// Limits the KiB of the unclaimed parts that moves are fetching.
+    taking_over: Semaphore,
+    /// Lets one unclaimed part at a time be read for the targets of moves.
+    handing_over: Semaphore,
     /// Limits the bytes of the writes that this node is coordinating.
     coordinating: InFlightLimit,
     /// Limits the bytes of the parts that this node is storing for coordinators.
@@ -166,6 +170,8 @@ impl Replication {
             unexplained: watch::Sender::default(),
             progressed: Notify::new(),
             listed_unclaimed: Default::default(),
+            handing_over: Semaphore::new(1),
+            taking_over: Semaphore::new((settings.memory_bytes >> 10).min(u32::MAX.into()) as usize),
             coordinating: InFlightLimit::new(settings.memory_bytes),
             storing: InFlightLimit::new(settings.memory_bytes),
             // All peers together may have four times what is being coordinated. Each write goes to about

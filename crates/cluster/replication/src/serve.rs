@@ -35,6 +35,8 @@ impl Replication {
         Some(match self.transcode(request.len() as u64, move || decode(&request)).await? {
             Request::Store(stores) => encode(&self.store_all(stores).await),
             Request::Part(name) => {
+                let is_unclaimed = self.parts.get().is_some_and(|parts| parts.is_unclaimed(name));
+                let _turn = if is_unclaimed { Some(self.handing_over.acquire().await) } else { None };
                 let supply = self.supply_part(name).await;
                 let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
                 self.transcode(bytes, move || encode(&supply)).await

@@ -74,6 +74,10 @@ impl Replication {
             // Until the replica serves it can't tell, but it reports no erasure either.
             let index = self.replica(part.shard).and_then(|it| it.serving_index());
             if let Some(index) = index.filter(|it| *cleared < shard.last_purge.min(it.applied())) {
+                if !part.fits_memory(&self.settings) && shard.last_purge > part.stored_after {
+                    self.parts().let_go(name);
+                    continue;
+                }
                 let applied = index.applied();
                 let rest = match self.parts().get(name).await? {
                     Some(stored) => self.rest_of(stored, *part, index.clone()).await,
@@ -118,10 +122,11 @@ impl Replication {
         batch.store(self).await
     }
 
-    /// The part without the content of purged documents, or `None` if nothing is left of it. Earlier purges count too,
-    /// since a client may have sent a purged write again.
+    /// The part without the content of purged documents, or `None` if nothing is left of it, or it is too large
+    /// to rewrite. Earlier purges count too, since a client may have sent a purged write again.
     pub(crate) async fn rest_of(&self, part: Part, about: Unclaimed, index: Arc<Index>) -> Option<Part> {
         let _memory = self.env.memory.charge(2 * part.size());
+        let can_rewrite = about.fits_memory(&self.settings);
         let look = move || {
             let shares = part.shares().ok()?;
             let changes = shares.iter().flat_map(|share| &share.changes);
@@ -140,7 +145,7 @@ impl Replication {
             }
             let purged = BTreeSet::from_iter(purged.into_iter().cloned());
             drop(shares);
-            if purged.is_empty() { Some(part) } else { part.without(&purged) }
+            if purged.is_empty() { Some(part) } else { can_rewrite.then(|| part.without(&purged))? }
         };
         self.env.blocking(look).await
     }

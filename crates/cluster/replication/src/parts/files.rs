@@ -182,6 +182,10 @@ impl PartFiles {
         self.catalog.lock().unclaimed.clone()
     }
 
+    pub fn is_unclaimed(&self, name: Digest) -> bool {
+        self.catalog.lock().unclaimed.contains_key(&name)
+    }
+
     /// A shard's unclaimed parts in the order in which they are stored, without those that are set aside.
     pub fn unclaimed_of(&self, shard: ShardRef) -> Vec<(Digest, Unclaimed)> {
         let Catalog { entries, unclaimed, .. } = &*self.catalog.lock();

@@ -122,6 +122,10 @@ impl PartStore {
         self.files.unclaimed()
     }
 
+    pub fn is_unclaimed(&self, name: Digest) -> bool {
+        self.files.is_unclaimed(name)
+    }
+
     /// See [`PartFiles::unclaimed_of`].
     pub fn unclaimed_of(&self, shard: ShardRef) -> Vec<(Digest, Unclaimed)> {
         self.files.unclaimed_of(shard)

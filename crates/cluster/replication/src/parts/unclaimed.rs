@@ -51,6 +51,11 @@ impl Unclaimed {
         self.stored_after.0 < self.shard.collection.0
     }
 
+    /// Whether the node may fetch or rewrite it, which takes about four times its size in memory.
+    pub fn fits_memory(&self, settings: &Settings) -> bool {
+        self.bytes <= settings.memory_bytes
+    }
+
     pub fn may_stay(&self, cluster_state: &ClusterState) -> bool {
         cluster_state.ticks() < self.ends_at_tick && cluster_state.shard(self.shard).is_some()
     }

@@ -265,6 +265,49 @@ async fn a_purge_reaches_a_part_that_moves_before_or_meanwhile() {
     }
 }
 
+/// Its nodes have less memory for parts than one with a [`long_text`] takes.
+async fn cluster_with_little_memory() -> Cluster {
+    let mut cluster = Cluster::with(Settings { memory_bytes: 256 << 10, ..Settings::small() }, 3).await;
+    cluster.write(3).await;
+    sleep(Duration::from_millis(2500)).await;
+    cluster
+}
+
+fn long_text() -> String {
+    format!("{SECRET}{}", " x".repeat(140_000))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_leaves_behind_only_the_part_that_is_too_large_for_its_target() {
+    let mut cluster = cluster_with_little_memory().await;
+    lose(&mut cluster, upsert("last", &long_text())).await;
+    lose(&mut cluster, upsert("last", "harmless")).await;
+    let shard = cluster.shard(DocId::from("last").shard(2).0);
+    let placed_at = cluster.collection("cases").shard(shard.shard).unwrap().placed_at;
+    cluster.open_spare().await;
+    cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
+    until("the move ends", || cluster.collection("cases").shard(shard.shard).unwrap().moving.is_none()).await;
+    let target = cluster.node(SPARE).disk.copy();
+    assert_eq!((has(&target, SECRET), has(&target, "harmless")), (false, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_is_too_large_to_rewrite_gives_way_to_a_later_purge_but_not_to_an_earlier_one() {
+    let mut cluster = cluster_with_little_memory().await;
+    let purge = || neighbours().take(1).map(Change::Purge);
+    cluster.try_write(Write { changes: purge().collect() }, None).await.unwrap();
+    await_erasure(&cluster).await;
+    cluster.write(3).await;
+    sleep(Duration::from_secs(5)).await;
+    lose(&mut cluster, upsert("last", &long_text())).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(holders(&cluster), 3);
+    cluster.try_write(Write { changes: purge().collect() }, None).await.unwrap();
+    await_erasure(&cluster).await;
+    sleep(Settings::small().maintenance_interval * 2).await;
+    assert_eq!(holders(&cluster), 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_earlier_purge_erases_only_the_unclaimed_parts_that_repeat_its_document() {
     for (id, expected) in [("last", 0), ("other", 3)] {
