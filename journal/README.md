@@ -479,6 +479,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
 - [E: a start ignores a lowered memory limit](bug-e-lowered-limit.md)
+- [E: a move just after a large write takes a small node past its memory limit (open)](bug-e-move-after-a-large-write.md)
 - [E: moving the parts of a file passes a lowered memory limit](bug-e-moved-parts-fill-memory.md)
 - [E: building a patched column could not pause](bug-e-patched-column-cannot-pause.md)
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)

@@ -1,0 +1,40 @@
+"""A move from a node with much memory to one with little."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from support import eventually
+
+LIMIT_MIB = 128
+
+
+# It is not strict, since on a slow machine a checkpoint may take the write out of the queue first.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue: see the README")
+def test_a_move_just_after_a_large_write_keeps_a_small_node_within_its_limit(own_cluster):
+    http, url = own_cluster.http, own_cluster.urls[0]
+
+    def holder():
+        return http.get(f"{url}/v1/cluster").json()["shards"][0]["replicas"][0]["node"]
+
+    def peak_mib(index):
+        status = Path(f"/proc/{own_cluster.nodes[index]['pid']}/status").read_text()
+        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
+
+    http.put(f"{url}/v1/collections/cases", json={"shards": 1, "replicas": 1}).raise_for_status()
+    source = holder()
+    large = int(source[1:]) - 1
+    small, url = [index for index in range(3) if index != large], own_cluster.urls[large]
+    for index in small:
+        own_cluster.stop(index)
+        own_cluster.nodes[index]["command"][:0] = ["env", f"TIDELINE_MEMORY_LIMIT={LIMIT_MIB}MiB"]
+        own_cluster.start(index)
+        own_cluster.wait_until_ready()
+    documents = [
+        {"id": f"d{number}", "text": f"z{number}" + " lorem ipsum" * 450} for number in range(10_000)
+    ]
+    http.post(f"{url}/v1/collections/cases/write", json={"upsert": documents}).raise_for_status()
+    http.put(f"{url}/v1/cluster/nodes/{source}/drain").raise_for_status()
+    eventually("the move", lambda: holder() != source or max(map(peak_mib, small)) > LIMIT_MIB)
+    assert max(map(peak_mib, small)) <= LIMIT_MIB
