@@ -178,6 +178,8 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
 - [A: Deleting the kept files lost writes](bug-a-kept-parts-deleted.md)
 - [A: Voters that were far behind took good logs for foreign ones](bug-a-laggards-outvote-good-logs.md)
+- [A: A large unclaimed part killed a small node at every start](bug-a-large-unclaimed-part.md)
+- [A: Moves of shards whose last replica lacked a write took every slot for repairs](bug-a-last-replica-lacks-a-write.md)
 - [A: The parts of the last writes were deleted if the log and the marks lost nothing else](bug-a-last-second-of-the-log.md)
 - [A: The last voter refused its own marks after a crash right after the last removal](bug-a-last-voter-refuses-its-marks.md)
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
@@ -484,6 +486,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
 - [E: a start ignores a lowered memory limit](bug-e-lowered-limit.md)
+- [E: a move just after a large write takes a small node past its memory limit (open)](bug-e-move-after-a-large-write.md)
 - [E: moving the parts of a file passes a lowered memory limit](bug-e-moved-parts-fill-memory.md)
 - [E: building a patched column could not pause](bug-e-patched-column-cannot-pause.md)
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
