@@ -118,7 +118,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The baseline](baseline.md): the first whole version, timed beside the latest.
 - [The first release against its targets](figures-of-the-first-release.md): every row of version 0.1 beside FAISS and tantivy, with the misses.
 - [A benchmark that can't flatter](bench.md): open loop, and answers checked beside writes.
-- [What the cures cost](cost-of-the-cures.md): versions 0.3 and 0.4 beside `bcd56c1`.
+- [What the cures cost](cost-of-the-cures.md): versions 0.3, 0.4 and 0.6 beside `bcd56c1`.
 - [Synthetic corpora](corpus.md): what they imitate, and what they don't.
 
 ## The bugs of version 0.3

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_resume_without_any_acknowledgment_does_not_take_other_mail_for_the_same`.
 
-**Cost.** Such a resume is refused if mail was taken out of its first batches. The error says how to go on.
+**Cost.** Such a resume is refused if mail was taken out of its first batches. So is the third run of one with over 3,000 documents, if both earlier runs lacked their first batch. The error says how to go on.

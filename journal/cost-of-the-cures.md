@@ -39,3 +39,18 @@ and then the small writes as above. All 64 answers that each run checked were ri
 | its median, in ms | 16.0; 15.5; 15.9 | 16.4; 15.9; 16.8 |
 
 **A sudden overload of ten seconds is served no better than before,** although [admission now sees its queue](bug-e23-overload-in-one-connection.md).
+
+## Version 0.6
+
+A write of one document takes 20% more CPU than at `bcd56c1`, and 1.6 ms longer. The median rate of searches is 3% lower, which is within the spread of the runs.
+
+The two commits ran in turn on 32 cores, with `tideline-lab bench --class-ms 0` and then the small writes as above. All 64 answers that each run checked were right. The overload was not run again.
+
+| | `bcd56c1` | `1f5e68f` |
+|---|---|---|
+| searches a second per core | 367; 314; 364 | 331; 357; 355 |
+| ms of CPU for each | 2.30; 2.60; 2.31 | 2.51; 2.34; 2.34 |
+| ms of CPU for a small write | 1.68; 1.72; 1.64 | 2.02; 2.02; 1.88 |
+| its median, in ms | 16.0; 16.2; 15.7 | 17.6; 17.6; 17.0 |
+
+Nodes with a memory limit of up to 256 MiB [pay more](bug-e-deep-searches-in-a-row.md), which these runs don't show.
