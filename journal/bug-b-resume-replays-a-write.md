@@ -22,3 +22,4 @@ in `tests/test_import_resumes_safely.py`, with `test_a_resume_sees_another_impor
 It now requires that a key was found to be in use, and as before that there are just 20 writes.
 
 **Cost.** A resume fetches up to four batches of documents and 1,000 more, and adds up to four writes that change nothing. It also stops if a reviewer has given one of them just what its record would.
+A progress file of `bcd56c1` without any acknowledgment is also refused if one of its next documents was deleted before that import began. The error says how to go on.
