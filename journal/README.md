@@ -528,6 +528,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: A move to a full disk was never planned anew](bug-f-move-to-a-full-disk.md)
 - [F: A move waited for ever for a target that lacked memory](bug-f-move-to-a-node-without-memory.md)
 - [F: A move never ended once its new set had lost its majority](bug-f-move-without-a-majority.md)
+- [F: A full node with a very small limit lacks the memory to erase a purge (open)](bug-f-no-memory-to-erase.md)
 - [F: The simulated operator put no logs back beside an empty learner](bug-f-operator-misreads-a-count.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
 - [F: With two replicas, a full one kept purged text on the other](bug-f-purge-beside-a-full-fellow.md)

@@ -470,11 +470,7 @@ async fn a_full_node_reads_its_saved_patches_within_its_limit() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "reading the patches passes the limit")]
 async fn a_full_node_reads_one_large_write_of_patches_within_its_limit() {
-    let patch = |id: u32| {
-        let set = Operation::Set(Value::Keyword(id.to_string().repeat(256 << 10)));
-        Change::Patch(Patch::new(id.to_string().into(), Edit::new([("note".to_owned(), set)].into())))
-    };
-    let (cluster, _full) = full_with(Write { changes: (0..4).map(patch).collect() }).await;
+    let (cluster, _full) = full_with_one_large_write_of_patches().await;
     require_room_to_read_patches(&cluster).await;
 }
 
@@ -484,4 +480,29 @@ async fn require_room_to_read_patches(cluster: &Cluster) {
     let view = node.replication.view(shard, wide.last_write, wide.last_write, NodeId(1)).await.unwrap();
     let peak_bytes = node.env.memory.used_bytes() + view.memory_to_read_history(Snapshot(0));
     assert!(peak_bytes <= node.env.memory.limit_bytes(), "reading the patches passes the limit");
+}
+
+async fn full_with_one_large_write_of_patches() -> (Cluster, [Charge; 3]) {
+    let patch = |id: u32| {
+        let set = Operation::Set(Value::Keyword(id.to_string().repeat(256 << 10)));
+        Change::Patch(Patch::new(id.to_string().into(), Edit::new([("note".to_owned(), set)].into())))
+    };
+    full_with(Write { changes: (0..4).map(patch).collect() }).await
+}
+
+/// A known issue: see the README. With more memory the erasure ends, so nothing else holds it up.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the erasure waited for memory")]
+async fn a_full_node_erases_a_purged_document_from_a_large_file_of_patches() {
+    let (cluster, _full) = full_with_one_large_write_of_patches().await;
+    let purge = Write { changes: vec![Change::Purge("0".into())] };
+    cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
+    let is_erased_in_time = async || {
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+        cluster.node(SPARE).log.cluster_state().erasing(&cluster.collection("wide")).is_empty()
+    };
+    let was_erased = is_erased_in_time().await;
+    (1..=3).for_each(|node| cluster.node(node).env.memory.set_limit(u64::MAX));
+    assert!(is_erased_in_time().await);
+    assert!(was_erased, "the erasure waited for memory");
 }
