@@ -531,6 +531,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: A full node with a very small limit lacks the memory to erase a purge (open)](bug-f-no-memory-to-erase.md)
 - [F: The simulated operator put no logs back beside an empty learner](bug-f-operator-misreads-a-count.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
+- [F: A cluster below version 4 waits for good after a power cut just after a drain (open)](bug-f-power-cut-after-an-early-drain.md)
 - [F: With two replicas, a full one kept purged text on the other](bug-f-purge-beside-a-full-fellow.md)
 - [F: A purge doesn't reach the files that are kept after a force (open)](bug-f-purges-miss-kept-files.md)
 - [F: The last two nodes waited for good after a restart right after a removal](bug-f-restart-right-after-a-removal.md)
