@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, ShardId, Snapshot, Version};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{CheckpointProgress, ClusterState, Command, Incarnation, ShardRef, ShardState};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -104,10 +104,11 @@ impl Replication {
         Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
     }
 
-    /// Version 4 mends faults, so it doesn't wait for a request that needs it, as a feature would.
+    /// The newest version mends faults, so it doesn't wait for a request that needs it, as a feature would.
     async fn raise_version_if_supported(&self) {
-        while self.log.cluster_state().require_support_for(Version::V4).is_ok()
-            && let Err(error) = self.log.require_version(Version::V4, "this program").await
+        let newest = self.log.versions().newest;
+        while self.log.cluster_state().require_support_for(newest).is_ok()
+            && let Err(error) = self.log.require_version(newest, "this program").await
         {
             tracing::debug!(%error, "the cluster's version is not raised yet");
             sleep(RETRY_AFTER).await;
@@ -116,7 +117,7 @@ impl Replication {
 
     /// The last older node may be removed instead of upgraded, or may stop just after it has registered.
     async fn raise_version_once_supported(self: Arc<Self>) {
-        while self.log.cluster_state().version() < Version::V4 {
+        while self.log.cluster_state().version() < self.log.versions().newest {
             sleep(VERSION_INTERVAL).await;
             self.raise_version_if_supported().await;
         }

@@ -21,6 +21,9 @@ impl Version {
     /// The rules, commands and fields that mend faults of the earlier versions. A cluster takes this version
     /// as soon as all its nodes support it.
     pub const V4: Self = Self(4);
+    /// Records what earlier versions had to infer, such as which parts were committed. Like version 4, it is
+    /// taken as soon as all nodes support it.
+    pub const V5: Self = Self(5);
 }
 
 /// A log that has never recorded a version is of version 1.
@@ -46,7 +49,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V4 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V5 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)
