@@ -33,9 +33,10 @@ const MAY_BE_DELETED: &str = "a mailbox of this name was in the collection as on
 /// Reads all the mail before anything is written, and refuses it if one id may stand for two copies. Returns
 /// `None` if there is no mail.
 pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> Result<Option<KnownMail>> {
-    let sources: Vec<_> = arguments.sources()?.into_iter().filter(|source| source.is_mail()).collect();
+    let sources: Vec<_> = arguments.input.sources()?.into_iter().filter(|source| source.is_mail()).collect();
     let has_mail = !sources.is_empty() && may_have_mail(remote).await;
-    let names_custodian = arguments.set.iter().any(|(name, _)| name.to_lowercase().contains("custodian"));
+    let names_custodian =
+        arguments.input.set.iter().any(|(name, _)| name.to_lowercase().contains("custodian"));
     let may_repeat = is_resumed || arguments.repeat || names_custodian;
     let may_be_held = arguments.repeat || (has_mail && may_repeat);
     let novelty = match (arguments.repeat, names_custodian) {
@@ -48,7 +49,7 @@ pub async fn check(arguments: &Arguments, remote: &Remote, is_resumed: bool) -> 
     if sources.len() > 1 || must_be_new {
         let mut places = BTreeMap::new();
         for source in &sources {
-            let mut reader = Reader::open(source, &arguments.options(), remote.schema.clone())?;
+            let mut reader = Reader::open(source, &arguments.input.options(), remote.schema.clone())?;
             let messages = messages(&mut reader, must_be_new.then_some((&known, remote))).await?;
             if must_be_new {
                 refuse_known(remote, &messages)
@@ -142,7 +143,7 @@ pub struct KnownMail {
 impl KnownMail {
     fn new(arguments: &Arguments, novelty: Novelty, may_be_held: bool) -> Self {
         Self {
-            constants: arguments.set.iter().map(|(name, _)| name.clone()).collect(),
+            constants: arguments.input.set.iter().map(|(name, _)| name.clone()).collect(),
             may_be_held,
             novelty,
             brings_back: arguments.bring_back.clone(),

@@ -3,6 +3,7 @@
 
 mod batches;
 mod embed;
+mod input;
 mod known_mail;
 mod lock;
 mod progress;
@@ -20,15 +21,16 @@ use std::io::Write as _;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
 use tideline_api::SearchRequest;
-use tideline_files::{DateOrder, Fields, Options, Source};
+use tideline_files::Source;
 use tideline_model::{Digest, DocId, Snapshot};
 use tokio::task::JoinHandle;
 
 use self::batches::{Batches, ImportBatch, ImportPosition, write_of};
 use self::embed::embed_and_write;
+use self::input::Input;
 use self::known_mail::KnownMail;
 use self::lock::ProgressLock;
 use self::progress::ProgressFile;
@@ -47,10 +49,6 @@ const LOOKUPS_AT_ONCE: usize = 16;
 pub struct Arguments {
     /// The collection's name
     collection: String,
-    /// Files in .dat, .csv, .jsonl, .parquet, .mbox or .eml format, or a folder of mail such as a
-    /// maildir. If two records have the same id, the later one is kept
-    #[arg(required = true)]
-    files: Vec<PathBuf>,
     /// Create the collection to fit the files, or add the attributes that it lacks
     #[arg(long, conflicts_with = "check")]
     create: bool,
@@ -63,9 +61,6 @@ pub struct Arguments {
     /// Write bad records to this JSONL file, each with the reason, and continue
     #[arg(long, value_name = "FILE")]
     rejects: Option<PathBuf>,
-    /// Give every document this value, such as custodian=lay
-    #[arg(long, value_name = "ATTRIBUTE=VALUE", value_parser = pair)]
-    set: Vec<(String, String)>,
     // Gains: a mailbox can be imported again; there is nothing to measure. Off because another custodian's
     // copies would be taken for mail that is there, and left out. Turn it on for the same custodian's mail.
     // See journal/bug-b2-custodians-merged.md.
@@ -79,44 +74,8 @@ pub struct Arguments {
     /// When mail is imported again, also add what has been removed from the collection in this way
     #[arg(long, value_name = "HOW", value_delimiter = ',')]
     bring_back: Vec<Removal>,
-    /// Put a field into an attribute of another name, such as BEGATTACH=family
-    #[arg(long, value_name = "FIELD=ATTRIBUTE", value_parser = pair)]
-    rename: Vec<(String, String)>,
-    /// How to read a date like 03/04/2001: `month-first` or `day-first`
-    #[arg(long, value_name = "ORDER", value_parser = date_order)]
-    dates: Option<DateOrder>,
-    /// The encoding of a .dat or .csv file and its text files, such as windows-1252 [default:
-    /// detect it]
-    #[arg(long, value_name = "NAME")]
-    encoding: Option<String>,
-    /// The names of the columns of a .dat or .csv file that has no header
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
-    columns: Vec<String>,
-    /// The folder that a load file's paths to text files are relative to [default: the load file's
-    /// own]
-    #[arg(long, value_name = "FOLDER")]
-    text_root: Option<PathBuf>,
-    /// A .npy matrix with one row for each record. Give it once for each file
-    #[arg(long, value_name = "FILE")]
-    vectors: Vec<PathBuf>,
-    /// The field that holds each document's id
-    #[arg(long, value_name = "NAME", default_value = "id")]
-    id_field: String,
-    /// The field that holds each document's text
-    #[arg(long, value_name = "NAME", default_value = "text")]
-    text_field: String,
-    // Gains: a load file of attributes alone can be imported; there is nothing to measure. Off because a
-    // column that wasn't recognised would leave every document empty. Turn it on if the file really has no
-    // texts. See journal/bug-b9-text-column.md.
-    /// Import a .dat or .csv file although it has no column of texts
-    #[arg(long, conflicts_with = "text_field")]
-    no_text: bool,
-    /// The field that holds each document's vector
-    #[arg(long, value_name = "NAME", default_value = "vector")]
-    vector_field: String,
-    /// Fields to leave out. Any other field that is not an attribute is an error
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
-    ignore: Vec<String>,
+    #[command(flatten)]
+    input: Input,
     /// The most documents in one write
     #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     batch_size: u32,
@@ -135,7 +94,11 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.rejects {
-        rejects::check_path(path, arguments.files.iter().chain(&arguments.vectors), arguments.check)?;
+        rejects::check_path(
+            path,
+            arguments.input.files.iter().chain(&arguments.input.vectors),
+            arguments.check,
+        )?;
     }
     let _lock = (!arguments.check).then(|| ProgressLock::take(&arguments.progress_path())).transpose()?;
     let remote = Arc::new(schema::open_or_create(&arguments).await?);
@@ -147,7 +110,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         while batches.next()?.is_some() {}
         return print_summary(&arguments, &batches.finish(), 0, None);
     }
-    let is_all_mail = arguments.sources()?.iter().all(Source::is_mail);
+    let is_all_mail = arguments.input.sources()?.iter().all(Source::is_mail);
     if !is_all_mail {
         warn_of_replacing(&remote).await;
     }
@@ -197,70 +160,27 @@ async fn warn_of_replacing(remote: &Remote) {
     }
 }
 
-fn pair(argument: &str) -> Result<(String, String)> {
-    let (name, value) = argument.split_once('=').context("it has no `=`")?;
-    Ok((name.to_owned(), value.to_owned()))
-}
-
-fn date_order(argument: &str) -> Result<DateOrder> {
-    match argument {
-        "month-first" => Ok(DateOrder::MonthFirst),
-        "day-first" => Ok(DateOrder::DayFirst),
-        _ => bail!("it is `month-first` or `day-first`"),
-    }
-}
-
 impl Arguments {
     fn batches(&self, remote: &Remote) -> Result<Batches> {
         let rejects = self.rejects.as_ref().map(|path| Rejects::create(path, self.check));
         let totals = Totals::new(rejects.transpose()?);
         Ok(Batches::new(
-            self.sources()?,
-            self.options(),
+            self.input.sources()?,
+            self.input.options(),
             totals,
             remote.schema.clone(),
             self.batch_size as usize,
         ))
     }
 
-    fn sources(&self) -> Result<Vec<Source>> {
-        let files = &self.files;
-        let vectors = &self.vectors;
-        ensure!(vectors.is_empty() || vectors.len() == files.len(), "give --vectors once for each file");
-        let source = |(place, path): (usize, &PathBuf)| Source {
-            path: path.clone(),
-            vectors: vectors.get(place).cloned(),
-        };
-        Ok(files.iter().enumerate().map(source).collect())
-    }
-
-    fn options(&self) -> Options {
-        let fields = Fields {
-            id: self.id_field.clone(),
-            text: self.text_field.clone(),
-            vector: self.vector_field.clone(),
-            ignored: self.ignore.clone(),
-            renamed: self.rename.iter().cloned().collect(),
-            constants: self.set.iter().cloned().collect(),
-        };
-        Options {
-            fields,
-            date_order: self.dates,
-            encoding: self.encoding.clone(),
-            columns: self.columns.clone(),
-            text_root: self.text_root.clone(),
-            has_no_text: self.no_text,
-        }
-    }
-
     fn input_digest(&self) -> Digest {
-        let paths: Vec<_> = self.files.iter().filter_map(|path| path.canonicalize().ok()).collect();
+        let paths: Vec<_> = self.input.files.iter().filter_map(|path| path.canonicalize().ok()).collect();
         Digest::of_fields(paths.iter().map(|path| path.as_os_str().as_encoded_bytes()))
     }
 
     /// The progress file is not put beside the input, because evidence is often mounted read-only.
     fn progress_path(&self) -> PathBuf {
-        let first = self.files[0].file_name().unwrap_or_default().display();
+        let first = self.input.files[0].file_name().unwrap_or_default().display();
         self.progress.clone().unwrap_or_else(|| format!("{first}.{}.progress", self.collection).into())
     }
 }

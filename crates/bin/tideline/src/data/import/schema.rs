@@ -25,7 +25,7 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
         ensure!(fits, "{name} exists with another --model or --cluster-by, and neither can change");
     }
     let schema = known.clone().unwrap_or_default();
-    let proposal = ProposedSchema::new(&arguments.sources()?, &arguments.options(), &schema)?;
+    let proposal = ProposedSchema::new(&arguments.input.sources()?, &arguments.input.options(), &schema)?;
     if !arguments.create {
         let proposed = described(&proposal);
         bail!(
