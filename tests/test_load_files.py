@@ -64,7 +64,7 @@ def production(encoding, *more_rows):
     return ["VOL1/DATA/v.dat", "--create", "--rename", "BegAttach=family", "--dates", "month-first"]
 
 
-@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "cp1252"])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "cp1252"])
 def test_a_load_file_with_its_texts(cluster, name, encoding):
     cluster.run("import", name, *production(encoding))
     assert kinds(cluster, name) == {

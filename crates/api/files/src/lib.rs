@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 pub use read::{
     BadRecord, DateOrder, Fields, LOCK_EXTENSION, MAIL_ID_PREFIX, MailOrigin, Options, ProposedSchema,
-    Reader, Source,
+    Reader, Source, parse_boolean, read_text,
 };
 pub use write::{Columns, SafeCsv, Writer};
 

@@ -27,7 +27,9 @@ pub(super) fn parse(cell: &str, kind: AttributeKind, order: Option<DateOrder>) -
         AttributeKind::Integer => {
             Attribute::Integer(trimmed.parse().ok().with_context(|| is_not("an integer"))?)
         }
-        AttributeKind::Boolean => Attribute::Boolean(flag(trimmed).with_context(|| is_not("yes or no"))?),
+        AttributeKind::Boolean => {
+            Attribute::Boolean(parse_boolean(trimmed).with_context(|| is_not("yes or no"))?)
+        }
         AttributeKind::Date if NO_DATES.contains(&trimmed) => return Ok(None),
         AttributeKind::Date => {
             Attribute::Keyword(date(trimmed, order).with_context(|| is_not("a date"))?.to_string())
@@ -35,7 +37,8 @@ pub(super) fn parse(cell: &str, kind: AttributeKind, order: Option<DateOrder>) -
     }))
 }
 
-pub(super) fn flag(cell: &str) -> Option<bool> {
+/// Reads the usual spellings of yes and no, in any case.
+pub fn parse_boolean(cell: &str) -> Option<bool> {
     match cell.to_ascii_lowercase().as_str() {
         "true" | "yes" | "y" | "1" => Some(true),
         "false" | "no" | "n" | "0" => Some(false),

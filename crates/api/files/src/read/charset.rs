@@ -1,11 +1,11 @@
 //! Turns the bytes of a part of a message into characters.
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, WINDOWS_1252};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 use mail_parser::decoders::charsets::map::charset_decoder;
 
-use super::text_files::{SAMPLE_BYTES, detect_encoding};
-
+/// The detector sees no more than this.
+const SAMPLE_BYTES: usize = 1 << 20;
 /// How many bytes that are letters in most encodings a guess must rest on.
 const MIN_EVIDENCE: usize = 4;
 
@@ -50,7 +50,7 @@ fn guess(bytes: &[u8], apparent: &'static Encoding) -> Text {
         return if text.is_damaged && apparent == UTF_8 { mend_utf8(bytes) } else { text };
     }
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Allow);
-    let sample = &bytes[..bytes.len().min(SAMPLE_BYTES as usize)];
+    let sample = &bytes[..bytes.len().min(SAMPLE_BYTES)];
     detector.feed(sample, sample.len() == bytes.len());
     let (usual, guessed) =
         (decode_as(bytes, WINDOWS_1252), decode_as(bytes, detector.guess(None, Utf8Detection::Deny)));
@@ -73,4 +73,25 @@ fn decode_as(bytes: &[u8], encoding: &'static Encoding) -> Text {
     let (text, _, is_malformed) = encoding.decode(bytes);
     let has_zero = text.trim_end_matches(['\0', '\r', '\n']).contains('\0');
     Text { is_damaged: is_malformed || has_zero, text: text.into_owned() }
+}
+
+/// Decides by a byte order mark, or else by the zero bytes of UTF-16, or else by whether most of what is beyond
+/// ASCII is well-formed UTF-8.
+fn detect_encoding(sample: &[u8]) -> &'static Encoding {
+    if let Some((encoding, _)) = Encoding::for_bom(sample) {
+        return encoding;
+    }
+    let zeros_from = |first| sample.iter().skip(first).step_by(2).filter(|&&byte| byte == 0).count();
+    let well_formed: usize =
+        sample.utf8_chunks().map(|it| it.valid().chars().filter(|it| !it.is_ascii()).count()).sum();
+    let malformed = sample.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
+    if zeros_from(1) * 4 > sample.len() {
+        UTF_16LE
+    } else if zeros_from(0) * 4 > sample.len() {
+        UTF_16BE
+    } else if malformed > well_formed {
+        WINDOWS_1252
+    } else {
+        UTF_8
+    }
 }

@@ -6,15 +6,12 @@ use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde_json::Value;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::Schema;
 
-use super::line_ends::with_line_feeds;
-use super::text_files::{SAMPLE_BYTES, TextFiles, detect_encoding};
-use super::{Fields, Options, Record, Records};
+use super::text_files::TextFiles;
+use super::{Fields, Options, Record, Records, text};
 use crate::Format;
 use crate::load_file::{NEWLINE, QUOTE, SEPARATOR, TEXT_PATH};
 
@@ -66,11 +63,8 @@ pub struct Rows {
 
 impl Rows {
     pub fn open(path: &Path, format: Format, options: &Options, schema: &Schema) -> Result<(Self, Fields)> {
-        let label = options.encoding.as_ref();
-        let encoding = label.map(|label| Encoding::for_label(label.as_bytes()).context("unknown --encoding"));
-        let encoding = encoding.transpose()?;
         let file = File::open(path)?;
-        let decoded = decode(file.try_clone()?, encoding)?;
+        let decoded = text::stream(file.try_clone()?, options.encoding.as_deref())?;
         let table = match format {
             Format::Dat => Table::Dat { lines: BufReader::new(decoded), lines_read: 0 },
             _ => {
@@ -87,13 +81,14 @@ impl Rows {
             id_column: String::new(),
             last_id: None,
             text_column: String::new(),
-            text_files: TextFiles::beside(path, options.text_root.as_deref(), encoding)?,
+            text_files: TextFiles::beside(path, options.text_root.as_deref(), options.encoding.clone())?,
             total_bytes: file.metadata()?.len(),
             file,
         };
         if rows.columns.is_empty() {
             rows.columns = rows.next_row()?.context("it is empty")?.context("its header")?;
         }
+        text::check_is_decoded(&rows.columns.concat())?;
         let fields = resolve_columns(&options.fields, &rows.columns, schema)?;
         ensure!(
             options.has_no_text || has_text_column(&fields, &rows.columns),
@@ -177,6 +172,10 @@ impl Records for Rows {
         Ok(self.next_row()?.map(|cells| self.record(cells?)))
     }
 
+    fn columns(&self) -> Vec<String> {
+        self.columns.clone()
+    }
+
     fn last_id(&self) -> Option<String> {
         self.last_id.clone()
     }
@@ -188,20 +187,6 @@ impl Records for Rows {
     fn fraction_read(&self) -> f64 {
         (&self.file).stream_position().unwrap_or(0) as f64 / self.total_bytes.max(1) as f64
     }
-}
-
-/// UTF-8 is passed on unchecked, so that a bad byte spoils only its own record, and is not replaced unseen.
-fn decode(mut file: File, encoding: Option<&'static Encoding>) -> Result<Decoded> {
-    let mut sample = Vec::new();
-    file.by_ref().take(SAMPLE_BYTES).read_to_end(&mut sample)?;
-    file.rewind()?;
-    let encoding = encoding.unwrap_or_else(|| detect_encoding(&sample));
-    let mut decoder = DecodeReaderBytesBuilder::new();
-    decoder
-        .encoding(Some(encoding).filter(|&it| it != encoding_rs::UTF_8))
-        .utf8_passthru(true)
-        .strip_bom(true);
-    Ok(with_line_feeds(decoder.build(file))?)
 }
 
 fn utf8(bytes: &[u8]) -> Result<&str> {

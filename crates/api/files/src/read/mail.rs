@@ -220,6 +220,10 @@ impl Records for Messages {
         Ok(self.family.pop_front().map(Ok))
     }
 
+    fn columns(&self) -> Vec<String> {
+        family::ATTRIBUTES.iter().map(|it| it.0).chain(["text"]).map(str::to_owned).collect()
+    }
+
     /// An attachment that an older version lost is to be compared with its message.
     fn former_ids(&self, id: &DocId) -> Vec<DocId> {
         let Some(former) = self.former_id_of_first() else { return Vec::new() };

@@ -18,6 +18,7 @@ mod mime;
 mod npy;
 mod parquet;
 mod propose;
+mod text;
 mod text_files;
 mod transfer;
 
@@ -26,11 +27,12 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-pub use cells::DateOrder;
+pub use cells::{DateOrder, parse_boolean};
 pub use fields::Fields;
 pub use mail::{LOCK_EXTENSION, MAIL_ID_PREFIX};
 pub use propose::ProposedSchema;
 use serde::Serialize;
+pub use text::read_text;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{DocId, Document, Schema};
 
@@ -70,6 +72,11 @@ trait Records: Send {
 
     /// The documents in which older versions put the last record's text together with that of other messages.
     fn former_hosts(&self) -> Vec<DocId> {
+        Vec::new()
+    }
+
+    /// The fields that any record may have. It is empty for a format in which each record names its own.
+    fn columns(&self) -> Vec<String> {
         Vec::new()
     }
 
@@ -150,6 +157,7 @@ pub struct Reader {
     fields: Fields,
     date_order: Option<DateOrder>,
     schema: Schema,
+    has_text: bool,
 }
 
 impl Reader {
@@ -163,7 +171,16 @@ impl Reader {
             npy::Vectors::open(vectors, open()?.0.count()?).with_context(|| vectors.display().to_string())
         });
         let vectors = vectors.transpose()?;
-        Ok(Self { path, format, records, vectors, fields, date_order: options.date_order, schema })
+        Ok(Self {
+            path,
+            format,
+            records,
+            vectors,
+            fields,
+            date_order: options.date_order,
+            schema,
+            has_text: false,
+        })
     }
 
     /// The outer error is for a source that can't be read any further.
@@ -182,6 +199,20 @@ impl Reader {
         self.records.fraction_read()
     }
 
+    /// The attributes that the source has a column for, and those of `--set`. JSONL has no columns.
+    pub fn columns(&self) -> Vec<String> {
+        let Fields { id, text, vector, ignored, renamed, constants } = &self.fields;
+        let mut columns = self.records.columns();
+        columns.retain(|name| ![id, text, vector].contains(&name) && !ignored.contains(name));
+        let attributes = columns.into_iter().map(|name| renamed.get(&name).cloned().unwrap_or(name));
+        attributes.chain(constants.keys().cloned()).collect()
+    }
+
+    /// Whether the last record had a field for its text, even an empty one.
+    pub fn has_text(&self) -> bool {
+        self.has_text
+    }
+
     /// `None` unless the last document, which has this id, is mail.
     pub fn mail_origin(&self, id: &DocId) -> Option<MailOrigin> {
         (self.format == Format::Mail).then(|| MailOrigin {
@@ -198,6 +229,10 @@ impl Reader {
         let Some(record) = record.with_context(located)? else { return Ok(None) };
         // A bad record must use up its row of the .npy file too, or every later document would get its neighbour's vector.
         let row = self.vectors.as_mut().map(npy::Vectors::next_row).transpose().with_context(located)?;
+        let text = &self.fields.text;
+        let is_given = record.as_ref().is_ok_and(|record| record.contains_key(text));
+        self.has_text =
+            !self.fields.ignored.contains(text) && (is_given || self.records.columns().contains(text));
         let has_cells = matches!(self.format, Format::Csv | Format::Dat);
         Ok(Some(record.and_then(|record| self.fields.split_record(record, has_cells)?.with_vector(row))))
     }
@@ -215,7 +250,8 @@ impl Reader {
         Ok(document)
     }
 
-    fn bad_record(&self, id: Option<String>, reason: String) -> BadRecord {
+    /// Says where the last record was.
+    pub fn bad_record(&self, id: Option<String>, reason: String) -> BadRecord {
         let file = self.path.display().to_string();
         BadRecord { file, place: self.records.place(), id, reason }
     }

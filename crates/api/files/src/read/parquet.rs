@@ -113,6 +113,10 @@ impl Records for Rows {
         Ok(self.rows.next().transpose()?.map(|row| Ok(columns(&row, &self.columns)?.into_iter().collect())))
     }
 
+    fn columns(&self) -> Vec<String> {
+        members(&self.columns).iter().map(|column| column.name().to_owned()).collect()
+    }
+
     fn count(&mut self) -> Result<u64> {
         Ok(self.total.saturating_sub(self.number))
     }

@@ -128,7 +128,7 @@ fn fits_cell(kind: AttributeKind, name: &str, cell: &str) -> bool {
     let integer = cell.parse::<i64>().ok();
     let is_date = |order| cells::parse(cell, kind, Some(order)).is_ok();
     match kind {
-        AttributeKind::Boolean => integer.is_none() && cells::flag(cell).is_some(),
+        AttributeKind::Boolean => integer.is_none() && cells::parse_boolean(cell).is_some(),
         AttributeKind::Integer => integer.is_some_and(|number| number.to_string() == cell),
         AttributeKind::Date if integer.is_some() && !name.contains("date") => false,
         AttributeKind::Date => is_date(DateOrder::MonthFirst) || is_date(DateOrder::DayFirst),

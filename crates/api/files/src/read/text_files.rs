@@ -7,25 +7,17 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 
-use super::MAX_DOCUMENT_BYTES;
-
-/// The encoding of a load file is detected from this many of its first bytes.
-pub const SAMPLE_BYTES: u64 = 1 << 20;
+use super::{MAX_DOCUMENT_BYTES, text};
 
 pub struct TextFiles {
     volume: PathBuf,
-    encoding: Option<&'static Encoding>,
+    encoding: Option<String>,
 }
 
 impl TextFiles {
     /// A production usually has its load file in `VOL001/DATA`, and its texts in `VOL001/TEXT`.
-    pub fn beside(
-        load_file: &Path,
-        root: Option<&Path>,
-        encoding: Option<&'static Encoding>,
-    ) -> Result<Self> {
+    pub fn beside(load_file: &Path, root: Option<&Path>, encoding: Option<String>) -> Result<Self> {
         let mut volume = root.unwrap_or(load_file).canonicalize().context("--text-root")?;
         if root.is_none() {
             volume.pop();
@@ -46,10 +38,7 @@ impl TextFiles {
         let limit = MAX_DOCUMENT_BYTES as u64;
         std::fs::File::open(self.find(written)?)?.take(limit + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= limit, "it has over {} MiB", limit >> 20);
-        let (text, encoding, is_malformed) =
-            self.encoding.unwrap_or_else(|| detect_encoding(&bytes)).decode(&bytes);
-        ensure!(!is_malformed, "it is not {} throughout", encoding.name());
-        Ok(text.into_owned())
+        text::decode(&bytes, self.encoding.as_deref())
     }
 
     /// The path may use either slash, and may begin with the volume's own name.
@@ -75,25 +64,4 @@ impl TextFiles {
 
 fn is_text_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("txt"))
-}
-
-/// Decides by a byte order mark, or else by the zero bytes of UTF-16, or else by whether most of what is beyond
-/// ASCII is well-formed UTF-8.
-pub fn detect_encoding(sample: &[u8]) -> &'static Encoding {
-    if let Some((encoding, _)) = Encoding::for_bom(sample) {
-        return encoding;
-    }
-    let zeros_from = |first| sample.iter().skip(first).step_by(2).filter(|&&byte| byte == 0).count();
-    let well_formed: usize =
-        sample.utf8_chunks().map(|it| it.valid().chars().filter(|it| !it.is_ascii()).count()).sum();
-    let malformed = sample.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
-    if zeros_from(1) * 4 > sample.len() {
-        UTF_16LE
-    } else if zeros_from(0) * 4 > sample.len() {
-        UTF_16BE
-    } else if malformed > well_formed {
-        WINDOWS_1252
-    } else {
-        UTF_8
-    }
 }

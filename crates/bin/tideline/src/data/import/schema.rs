@@ -1,61 +1,85 @@
 //! Finds the collection to import into, and works out which attributes it needs for the files.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use tideline_client::{Client, CollectionSettings};
-use tideline_files::ProposedSchema;
+use tideline_files::{ProposedSchema, Source};
 use tideline_model::Schema;
 
 use super::Arguments;
 use crate::data::Remote;
 
-/// Opens the collection. With `--create`, it first creates the collection or adds the attributes
-/// that it lacks. Without, a missing collection is an error whose message shows the command that
-/// would create it.
+/// What an import will read, and the schema that the collection will have by then.
+pub struct Plan {
+    pub schema: Schema,
+    pub sources: Vec<Source>,
+    /// `None` if the collection has yet to be created.
+    existing: Option<Remote>,
+    /// What the collection lacks.
+    proposal: ProposedSchema,
+}
+
 pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
+    let plan = plan(arguments).await?;
+    debug_assert!(!plan.sources.is_empty());
+    plan.carry_out(arguments).await
+}
+
+/// Writes nothing. Without `--create`, a missing collection is an error whose message shows the
+/// command that would create it.
+pub async fn plan(arguments: &Arguments) -> Result<Plan> {
     let name = &arguments.collection;
-    let nodes = arguments.connection.failover()?;
-    let known = match Remote::find(&arguments.connection, name).await? {
-        Some(remote) if !arguments.create => return Ok(remote),
-        remote => remote.map(|remote| remote.schema),
+    let existing = Remote::find(&arguments.connection, name).await?;
+    let (model, cluster_by) = (arguments.model.clone(), arguments.cluster_by.clone());
+    let mut schema = match &existing {
+        Some(Remote { schema: known, .. }) => {
+            let is_same = |asked: &Option<String>, held: &Option<String>| asked.is_none() || asked == held;
+            let fits = is_same(&model, &known.model) && is_same(&cluster_by, &known.cluster_by);
+            ensure!(fits, "{name} exists with another --model or --cluster-by, and neither can change");
+            known.clone()
+        }
+        None => Schema { model, cluster_by, ..Schema::default() },
     };
-    if let Some(known) = &known {
-        let is_same = |asked: &Option<String>, held: &Option<String>| asked.is_none() || asked == held;
-        let fits =
-            is_same(&arguments.model, &known.model) && is_same(&arguments.cluster_by, &known.cluster_by);
-        ensure!(fits, "{name} exists with another --model or --cluster-by, and neither can change");
-    }
-    let schema = known.clone().unwrap_or_default();
-    let proposal = ProposedSchema::new(&arguments.input.sources()?, &arguments.input.options(), &schema)?;
-    if !arguments.create {
-        let proposed = described(&proposal);
-        bail!(
-            "there is no collection named {name}. These files need\n\n    tideline collection create {name} {proposed}\n\n\
-             Run that, changed as you like, or give --create to have it made so"
+    let sources = arguments.input.sources()?;
+    let proposal = match existing.is_none() || arguments.create {
+        true => ProposedSchema::new(&sources, &arguments.input.options(), &schema)?,
+        false => ProposedSchema { dimensions: None, attributes: Default::default() },
+    };
+    if existing.is_none() {
+        ensure!(
+            arguments.create,
+            "there is no collection named {name}. These files need\n\n    tideline collection create {name} {}\n\n\
+             Run that, changed as you like, or give --create to have it made so",
+            described(&proposal)
         );
+        schema.dimensions = proposal.dimensions;
     }
-    let attributes = proposal.attributes.clone();
-    if known.is_none() {
-        let cluster_by = arguments.cluster_by.clone();
-        let schema = Schema {
-            dimensions: proposal.dimensions,
-            attributes,
-            cluster_by,
-            model: arguments.model.clone(),
-            ..schema
-        };
-        let settings = &CollectionSettings::new(schema, None, None);
-        nodes
-            .with_retries(|node: Client| async move { node.create_collection(name, settings).await })
-            .await?;
-        eprintln!("Created {name} with {}", described(&proposal));
-    } else if !attributes.is_empty() {
-        let added = &attributes;
-        nodes
-            .with_retries(|node: Client| async move { node.add_attributes(name, added.clone()).await })
-            .await?;
-        eprintln!("Added to {name}: {}", described(&ProposedSchema { dimensions: None, attributes }));
+    schema.attributes.extend(proposal.attributes.clone());
+    Ok(Plan { schema, sources, existing, proposal })
+}
+
+impl Plan {
+    /// Creates the collection or adds the attributes that it lacks, and opens it.
+    pub async fn carry_out(self, arguments: &Arguments) -> Result<Remote> {
+        let name = &arguments.collection;
+        let nodes = arguments.connection.failover()?;
+        let added = &self.proposal.attributes;
+        match self.existing {
+            Some(remote) if added.is_empty() => return Ok(remote),
+            Some(_) => {
+                let add = |node: Client| async move { node.add_attributes(name, added.clone()).await };
+                nodes.with_retries(add).await?;
+                let added = ProposedSchema { dimensions: None, ..self.proposal };
+                eprintln!("Added to {name}: {}", described(&added));
+            }
+            None => {
+                let settings = &CollectionSettings::new(self.schema, None, None);
+                let create = |node: Client| async move { node.create_collection(name, settings).await };
+                nodes.with_retries(create).await?;
+                eprintln!("Created {name} with {}", described(&self.proposal));
+            }
+        }
+        Remote::open(&arguments.connection, name).await
     }
-    Remote::open(&arguments.connection, name).await
 }
 
 /// Writes a proposal as the options of `tideline collection create`.

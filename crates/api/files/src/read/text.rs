@@ -1,0 +1,133 @@
+//! Turns the bytes of a user's file into text. `chardetng` names the encoding and `encoding_rs` decodes it.
+//!
+//! Of the older encodings only Windows-1252 is read unasked, because a wrong guess would garble words and no
+//! search would show it. See journal/encodings.md.
+
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use super::line_ends::with_line_feeds;
+
+/// The detector is slow, so it sees no more than this.
+const SAMPLE_BYTES: usize = 256 << 10;
+
+/// Reads a whole file. `label` names its encoding, in case that is neither Unicode nor Windows-1252.
+pub fn read_text(path: &Path, label: Option<&str>) -> Result<String> {
+    let read = || decode(&std::fs::read(path)?, label);
+    read().with_context(|| path.display().to_string())
+}
+
+pub(super) fn decode(bytes: &[u8], label: Option<&str>) -> Result<String> {
+    let (text, encoding, is_malformed) = encoding_of(bytes, label)?.decode(bytes);
+    ensure!(!is_malformed, "it is not {} throughout; name its --encoding", encoding.name());
+    if label.is_none() && Encoding::for_bom(bytes).is_none() {
+        check_is_decoded(&text)?;
+    }
+    Ok(text.into_owned())
+}
+
+/// Opens a file of any size as UTF-8 with line feeds. A file that is in UTF-8 already is passed on unchecked,
+/// so that a bad byte spoils only its own record, and is not replaced unseen.
+pub(super) fn stream(mut file: File, label: Option<&str>) -> Result<Box<dyn Read + Send>> {
+    let mut sample = Vec::new();
+    let mut read_more = |sample: &mut Vec<u8>| file.by_ref().take(SAMPLE_BYTES as u64).read_to_end(sample);
+    // ASCII says nothing about the encoding, so the sample is the first stretch with anything else.
+    while sample.is_ascii() {
+        sample.clear();
+        if read_more(&mut sample)? == 0 {
+            break;
+        }
+    }
+    if read_more(&mut sample)? == SAMPLE_BYTES {
+        // It must not end within a character.
+        sample.truncate(sample.iter().rposition(u8::is_ascii).unwrap_or(sample.len()));
+    }
+    file.rewind()?;
+    let encoding = Some(encoding_of(&sample, label)?).filter(|&it| it != UTF_8);
+    let mut decoder = DecodeReaderBytesBuilder::new();
+    Ok(with_line_feeds(decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).build(file))?)
+}
+
+/// UTF-16 without a byte order mark, and ISO-2022-JP, are made of bytes that pass for UTF-8.
+pub(super) fn check_is_decoded(text: &str) -> Result<()> {
+    let has_zero = text.trim_end_matches(['\0', '\r', '\n']).contains('\0');
+    ensure!(!has_zero, "it has zero bytes; if it is text, name its --encoding, such as utf-16le");
+    ensure!(!text.contains("\x1b$B"), "it seems to be ISO-2022-JP; if so, give --encoding iso-2022-jp");
+    Ok(())
+}
+
+/// A production may mix Unicode with one older encoding, so `label` doesn't overrule Unicode.
+fn encoding_of(bytes: &[u8], label: Option<&str>) -> Result<&'static Encoding> {
+    let named = label.map(|label| Encoding::for_label(label.as_bytes()).context("unknown --encoding"));
+    let (before, rest) = bytes.split_at(Encoding::utf8_valid_up_to(bytes));
+    match (Encoding::for_bom(bytes), named.transpose()?) {
+        (Some((marked, _)), _) => Ok(marked),
+        (None, Some(named)) if !rest.is_empty() || !named.is_ascii_compatible() => Ok(named),
+        _ if rest.is_empty() || !before.is_ascii() => Ok(UTF_8),
+        // The detector judges a letter by its neighbours, so it gets the end of the ASCII too.
+        _ => older_encoding(&bytes[before.len().saturating_sub(2)..]),
+    }
+}
+
+fn older_encoding(bytes: &[u8]) -> Result<&'static Encoding> {
+    // The detector would take the `þ` that quotes the fields of a load file for a letter.
+    let unquoted = bytes.iter().take(SAMPLE_BYTES).map(|&byte| if byte == 0xfe { b' ' } else { byte });
+    let sample: Vec<u8> = unquoted.collect();
+    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+    detector.feed(&sample, sample.len() == bytes.len());
+    let guess = detector.guess(None, Utf8Detection::Deny);
+    ensure!(
+        guess.decode(&sample).0 == WINDOWS_1252.decode(&sample).0,
+        "it is not Unicode, and may be {0} or windows-1252; say which, as in --encoding {0}",
+        guess.name()
+    );
+    Ok(WINDOWS_1252)
+}
+
+#[cfg(test)]
+mod tests {
+    use encoding_rs::{GBK, ISO_2022_JP, SHIFT_JIS, WINDOWS_1250, WINDOWS_1251};
+
+    use super::*;
+
+    #[test]
+    fn unicode_and_the_western_encoding_of_windows_are_read_unasked() {
+        for text in ["“price fixing”\r\nMüller", "café", "þidþ\x14þtextþ\r\nþA1þ\x14þHold the priceþ"]
+        {
+            let marked: Vec<u8> =
+                format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+            for bytes in [text.as_bytes(), &WINDOWS_1252.encode(text).0, &marked] {
+                assert_eq!(decode(bytes, None).unwrap(), text);
+            }
+        }
+    }
+
+    #[test]
+    fn any_other_encoding_must_be_named() {
+        for (text, encoding) in [
+            ("来週の会議で価格を決めます。", SHIFT_JIS),
+            ("価格を決めます", ISO_2022_JP),
+            ("下周开会决定价格", GBK),
+            ("взятка", WINDOWS_1251),
+            ("Lech Wałęsa", WINDOWS_1250),
+        ] {
+            let bytes = encoding.encode(text).0;
+            assert!(decode(&bytes, None).unwrap_err().to_string().contains("--encoding"), "{text}");
+            assert_eq!(decode(&bytes, Some(encoding.name())).unwrap(), text);
+        }
+        assert!(decode(b"h\0i\0", None).is_err());
+        assert_eq!(decode(b"h\0i\0", Some("utf-16le")).unwrap(), "hi");
+    }
+
+    #[test]
+    fn utf8_is_never_read_as_an_older_encoding() {
+        assert_eq!(decode("価格".as_bytes(), Some("shift_jis")).unwrap(), "価格");
+        assert!(decode(b"caf\xc3\xa9 \xff", None).is_err());
+    }
+}
