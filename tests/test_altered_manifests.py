@@ -19,7 +19,8 @@ def verify_after(tmp_path):
         url = f"http://127.0.0.1:{node.port}"
         environment = {**os.environ, "TIDELINE_KEY": node.root}
         subprocess.run([PROGRAM, "backup", "--archive", archive, "--url", url], env=environment, check=True)
-    command = [PROGRAM, "verify", answer, "--archive", archive]
+        (tmp_path / "signers.json").write_bytes(node.ask(node.key, "GET /v1/signers")[1])
+    command = [PROGRAM, "verify", answer, "--archive", archive, "--signers", tmp_path / "signers.json"]
     subprocess.run(command, check=True)
 
     def verify_after(edit):

@@ -96,7 +96,8 @@ def test_a_receipt_holds_the_vector_and_needs_no_model(node, endpoint):
     endpoint.requests.clear()
     assert node.client().rerun(answer.receipt).hits == answer.hits
     node.run("backup", "mail", "--archive=archive")
-    node.run("verify", "receipt.json", "--archive=archive")
+    Path("signers.json").write_text(node.run("signers"))
+    node.run("verify", "receipt.json", "--archive=archive", "--signers=signers.json")
     node.client().drop_collection("mail")
     node.run("restore", "mail", "--archive=archive")
     assert endpoint.requests == [] and node.client().collection("mail").describe()["model"] == "words"

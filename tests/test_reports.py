@@ -85,7 +85,9 @@ def test_reports_rerun_and_verify_unless_they_are_altered(cluster, mail):
     collection.write(delete=["D00001"])
     assert cluster.run("rerun", "replies.json") == replies
     cluster.run("backup", collection.name, "--archive=archive")
-    assert cluster.run("verify", "replies.json", "--archive=archive").count("\nVERIFIED") == 2
+    Path("signers.json").write_text(cluster.run("signers"))
+    verdicts = cluster.run("verify", "replies.json", "--archive=archive", "--signers=signers.json")
+    assert verdicts.count("\nVERIFIED") == 2
 
     altered = json.loads(cluster.run("rerun", "receipt.json"))
     altered["terms"][0]["hits_with_families"] += 1

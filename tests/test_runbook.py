@@ -151,7 +151,8 @@ def test_a_lost_majority_and_what_forcing_loses(own_cluster):
         own_cluster.client().rerun(lost.receipt)
     own_cluster.refuse("backup", "--archive=archive")
     Path("receipt.json").write_text(json.dumps(lost.receipt))
-    own_cluster.run("verify", "receipt.json", "--archive=archive")
+    Path("signers.json").write_text(own_cluster.run("signers"))
+    own_cluster.run("verify", "receipt.json", "--archive=archive", "--signers=signers.json")
 
 
 def test_a_follower_that_runs_through_a_forced_recovery_ends_itself(tmp_path):
@@ -251,7 +252,8 @@ def test_every_copy_of_a_write_is_lost(own_cluster):
     assert others.ranking().count == 100
 
     Path("receipt.json").write_text(json.dumps(kept.receipt))
-    own_cluster.run("verify", "receipt.json", "--archive=archive")
+    Path("signers.json").write_text(own_cluster.run("signers"))
+    own_cluster.run("verify", "receipt.json", "--archive=archive", "--signers=signers.json")
     own_cluster.run("hold", "cases", "trial", "--release")
     own_cluster.run("collection", "drop", "cases", "--yes")
     own_cluster.run("restore", "cases", "--archive=archive")
@@ -267,9 +269,10 @@ def test_a_restore_into_a_new_cluster(tmp_path):
     with Cluster(tmp_path / "old") as old:
         _, answer = load(old)
         old.run("backup", "--archive=archive")
+        Path("signers.json").write_text(old.run("signers"))
     Path("receipt.json").write_text(json.dumps(answer.receipt))
     with Cluster(tmp_path / "new", nodes=1) as new:
-        new.run("verify", "receipt.json", "--archive=archive")
+        new.run("verify", "receipt.json", "--archive=archive", "--signers=signers.json")
         new.run("restore", "--archive=archive", "--shards=7")
         assert [hit["id"] for hit in json.loads(new.run("rerun", "receipt.json"))["hits"]] == [
             it.id for it in answer

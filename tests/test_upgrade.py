@@ -120,10 +120,11 @@ def test_the_archive_from_before_an_upgrade_is_a_way_back_for_a_collection_that_
         cases.write([{"id": "late"}])
         Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
         cluster.run("backup", "--archive=archive")
+        Path("signers.json").write_text(cluster.run("signers"))
     with Cluster(tmp_path / "back", nodes=1, program=previous) as cluster:
         run_previous(cluster, "restore", "--archive=before-the-upgrade")
         assert cluster.client().rerun(before.receipt).hits == before.hits
-        cluster.run("verify", "receipt.json", "--archive=archive")
+        cluster.run("verify", "receipt.json", "--archive=archive", "--signers=signers.json")
 
 
 def digests_of_files(node):

@@ -40,7 +40,8 @@ impl KeyTrust {
     fn described(self) -> &'static str {
         match self {
             Self::Unchecked => {
-                "NOT CHECKED: that the two keys are the cluster's. Compare them with a list from its operator."
+                "That the two keys are the cluster's. Whoever makes up a key can make up a receipt and an archive
+  that agree with each other."
             }
             Self::Listed => "Both keys are in the list of the cluster's keys that was supplied for this check.",
             Self::RetiredSeal => {
@@ -60,26 +61,42 @@ impl KeyTrust {
     }
 }
 
+impl Verdict {
+    /// What the verdict depends on and could not check, as a sentence that continues "verified only if". It
+    /// is `None` if the caller's list of keys vouches for both signatures.
+    pub fn condition(&self) -> Option<&'static str> {
+        match self.keys {
+            KeyTrust::Listed | KeyTrust::RetiredSeal => None,
+            KeyTrust::Unchecked => Some(
+                "the signing keys are the cluster's, which was NOT CHECKED. Give its list of keys with --signers.",
+            ),
+            KeyTrust::Unconfirmed => {
+                Some("a retired key was not stolen. The list of keys is too old to tell: ask for a new one.")
+            }
+            KeyTrust::PerhapsRetired => {
+                Some("the receipt's key was still in use at its snapshot. This list of keys can't tell.")
+            }
+        }
+    }
+
+    fn headline(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        const PURGED: &str = "apart from documents that have since been purged (see 4).";
+        match (self.condition(), self.counts.purged) {
+            (None, 0) => {
+                writeln!(f, "VERIFIED: this search, of these documents, has exactly the result below.")
+            }
+            (None, _) => writeln!(f, "VERIFIED, {PURGED}"),
+            (Some(condition), 0) => writeln!(f, "VERIFIED ONLY IF {condition}"),
+            (Some(condition), _) => {
+                writeln!(f, "VERIFIED ONLY IF {condition}\nEven then, it is verified {PURGED}")
+            }
+        }
+    }
+}
+
 impl Display for Verdict {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        match self.counts.purged {
-            _ if matches!(self.keys, KeyTrust::Unconfirmed) => writeln!(
-                f,
-                "VERIFIED ONLY IF a retired key was not stolen. The list of keys is too old to tell: ask for a new one."
-            )?,
-            _ if matches!(self.keys, KeyTrust::PerhapsRetired) => writeln!(
-                f,
-                "VERIFIED ONLY IF the receipt's key was still in use at its snapshot. This list of keys can't tell."
-            )?,
-            0 => writeln!(f, "VERIFIED: this search, of these documents, has exactly the result below.")?,
-            _ => writeln!(f, "VERIFIED, apart from documents that have since been purged (see 4).")?,
-        }
-        if self.counts.purged > 0 && matches!(self.keys, KeyTrust::Unconfirmed | KeyTrust::PerhapsRetired) {
-            writeln!(
-                f,
-                "Even then, it is verified apart from documents that have since been purged (see 4)."
-            )?;
-        }
+        self.headline(f)?;
         self.facts(f)?;
         self.findings(f)?;
         writeln!(f, "\nThe result")?;

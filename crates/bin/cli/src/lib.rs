@@ -6,5 +6,5 @@ mod process;
 mod programs;
 
 pub use login::Login;
-pub use process::{LogArguments, exit_code, prepare_process, stop_signal};
+pub use process::{LogArguments, Qualified, exit_code, prepare_process, stop_signal};
 pub use programs::{run_in_lab, server_program};

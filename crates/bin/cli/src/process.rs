@@ -12,6 +12,23 @@ const DEFAULT_LOG_LEVELS: &str = "info,openraft=off";
 const HOW_TO_REACH: &str =
     "Name a running node with --url or TIDELINE_URL, and for HTTPS its authority with --ca or TIDELINE_CA.";
 
+/// The outcome of a check that found nothing wrong, but had to leave something open. The text says what.
+#[derive(Debug)]
+pub struct Qualified(pub String);
+
+impl Qualified {
+    /// A failure has 1, and a mistake in the command line has 2.
+    const EXIT_CODE: u8 = 3;
+}
+
+impl std::fmt::Display for Qualified {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Qualified {}
+
 #[derive(clap::Args)]
 pub struct LogArguments {
     /// How to write the log. TIDELINE_LOG sets its level, such as `debug`
@@ -67,6 +84,10 @@ pub fn stop_signal() -> Result<impl Future<Output = ()> + Send + 'static> {
 pub fn exit_code(outcome: Result<()>) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<Qualified>() => {
+            eprintln!("{error}");
+            ExitCode::from(Qualified::EXIT_CODE)
+        }
         // The reader of the output has seen enough, as `head` does, so there is nothing to report.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
             ExitCode::FAILURE

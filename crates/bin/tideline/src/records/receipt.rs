@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_api::SignerList;
-use tideline_archive::{Archive, SavedAnswer};
+use tideline_archive::{Archive, SavedAnswer, Verdict};
+use tideline_cli::Qualified;
 use tideline_client::Client;
 
 use crate::connection::ConnectionArguments;
@@ -31,7 +32,8 @@ pub struct Verify {
     /// The archive: a folder, or s3://bucket/prefix
     #[arg(long)]
     archive: String,
-    /// Trust only the signing keys in this file, which holds the output of `tideline signers`
+    /// Trust only the signing keys in this file, which holds the output of `tideline signers`.
+    /// Without it, the best verdict is VERIFIED ONLY IF, whose exit code is 3
     #[arg(long)]
     signers: Option<PathBuf>,
     /// How many ids to keep in memory, at up to about 60 bytes each. An archive with more is read
@@ -76,25 +78,45 @@ pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
 pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<()> {
     let archive = Archive::open(&archive)?;
     let trusted = signers.as_deref().map(read_keys).transpose()?;
-    let receipts = read_receipts(&receipt).context("NOT VERIFIED")?;
-    let count = receipts.len();
-    let mut failures = Failures::among(count);
-    for (place, receipt) in (1..).zip(receipts) {
+    let mut verdicts = Vec::new();
+    for receipt in read_receipts(&receipt).context("NOT VERIFIED")? {
         let verify =
             async { tideline_archive::verify(&receipt?, &archive, trusted.as_ref(), ids_in_memory).await };
-        let verdict = verify.await;
-        let mut out = stdout().lock();
-        if count > 1 {
-            writeln!(out, "Receipt {place} of {count}")?;
-        }
-        match &verdict {
-            Ok(verdict) => writeln!(out, "{verdict}")?,
-            Err(error) if count > 1 => writeln!(out, "NOT VERIFIED: {error:#}\n")?,
-            Err(_) => {}
-        }
+        verdicts.push(verify.await);
+    }
+    print_verdicts(&verdicts)?;
+    let condition = verdicts.iter().flatten().find_map(Verdict::condition);
+    let mut failures = Failures::among(verdicts.len());
+    for (place, verdict) in (1..).zip(verdicts) {
         failures.note(place, verdict);
     }
-    failures.into_result().context("NOT VERIFIED")
+    failures.into_result().context("NOT VERIFIED")?;
+    condition.map_or(Ok(()), |condition| Err(Qualified(format!("VERIFIED ONLY IF {condition}")).into()))
+}
+
+/// Prints the verdicts of one file. Unless all are unconditional, the first line tells of the worst.
+fn print_verdicts(verdicts: &[Result<Verdict>]) -> Result<()> {
+    let mut out = stdout().lock();
+    if let [verdict] = verdicts {
+        return Ok(verdict.iter().try_for_each(|verdict| writeln!(out, "{verdict}"))?);
+    }
+    let count = verdicts.len();
+    let conditions: Vec<_> = verdicts.iter().flatten().filter_map(Verdict::condition).collect();
+    match (verdicts.iter().filter(|verdict| verdict.is_err()).count(), &conditions[..]) {
+        (0, []) => {}
+        (0, [first, ..]) => {
+            writeln!(out, "VERIFIED ONLY IF {first} Of {count} receipts, {} are open.\n", conditions.len())?
+        }
+        (failed, _) => writeln!(out, "NOT VERIFIED: {failed} of {count} receipts failed.\n")?,
+    }
+    for (place, verdict) in (1..).zip(verdicts) {
+        writeln!(out, "Receipt {place} of {count}")?;
+        match verdict {
+            Ok(verdict) => writeln!(out, "{verdict}")?,
+            Err(error) => writeln!(out, "NOT VERIFIED: {error:#}\n")?,
+        }
+    }
+    Ok(())
 }
 
 /// The errors of the receipts in one file, each with the receipt's position in the file.

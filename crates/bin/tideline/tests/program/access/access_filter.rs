@@ -225,7 +225,10 @@ async fn a_receipt_survives_the_purge_of_what_it_did_not_return_and_tells_of_no_
     std::fs::write(secure.folder.path().join("replies.jsonl"), lines).unwrap();
     let url = &secure.cluster.nodes()[0].url;
     run_as_root(&secure, &["backup", "memos", "--archive", "archive", "--url", url]).await;
-    let verdicts = run_as_root(&secure, &["verify", "replies.jsonl", "--archive", "archive"]).await;
+    let signers = run_as_root(&secure, &["signers", "--url", url]).await;
+    std::fs::write(secure.folder.path().join("signers.json"), signers).unwrap();
+    let verify = ["verify", "replies.jsonl", "--archive", "archive", "--signers", "signers.json"];
+    let verdicts = run_as_root(&secure, &verify).await;
     assert_eq!(verdicts.matches("\nVERIFIED, apart from").count(), replies.len());
 
     secure.ok(&secure.root, "POST /v1/collections/memos/purge", json!({"ids": ["m1-02"]})).await;

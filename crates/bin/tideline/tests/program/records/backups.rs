@@ -172,6 +172,8 @@ async fn an_archive_can_live_on_s3() {
     assert!(operate(format!("backup --url {}", old.url)).await.contains("replacing 1"));
     operate(format!("restore --shards 7 --url {}", new.url)).await;
     require_reruns(std::slice::from_ref(&new.client), &replies).await;
-    let verdict = operate(format!("verify {}", save(folder.path(), "reply.json", &replies[3]))).await;
+    let signers = save(folder.path(), "signers.json", &old.client.signers().await.unwrap());
+    let reply = save(folder.path(), "reply.json", &replies[3]);
+    let verdict = operate(format!("verify {reply} --signers {signers}")).await;
     assert!(verdict.starts_with("VERIFIED:"));
 }

@@ -10,7 +10,7 @@ use tideline_api::Receipt;
 use tideline_signature::SecretKey;
 
 use super::signers::{back_up, fill, receipt_of, reseal, signers, signing_key, verify};
-use super::tideline;
+use super::{save, tideline};
 use crate::support::{Serve, with_retries};
 
 async fn restore(serve: &Serve, archive: &Path) {
@@ -120,15 +120,22 @@ async fn a_cluster_that_has_restored_no_ends_may_go_on_with_an_archive_that_has_
     back_up(&other, &archive).await;
 }
 
+/// Nothing says when the key was retired, so an honest receipt would look the same. `tideline` checks that such
+/// a verdict has the exit code 3.
 #[tokio::test]
-#[should_panic(expected = "VERIFIED ONLY IF")]
-async fn a_retired_key_s_forgery_is_refuted_after_the_restore_of_an_archive_without_ends() {
+async fn a_retired_key_s_forgery_is_left_open_after_the_restore_of_an_archive_without_ends() {
     let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
     let archive = folder.path().join("archive");
     let (_, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
     back_up_without_ends(&firm, &archive).await;
     restore(&other, &archive).await;
-    assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "was retired");
+    let file = folder.path().join("receipts.jsonl");
+    std::fs::write(&file, format!("{after}\n{}\n", forged(&after, &stolen))).unwrap();
+    let list = save(folder.path(), "signers.json", &signers(&other).await);
+    let command = format!("verify {} --archive {} --signers {list}", file.display(), archive.display());
+    let verdicts = tideline(&command).await.unwrap();
+    assert!(verdicts.starts_with("VERIFIED ONLY IF the receipt's key was still in use"), "{verdicts}");
+    assert_says(verdicts, "Receipt 1 of 2\nVERIFIED: this");
 }
 
 #[tokio::test]

@@ -46,10 +46,13 @@ async fn tideline(arguments: &str) -> Result<String, String> {
     outcome_of(Command::new(PROGRAM).args(arguments.split(' '))).await
 }
 
+/// A conditional verdict counts as output. Exactly those must have the exit code 3.
 async fn outcome_of(command: &mut Command) -> Result<String, String> {
     let output = command.env("TIDELINE_LOG", "off").kill_on_drop(true).output().await.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
-    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    let (code, printed) = (output.status.code(), text(output.stdout));
+    assert_eq!(code == Some(3), printed.starts_with("VERIFIED ONLY IF"), "exit code {code:?}: {printed}");
+    if matches!(code, Some(0 | 3)) { Ok(printed) } else { Err(text(output.stderr)) }
 }
 
 async fn ask(client: &Client, search: &Search) -> SearchResponse {
@@ -90,8 +93,15 @@ fn save(folder: &Path, name: &str, body: &impl serde::Serialize) -> String {
     path.display().to_string()
 }
 
+/// Verifies a reply with a list of whatever keys the archive names, so that only its content is judged.
 async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result<String, String> {
-    tideline(&format!("verify {} --archive {}", save(folder, "reply.json", reply), archive.display())).await
+    let manifest = std::fs::read(archive.join(&reply.receipt.collection).join("manifest.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let keys = manifest["seal"]["signers"].as_array().unwrap().iter().chain([&manifest["seal"]["signer"]]);
+    let signers: Vec<_> = keys.map(|key| json!({"key": key, "node": "any", "retired": false})).collect();
+    let signers = save(folder, "all-keys.json", &json!({"signers": signers}));
+    let reply = save(folder, "reply.json", reply);
+    tideline(&format!("verify {reply} --archive {} --signers {signers}", archive.display())).await
 }
 
 /// Signs a seal as a forger would, who makes it one that needs no cover.

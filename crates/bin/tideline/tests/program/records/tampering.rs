@@ -129,8 +129,11 @@ async fn an_archive_with_anything_changed_added_or_missing_fails() {
         writes[2]["purge"] = json!(["b"]);
     };
     let resealed = forged(invent_purge, Care::NewSeal);
-    let verdict = verify(folder, &reply, resealed.path()).await.unwrap();
-    assert!(verdict.starts_with("VERIFIED, apart from") && verdict.contains("NOT CHECKED"));
+    let unchecked = format!("verify {}/reply.json --archive {}", folder.display(), resealed.path().display());
+    let verdict = tideline(&unchecked).await.unwrap();
+    let [first, second, ..] = Vec::from_iter(verdict.lines())[..] else { panic!("{verdict}") };
+    assert!(first.starts_with("VERIFIED ONLY IF") && first.contains("--signers"), "{verdict}");
+    assert!(second.contains("apart from documents that have since been purged"), "{verdict}");
     let signers = save(folder, "signers.json", &serve.client.signers().await.unwrap());
     let verify_with_keys = async |archive: &Path| {
         let flags = format!("--signers {signers} --ids-in-memory 2 --archive {}", archive.display());
