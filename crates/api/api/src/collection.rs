@@ -76,6 +76,10 @@ impl CollectionSettings {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CollectionBody {
     pub name: String,
+    /// A random id of 32 hex digits. A collection that is made again under the same name, or restored, has
+    /// another. It is absent until a cluster that is being upgraded has reached version 5.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uid: Option<String>,
     pub dimensions: Option<u32>,
     #[schema(value_type = String)]
     pub metric: Metric,

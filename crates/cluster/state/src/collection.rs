@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Digest, Schema, ShardId, Snapshot};
+use tideline_model::{CollectionId, CollectionUid, Digest, Schema, ShardId, Snapshot};
 use tideline_signature::PublicKey;
 
 use crate::{ShardRef, ShardState};
@@ -25,6 +25,9 @@ pub struct CollectionSpec {
 pub struct Collection {
     /// The position that created the collection. One that is dropped and made again therefore has a new id.
     pub id: CollectionId,
+    /// Every collection has one from cluster version 5 on, and none before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uid: Option<CollectionUid>,
     pub name: Arc<str>,
     pub schema: Arc<Schema>,
     /// The attributes that were added to the schema after the collection was created.

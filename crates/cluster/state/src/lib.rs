@@ -31,6 +31,7 @@ mod retention;
 mod rules;
 mod shard;
 mod tickets;
+mod uid;
 mod version;
 
 pub use cluster_state::ClusterState;

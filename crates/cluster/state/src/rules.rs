@@ -215,6 +215,7 @@ impl ClusterState {
         let mut placer = Placer::new(self);
         let collection = Collection {
             id: CollectionId(at.0),
+            uid: self.uid_for(CollectionId(at.0), &spec.name),
             name: spec.name.as_str().into(),
             schema: Arc::new(spec.schema.clone()),
             added_attributes: Arc::default(),

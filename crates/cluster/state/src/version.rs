@@ -106,6 +106,7 @@ impl ClusterState {
         }
         self.require_support_for(version)?;
         self.version = version;
+        self.give_missing_uids();
         Ok(at)
     }
 }

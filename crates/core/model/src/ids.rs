@@ -45,6 +45,17 @@ number! {
     NodeId(u32)
 }
 
+/// A collection's random id. Unlike a [`CollectionId`], it is not given out again by a log that has gone
+/// back, or by another cluster. It is shown as 32 hex digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CollectionUid(#[serde(with = "serde_bytes")] pub [u8; 16]);
+
+impl fmt::Display for CollectionUid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
 /// A document's id. Ids are ordered by their UTF-8 bytes, and that order breaks ties between equal
 /// scores.
 ///

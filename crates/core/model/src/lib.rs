@@ -48,7 +48,7 @@ pub use filter::{Filter, Related};
 pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
 pub use held::{Held, Reserved, Room};
 pub use highlight::{highlights, highlights_in_steps};
-pub use ids::{CollectionId, DocId, Lineage, NodeId, ShardId, Snapshot};
+pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use like::Like;
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{

@@ -142,6 +142,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         .extend(silent.filter(|node| cluster_state.may_keep_namesake(collection, node)).map(|it| it.spec.id));
     CollectionBody {
         name: collection.name.to_string(),
+        uid: collection.uid.map(|uid| uid.to_string()),
         dimensions: schema.dimensions,
         metric: schema.metric,
         shards: collection.shard_count(),

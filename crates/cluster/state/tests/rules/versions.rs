@@ -51,3 +51,25 @@ fn a_command_needs_the_version_of_the_newest_field_that_it_uses() {
     assert_eq!([creation(None).since(), creation(Some("m".into())).since()], [Version::V1, Version::V2]);
     assert_eq!(creation(None).name(), "CreateCollection");
 }
+
+/// Makes a collection in this reign, before or after the version rises in a later one, and returns its uid.
+fn uid_of_collection(reign: u64, raising_reign: u64, is_older: bool) -> tideline_model::CollectionUid {
+    let mut story = Story::with_nodes([(0, 0)]);
+    let (node, replaces) = (NodeId(1), story.state.incarnation(NodeId(1)));
+    story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V5 }).unwrap();
+    story.log(&Command::RaiseVersion(if is_older { Version::V4 } else { Version::V5 })).unwrap();
+    [1, reign].into_iter().for_each(|reign| _ = story.log(&Command::BeginReign(Reign(reign))));
+    story.create(None, None).unwrap();
+    assert_eq!(story.state.collection("cases").unwrap().uid.is_none(), is_older);
+    story.log(&Command::BeginReign(Reign(raising_reign))).unwrap();
+    story.log(&Command::RaiseVersion(Version::V5)).unwrap();
+    story.state.collection("cases").unwrap().uid.unwrap()
+}
+
+#[test]
+fn two_histories_give_one_uid_to_a_collection_that_they_share_and_two_to_one_number() {
+    for is_older in [false, true] {
+        assert_eq!(uid_of_collection(2, 3, is_older), uid_of_collection(2, 4, is_older));
+        assert_ne!(uid_of_collection(2, 3, is_older), uid_of_collection(5, 3, is_older));
+    }
+}

@@ -1,0 +1,29 @@
+//! Gives each collection its [`CollectionUid`].
+//!
+//! A rule may not draw a random number, so the uid is derived from one that is in the log: the reign in which the
+//! collection was created. A reign and a position name one command, in all histories of all clusters. A collection
+//! from before version 5 therefore gets the same uid again if the log goes back to before the version rose.
+
+use tideline_model::{CollectionId, CollectionUid, Digest, Version};
+
+use crate::ClusterState;
+use crate::commit::shorten;
+
+impl ClusterState {
+    /// The uid of the collection that was created at the position `id`, or `None` below version 5.
+    pub(crate) fn uid_for(&self, id: CollectionId, name: &str) -> Option<CollectionUid> {
+        // A collection may be older than every reign that is remembered. The cluster's id then has to do.
+        let mut reigns = self.reigns.iter().flat_map(|reigns| &reigns.latest);
+        let reign = reigns.rfind(|(began, _)| began.0 < id.0).map_or(0, |(_, reign)| reign.0);
+        let numbers = [self.cluster_id().map_or(0, |cluster| cluster.0), reign, id.0].map(u64::to_le_bytes);
+        let digest = Digest::of_fields([numbers.as_flattened(), name.as_bytes()]);
+        (self.version >= Version::V5).then(|| CollectionUid(shorten(digest)))
+    }
+
+    pub(crate) fn give_missing_uids(&mut self) {
+        for (name, &id) in self.names.clone().iter() {
+            let uid = self.collections[&id].uid.or_else(|| self.uid_for(id, name));
+            self.collection_mut(id).uid = uid;
+        }
+    }
+}
