@@ -61,6 +61,7 @@ pub use config::{Config, Settings};
 pub use room::RoomCheck;
 pub use spare::ServingCheck;
 pub use store::marks::cluster_of;
+pub use store::stopped;
 
 use context::Context;
 use liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};

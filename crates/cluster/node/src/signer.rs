@@ -6,6 +6,7 @@
 //! The file `signing-key`, on the node's bootstrap disk, holds the 32 bytes of an Ed25519 seed. A node that
 //! has lost the file, or whose key was retired, simply makes a new key.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +51,11 @@ impl ReceiptSigner {
         });
         tokio::spawn(signer.clone().keep_key_registered());
         signer
+    }
+
+    /// The public half of the key among a stopped node's marks.
+    pub fn saved_key(bootstrap_disk: &dyn Disk) -> io::Result<Option<PublicKey>> {
+        Ok(read_key(bootstrap_disk)?.map(|key| key.public()))
     }
 
     /// Returns the key to sign with. If the caller has just read the log, this is never a key that was
@@ -142,10 +148,8 @@ impl ReceiptSigner {
 
     async fn load(&self) -> Option<Arc<SecretKey>> {
         let bootstrap_disk = self.bootstrap_disk.clone();
-        let read = self.env.blocking(move || bootstrap_disk.read(FILE)).await;
-        let saved = read.inspect_err(|error| tracing::warn!(%error, "can't read the signing key")).ok()??;
-        let seed = saved[..].try_into().ok()?;
-        Some(Arc::new(SecretKey::from_seed(&seed)))
+        let read = self.env.blocking(move || read_key(&*bootstrap_disk)).await;
+        read.inspect_err(|error| tracing::warn!(%error, "can't read the signing key")).ok()?.map(Arc::new)
     }
 
     async fn make(&self) -> Arc<SecretKey> {
@@ -159,4 +163,8 @@ impl ReceiptSigner {
         }
         key
     }
+}
+
+fn read_key(disk: &dyn Disk) -> io::Result<Option<SecretKey>> {
+    Ok(disk.read(FILE)?.and_then(|saved| Some(SecretKey::from_seed(saved[..].try_into().ok()?))))
 }

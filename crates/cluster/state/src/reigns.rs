@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::Snapshot;
+use tideline_model::{Snapshot, Version};
 
 use crate::ClusterState;
 use crate::moment::{ClusterId, Moment, Reign, Reigns};
@@ -20,6 +20,15 @@ impl ClusterState {
     /// It is `None` until the cluster has reached version 4.
     pub fn cluster_id(&self) -> Option<ClusterId> {
         Some(self.reigns.as_ref()?.cluster)
+    }
+
+    /// Gives the state of an older cluster its id and version 4, at the same position. No command does this,
+    /// so every log of the cluster must be replaced by this state while all nodes are stopped.
+    pub fn migrate(&mut self, cluster: ClusterId) {
+        assert!(self.reigns.is_none(), "the cluster has an id already");
+        let (latest, gaps) = Default::default();
+        self.reigns = Some(Arc::new(Reigns { cluster, latest, gaps }));
+        self.version = self.version.max(Version::V4);
     }
 
     pub fn moment(&self) -> Moment {

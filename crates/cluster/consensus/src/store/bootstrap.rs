@@ -21,6 +21,12 @@ impl Stored for Tip {
     type V1 = v1::log::Tip;
 }
 
+/// Reads the file. If it is damaged, its existence still shows that the cluster was founded.
+pub fn read(disk: &dyn Disk) -> io::Result<Option<Tip>> {
+    let tip_in = |file: &[u8]| frame::open(0, file).and_then(|(tip, _)| decode(tip).ok());
+    Ok(disk.read(FILE)?.map(|file| tip_in(&file).unwrap_or(Tip::FIRST)))
+}
+
 /// The file `founded`, and a copy of its content in memory.
 pub struct BootstrapState {
     env: Env,
@@ -31,12 +37,9 @@ pub struct BootstrapState {
 }
 
 impl BootstrapState {
-    /// Reads the file. If it is damaged, its existence still shows that the cluster was founded.
     pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let source = disk.clone();
-        let file = env.blocking(move || source.read(FILE)).await?;
-        let tip = file
-            .map(|file| frame::open(0, &file).and_then(|(tip, _)| decode(tip).ok()).unwrap_or(Tip::FIRST));
+        let tip = env.blocking(move || read(&*source)).await?;
         Ok(Self { env: env.clone(), disk, saved: Arc::new(Mutex::new(tip)), writing: Arc::default() })
     }
 

@@ -16,6 +16,7 @@ pub mod marks;
 mod raft;
 pub mod raft_snapshot;
 mod spare;
+pub mod stopped;
 
 use std::io;
 use std::sync::Arc;
