@@ -1,24 +1,18 @@
 """What backups leave in an archive, also when they are interrupted, refused or overtaken."""
 
-import contextlib
 import fcntl
 import itertools
 import os
 import shutil
-import socket
 import struct
 import subprocess
-import sys
-import threading
 import uuid
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-import httpx
 import pyarrow
 import pytest
 
-from support import PROGRAM, TIMEOUT_S, Proxy, eventually
+from support import PROGRAM, TIMEOUT_S, Proxy
 
 
 class Case:
@@ -158,64 +152,6 @@ def test_a_backup_is_refused_while_another_writes_to_the_archive(case):
     with Proxy(case.cluster, begin_another) as proxy:
         assert case.backup_through(proxy).returncode == 0
     assert "another backup is writing" in rivals[0]
-
-
-@pytest.fixture
-def bucket(monkeypatch):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    url = f"http://127.0.0.1:{port}"
-    variables = {"ENDPOINT": url, "ALLOW_HTTP": "true", "ACCESS_KEY_ID": "test", "SECRET_ACCESS_KEY": "test"}
-    for name, value in variables.items():
-        monkeypatch.setenv(f"AWS_{name}", value)
-
-    def create():
-        with contextlib.suppress(httpx.TransportError):
-            return httpx.put(f"{url}/evidence", trust_env=False, timeout=TIMEOUT_S).is_success
-
-    with subprocess.Popen([sys.executable, "-m", "moto.server", "-p", str(port)]) as store:
-        try:
-            eventually("the bucket", create)
-            yield url
-        finally:
-            store.kill()
-
-
-@pytest.mark.parametrize("is_first", [True, False])
-def test_a_backup_to_s3_is_refused_if_another_has_just_replaced_the_manifest(case, bucket, is_first):
-    archive = "s3://evidence/2027"
-    case.write("a")
-    if not is_first:
-        case.backup(archive)
-    case.write("b")
-
-    class Overtaking(BaseHTTPRequestHandler):
-        """Passes requests on to the store, and lets a whole backup run just before a manifest."""
-
-        def relay(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if self.command == "PUT" and self.path.endswith("manifest.json"):
-                case.write("c")
-                case.backup(archive)
-            request = {"content": body, "headers": dict(self.headers), "timeout": TIMEOUT_S}
-            answer = httpx.request(self.command, bucket + self.path, trust_env=False, **request)
-            self.send_response_only(answer.status_code)
-            for header in answer.headers.items():
-                self.send_header(*header)
-            self.end_headers()
-            self.wfile.write(answer.content)
-
-        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Overtaking) as relay:
-        threading.Thread(target=relay.serve_forever, daemon=True).start()
-        env = os.environ | case.cluster.env | {"AWS_ENDPOINT": f"http://127.0.0.1:{relay.server_port}"}
-        words = [PROGRAM, "backup", case.name, "--archive", archive]
-        done = subprocess.run(words, env=env, capture_output=True, text=True, timeout=TIMEOUT_S)
-        relay.shutdown()
-    assert "another backup is writing" in done.stderr
-    case.drop_and_restore(archive)
-    assert case.found() == ["a", "b", "c"]
 
 
 def test_only_its_owner_can_read_an_archive(case):

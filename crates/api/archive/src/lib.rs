@@ -11,6 +11,7 @@ mod format;
 mod keys;
 mod replay;
 mod restore;
+mod s3;
 mod saved;
 mod store;
 mod verdict;

@@ -6,23 +6,27 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
+use futures::{Stream, StreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use tideline_model::Write;
+use tokio::sync::OnceCell;
 
 use crate::folder;
 use crate::format::{ArchiveManifest, ChainHead, MANIFEST, Run, head_of};
+use crate::s3::{self, Prefix};
 
 /// How many runs are fetched and checked ahead of the one being used.
 const READ_AHEAD: usize = 8;
+const FORBIDDEN: u16 = 403;
+const NOT_IMPLEMENTED: u16 = 501;
 
 /// The backup of one collection, in a local folder or in an object store.
 pub struct Archive {
-    store: Arc<dyn ObjectStore>,
+    prefix: Prefix,
+    /// Which of the prefix's two spellings is in use, once that has been looked up.
+    store: OnceCell<Arc<dyn ObjectStore>>,
     /// The archive's folder, unless it is in an object store.
     folder: Option<PathBuf>,
     pub(crate) location: String,
@@ -42,28 +46,36 @@ impl Archive {
     /// Opens an archive. `location` is a folder, or `s3://bucket/prefix` with the usual `AWS_*`
     /// environment variables.
     pub fn open(location: &str) -> Result<Self> {
-        let store: Arc<dyn ObjectStore> = match location.strip_prefix("s3://") {
-            Some(rest) => {
-                #[allow(
-                    deprecated,
-                    reason = "ring is the program's one provider, and needs only a C compiler"
-                )]
-                let provider = rustls::crypto::ring::default_provider();
-                // This fails only if a provider is already installed, which is fine.
-                _ = provider.install_default();
-                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                Arc::new(PrefixStore::new(
-                    AmazonS3Builder::from_env().with_bucket_name(bucket).build()?,
-                    prefix,
-                ))
-            }
+        let (prefix, folder) = match location.strip_prefix("s3://") {
+            Some(rest) => (s3::open(rest)?, None),
             None => {
-                let folder = LocalFileSystem::new_with_prefix(location);
-                Arc::new(folder.with_context(|| format!("there is no archive at {location}"))?)
+                let files = LocalFileSystem::new_with_prefix(location);
+                let files = files.with_context(|| format!("there is no archive at {location}"))?;
+                (Prefix { store: Arc::new(files), escaped: None }, Some(location.into()))
             }
         };
-        let folder = (!location.starts_with("s3://")).then(|| location.into());
-        Ok(Self { store, folder, location: location.to_owned() })
+        Ok(Self { prefix, store: OnceCell::new(), folder, location: location.to_owned() })
+    }
+
+    /// An archive that an earlier program began under the escaped prefix stays there. Otherwise it
+    /// would seem lost, and no purge would reach it.
+    async fn store(&self) -> Result<&dyn ObjectStore> {
+        let choose = async || {
+            let Prefix { store, escaped } = &self.prefix;
+            let Some(escaped) = escaped else { return Ok(store.clone()) };
+            if !collections_in(&**store, None).await?.is_empty() {
+                return Ok(store.clone());
+            }
+            match collections_in(&**escaped, None).await {
+                Ok(names) => Ok(if names.is_empty() { store } else { escaped }.clone()),
+                // An access policy may allow only the prefix as it is written.
+                Err(error) if error.downcast_ref().and_then(s3::status) == Some(FORBIDDEN) => {
+                    Ok(store.clone())
+                }
+                Err(error) => Err(error),
+            }
+        };
+        Ok(&**self.store.get_or_try_init(choose).await?)
     }
 
     /// Like [`Self::open`], but creates the folder if it doesn't exist.
@@ -77,19 +89,7 @@ impl Archive {
 
     /// The collections of which the archive holds a complete backup.
     pub async fn collections(&self) -> Result<Vec<String>> {
-        let folders = match &self.folder {
-            Some(folder) => folder::folders(folder)?,
-            None => {
-                let listing = self.store.list_with_delimiter(None).await?;
-                listing.common_prefixes.iter().map(Path::to_string).collect()
-            }
-        };
-        let mut names = Vec::new();
-        for name in folders.into_iter().filter(|name| may_name_a_collection(name)) {
-            names.extend(self.get(&name, MANIFEST).await?.map(|_| name));
-        }
-        names.sort();
-        Ok(names)
+        collections_in(self.store().await?, self.folder.as_deref()).await
     }
 
     /// Reads a collection's manifest and verifies its seal. It is `None` until the first backup has
@@ -149,7 +149,7 @@ impl Archive {
             folder::create(&folder).with_context(|| format!("can't make {}", folder.display()))?;
             lock = folder::lock(&folder)?;
         }
-        let condition = match self.store.head(&path(collection, MANIFEST)).await {
+        let condition = match self.store().await?.head(&path(collection, MANIFEST)).await {
             Err(object_store::Error::NotFound { .. }) => PutMode::Create,
             found => {
                 found.map(|it| PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version }))?
@@ -167,18 +167,27 @@ impl Archive {
         use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
         let collection = &manifest.seal.collection;
         let json = serde_json::to_vec_pretty(manifest)?;
-        if self.folder.is_none() {
-            let options = claim.condition.clone().into();
-            match self.store.put_opts(&path(collection, MANIFEST), json.clone().into(), options).await {
-                Err(AlreadyExists { .. } | Precondition { .. }) => {
-                    bail!("another backup is writing to this archive")
-                }
-                // The user has turned conditions off, for a store that doesn't know them.
-                Err(NotImplemented { .. }) => {}
-                put => return Ok(put.map(drop)?),
-            }
+        if self.folder.is_some() {
+            return self.put(collection, MANIFEST, json).await;
         }
-        self.put(collection, MANIFEST, json).await
+        let (file, options) = (path(collection, MANIFEST), claim.condition.clone().into());
+        let error = match self.store().await?.put_opts(&file, json.clone().into(), options).await {
+            Ok(_) => return Ok(()),
+            // The user has turned conditions off, for a store that doesn't know them.
+            Err(NotImplemented { .. }) => return self.put(collection, MANIFEST, json).await,
+            Err(error) => error,
+        };
+        // The store may have taken a try whose answer was lost. The next try then fails its own condition.
+        let stored =
+            self.get(collection, MANIFEST).await.context("the manifest may have been replaced, or not")?;
+        match error {
+            _ if stored == Some(json) => Ok(()),
+            AlreadyExists { .. } | Precondition { .. } => bail!("another backup is writing to this archive"),
+            _ if s3::status(&error) == Some(NOT_IMPLEMENTED) => Err(error).context(
+                "the store has no conditional writes: set AWS_CONDITIONAL_PUT=disabled, and run one backup at a time",
+            ),
+            _ => Err(error.into()),
+        }
     }
 
     /// The name and length of each of a collection's files.
@@ -186,25 +195,40 @@ impl Archive {
         if let Some(folder) = self.folder_of(collection) {
             return Ok(folder::files(&folder)?);
         }
-        let files = self.store.list(Some(&Path::from(collection)));
-        let named = files.map_ok(|file| (file.location.filename().unwrap_or_default().to_owned(), file.size));
-        Ok(named.try_collect().await?)
+        let files = self.store().await?.list_with_delimiter(Some(&Path::from(collection))).await?.objects;
+        Ok(files.iter().map(|it| (it.location.filename().unwrap_or_default().to_owned(), it.size)).collect())
     }
 
     pub(crate) async fn delete(&self, collection: &str, name: &str) -> Result<()> {
-        match self.folder_of(collection) {
-            Some(folder) => folder::delete(&folder.join(name))
-                .with_context(|| format!("can't delete {collection}/{name}")),
-            None => Ok(self.store.delete(&path(collection, name)).await?),
-        }
+        let deleted: Result<()> = match self.folder_of(collection) {
+            Some(folder) => folder::delete(&folder.join(name)).map_err(Into::into),
+            None => match self.store().await?.delete(&path(collection, name)).await {
+                // A try whose answer was lost has deleted it.
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                deleted => deleted.map_err(Into::into),
+            },
+        };
+        deleted.with_context(|| format!("can't delete {collection}/{name}"))
     }
 
     pub(crate) async fn put(&self, collection: &str, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let Some(file) = self.folder_of(collection).map(|folder| folder.join(name)) else {
-            return Ok(self.store.put(&path(collection, name), bytes.into()).await.map(drop)?);
+        let put = match self.folder_of(collection).map(|folder| folder.join(name)) {
+            Some(file) => tokio::task::spawn_blocking(move || Ok(folder::put(&file, &bytes)?)).await?,
+            None => self.upload(&path(collection, name), bytes.into()).await,
         };
-        let put = tokio::task::spawn_blocking(move || folder::put(&file, &bytes)).await?;
         put.with_context(|| format!("can't write {collection}/{name}"))
+    }
+
+    /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
+    /// So a put that was not refused gets a second round.
+    async fn upload(&self, file: &Path, bytes: PutPayload) -> Result<()> {
+        let store = self.store().await?;
+        match store.put(file, bytes.clone()).await {
+            Err(error) if s3::status(&error).is_none_or(|status| status >= 500 || status == 429) => {
+                Ok(store.put(file, bytes).await.map(drop)?)
+            }
+            put => Ok(put.map(drop)?),
+        }
     }
 
     fn folder_of(&self, collection: &str) -> Option<PathBuf> {
@@ -212,11 +236,27 @@ impl Archive {
     }
 
     pub(crate) async fn get(&self, collection: &str, name: &str) -> Result<Option<Vec<u8>>> {
-        match self.store.get(&path(collection, name)).await {
+        match self.store().await?.get(&path(collection, name)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?.into())),
         }
     }
+}
+
+async fn collections_in(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -> Result<Vec<String>> {
+    let folders = match folder {
+        Some(folder) => folder::folders(folder)?,
+        None => store.list_with_delimiter(None).await?.common_prefixes.iter().map(Path::to_string).collect(),
+    };
+    let mut names = Vec::new();
+    for name in folders.into_iter().filter(|name| may_name_a_collection(name)) {
+        match store.head(&path(&name, MANIFEST)).await {
+            Err(object_store::Error::NotFound { .. }) => {}
+            found => names.push(found.map(|_| name)?),
+        }
+    }
+    names.sort();
+    Ok(names)
 }
 
 fn path(collection: &str, name: &str) -> Path {
