@@ -227,6 +227,12 @@ impl Log {
         }
     }
 
+    /// Says that this node has evidence of a commit that the log lacks. Nothing is served until an operator forces
+    /// a recovery.
+    pub fn object(&self) {
+        self.context.tail.object(self.lineage());
+    }
+
     /// Fails if this node is not ready, and [`Self::force_recovery`] would still do nothing for it.
     pub async fn require_forcible(&self) -> Result<(), Error> {
         let opened = async {

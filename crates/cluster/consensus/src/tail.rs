@@ -169,7 +169,7 @@ impl LogTail {
         objection.filter(|objection| objection.lineage >= self.lineage())
     }
 
-    fn object(&self, lineage: Lineage) {
+    pub fn object(&self, lineage: Lineage) {
         self.witness.hear_of(Objection { lineage, node: self.router.network().me() });
     }
 
