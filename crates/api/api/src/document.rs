@@ -21,6 +21,12 @@ pub struct WriteRequest {
     /// The ids of documents to delete. Earlier snapshots still have them.
     #[schema(value_type = Vec<String>)]
     pub delete: Vec<DocId>,
+    /// Writes only if no write numbered above this has upserted, patched, deleted or purged one of
+    /// these ids. So 0 demands that they never existed. Otherwise the error is a `conflict`, which
+    /// lists the ids that have changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub if_unchanged_since: Option<Snapshot>,
     /// Makes the write safe to retry. If it is sent again with the same key, it takes effect once
     /// and returns the same number.
     pub idempotency_key: Option<String>,
@@ -67,7 +73,8 @@ impl WriteRequest {
         request
     }
 
-    /// Converts the request into a write, with its upserts first, and its idempotency key.
+    /// Converts the request into a write, with its upserts first, and its idempotency key. Read
+    /// `if_unchanged_since` first.
     pub fn into_parts(self) -> tideline_model::Result<(Write, Option<String>)> {
         check_label("idempotency_key", self.idempotency_key.as_deref())?;
         let upserts = self.upsert.into_iter().map(|document| Change::Upsert(document.into()));

@@ -1,7 +1,7 @@
 //! The JSON of errors.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, ErrorCode, ShardId};
+use tideline_model::{DocId, Error, ErrorCode, ShardId};
 use utoipa::ToSchema;
 
 /// The body of every response whose status is not 200.
@@ -22,16 +22,20 @@ pub struct ErrorDetail {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<u32>)]
     pub shards: Vec<ShardId>,
+    /// For a write whose `if_unchanged_since` does not hold, all its documents that have changed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub ids: Vec<DocId>,
 }
 
 impl From<Error> for ErrorBody {
-    fn from(Error { code, message, shards }: Error) -> Self {
-        Self { error: ErrorDetail { code, message, retryable: code.is_retryable(), shards } }
+    fn from(Error { code, message, shards, ids }: Error) -> Self {
+        Self { error: ErrorDetail { code, message, retryable: code.is_retryable(), shards, ids } }
     }
 }
 
 impl From<ErrorBody> for Error {
     fn from(ErrorBody { error }: ErrorBody) -> Self {
-        Error::new(error.code, error.message).at(error.shards)
+        Error { ids: error.ids, ..Error::new(error.code, error.message).at(error.shards) }
     }
 }

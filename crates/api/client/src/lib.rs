@@ -21,8 +21,8 @@ use tideline_api::{
     USER_HEADER, UniqueMap, UsageBody, WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
-    ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, PatchRequest, PatchResponse,
-    Receipt, SearchOptions, Secret,
+    ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, LoadRequest, LoadResponse,
+    PatchRequest, PatchResponse, Receipt, SearchOptions, Secret,
 };
 use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
@@ -184,9 +184,31 @@ impl Client {
     /// Commits a write and returns its number. With an idempotency `key`, it is safe to retry after
     /// any failure.
     pub async fn write(&self, collection: &str, write: &Write, key: Option<&str>) -> Result<Snapshot> {
+        self.send_write(collection, &WriteRequest::new(write.clone(), key.map(str::to_owned))).await
+    }
+
+    /// Like [`Self::write`], but only if none of the write's documents has changed after the snapshot `since`. With
+    /// 0, none may ever have existed. Otherwise it fails with `conflict`, and [`Error::ids`] lists them.
+    pub async fn write_if_unchanged(
+        &self,
+        collection: &str,
+        write: &Write,
+        since: Snapshot,
+        key: Option<&str>,
+    ) -> Result<Snapshot> {
         let body = WriteRequest::new(write.clone(), key.map(str::to_owned));
-        let request = self.request(Method::POST, &["v1", "collections", collection, "write"]).json(&body);
+        self.send_write(collection, &WriteRequest { if_unchanged_since: Some(since), ..body }).await
+    }
+
+    async fn send_write(&self, collection: &str, body: &WriteRequest) -> Result<Snapshot> {
+        let request = self.request(Method::POST, &["v1", "collections", collection, "write"]).json(body);
         Ok(read::<WriteResponse>(request).await?.snapshot)
+    }
+
+    /// Adds a batch of documents without overwriting any, unless the request says so. It is safe to retry, and
+    /// with an idempotency key the answer still names what the first try wrote.
+    pub async fn load(&self, collection: &str, request: &LoadRequest) -> Result<LoadResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "load"]).json(request)).await
     }
 
     /// Patches every document that passes a filter. If the request has an idempotency key, it is

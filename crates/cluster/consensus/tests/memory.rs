@@ -55,7 +55,7 @@ fn large_command() -> Command {
         name: Digest::default(),
         bytes: 1,
         changes: Digest::default(),
-        ids: IdBits::default(),
+        ids: Some(IdBits::default()),
         holders: Vec::new(),
     };
     Command::commit(Commit { parts: (0..400).map(part).collect(), ..Commit::default() })

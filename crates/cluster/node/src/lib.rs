@@ -4,6 +4,7 @@
 //! [`Env`] and the [`Network`] that they pass. The HTTP server is a layer above this crate, and calls the
 //! methods of [`Node`].
 
+mod load;
 mod preconditions;
 mod retention;
 mod signer;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict};
 pub use signer::ReceiptSigner;
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, Held, NodeId, Result, Schema, Snapshot};

@@ -1,18 +1,19 @@
 //! The checks that run after a write's parts are stored and before it is committed.
 //!
 //! The documents that the write patches must exist. If the API key has an access filter, every document that
-//! the write touches must pass that filter, both before and after the change.
+//! the write touches must pass that filter, both before and after the change. And a conditional write demands that
+//! none of its documents has changed since some snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use tideline_model::{
-    Change, CollectionId, DocId, Error, ErrorCode, Pacer, Patch, Presence, Result, Snapshot,
-    ValidatedAccessFilter, Version, Write,
+    Change, CollectionId, DocId, Document, ErasedScope, Error, ErrorCode, Pacer, Patch, Presence, Result,
+    Schema, Snapshot, Standing, ValidatedAccessFilter, Write,
 };
 use tideline_replication::Checked;
-use tideline_state::ClusterState;
+use tideline_state::{ClusterState, Collection, IdHashes};
 
 use crate::Node;
 
@@ -23,10 +24,30 @@ const MAX_LOCAL_LOOK_UPS: usize = 16;
 /// its edit. This limits the size of all those copies together.
 const MAX_TRIED_BYTES: u64 = 4 << 30;
 
+/// What a write's commit depends on, besides the access filter.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Demands {
+    /// Whether the documents that it patches must exist.
+    pub has_patches_by_id: bool,
+    pub choice: Option<Choice>,
+    pub unchanged_since: Option<Snapshot>,
+    /// The collection for whose schema the write has been validated already.
+    pub validated_for: Option<CollectionId>,
+}
+
+/// Where a filter chose a write's documents. They may have been deleted since, but not purged.
+#[derive(Clone, Copy)]
+pub(crate) struct Choice {
+    pub collection: CollectionId,
+    /// The collection's last write before the choice.
+    pub after: Snapshot,
+}
+
 /// What has to be checked for one write. It is worked out once, because the check may be repeated.
 pub(crate) struct Preconditions<'a> {
     node: &'a Node,
     collection: &'a str,
+    demands: Demands,
     /// The ids that the collection had when the documents were chosen, and the access filter was made.
     presumed: Vec<CollectionId>,
     /// The documents to look up. The first `required` of them must exist.
@@ -36,182 +57,148 @@ pub(crate) struct Preconditions<'a> {
     /// The patches that change an attribute which the access filter tests, and so could move a document
     /// outside the filter.
     moving: BTreeMap<DocId, Patch>,
-    /// The documents that a filter chose after this snapshot. They may have been deleted since, but not purged.
-    chosen: Option<(Snapshot, Vec<DocId>)>,
-    last_check: Mutex<Option<PassedCheck>>,
-    /// Without an access filter, a snapshot up to which all the documents were found and none was purged.
-    found_at: Mutex<Option<Snapshot>>,
+    is_first_check: AtomicBool,
 }
 
-/// A check at whose snapshot every document passed the access filter, apart from those that didn't exist.
-struct PassedCheck {
-    at: Snapshot,
-    absent: Vec<DocId>,
+impl Demands {
+    pub fn are_none(&self) -> bool {
+        !self.has_patches_by_id && self.choice.is_none() && self.unchanged_since.is_none()
+    }
 }
 
 impl<'a> Preconditions<'a> {
-    /// Fails at once if the new version of a document is outside the access filter. `required` must hold
-    /// either the ids of all the write's patches, or none.
+    /// Fails at once if the new version of a document is outside the access filter. `presumed` has the ids of the
+    /// collections for which that filter was made.
     pub async fn new(
         node: &'a Node,
         collection: &'a str,
         write: &Write,
-        required: Vec<DocId>,
+        demands: Demands,
         access_filter: Option<ValidatedAccessFilter<'a>>,
+        mut presumed: Vec<CollectionId>,
     ) -> Result<Self> {
-        let mut this = Self {
-            node,
-            collection,
-            required: required.len(),
-            ids: required,
-            access_filter,
-            moving: BTreeMap::new(),
-            last_check: Mutex::default(),
-            found_at: Mutex::default(),
-            chosen: None,
-            presumed: Vec::new(),
+        presumed.extend(demands.choice.map(|it| it.collection).into_iter().chain(demands.validated_for));
+        let is_required = |change: &&Change| demands.has_patches_by_id && change.patch().is_some();
+        let mut ids = Vec::from_iter(write.changes.iter().filter(is_required).map(Change::id).cloned());
+        let required = ids.len();
+        ids.extend(write.changes.iter().filter(|it| !is_required(it)).map(Change::id).cloned());
+        let moving = match &access_filter {
+            Some(access_filter) => moving_patches(node, write, access_filter).await?,
+            None => BTreeMap::new(),
         };
-        let Some(access_filter) = &this.access_filter else { return Ok(this) };
-        let tested = access_filter.attributes();
-        let pace = &mut pacer(node);
-        for change in &write.changes {
-            match change {
-                Change::Upsert(new) if !access_filter.allows(new, pace).await? => {
-                    return Err(outside("the new version of", &new.id));
-                }
-                Change::Patch(patch) if names_any(patch, &tested) => {
-                    this.moving.insert(patch.id.clone(), patch.clone());
-                }
-                _ => {}
-            }
-            if this.required == 0 || change.patch().is_none() {
-                this.ids.push(change.id().clone());
-            }
-        }
-        if this.moving.values().map(|patch| patch.edit.bytes() as u64).sum::<u64>() > MAX_TRIED_BYTES {
-            let why = "the patch is too large to be checked against this key's filter for so many documents";
-            return Err(Error::new(ErrorCode::TooLarge, format!("{why}. Patch them in parts")));
-        }
-        Ok(this)
-    }
-
-    /// Adds the condition that each of these is still the collection's id.
-    pub fn unless_replaced(self, presumed: Vec<CollectionId>) -> Self {
-        Self { presumed, ..self }
-    }
-
-    /// Adds the condition that no document of the write has been purged after the snapshot `after`.
-    pub fn unless_purged(self, write: &Write, after: Option<Snapshot>) -> Self {
-        let ids = || write.changes.iter().map(|change| change.id().clone()).collect();
-        Self { chosen: after.map(|after| (after, ids())), ..self }
+        let is_first_check = AtomicBool::new(true);
+        Ok(Self { node, collection, demands, presumed, ids, required, access_filter, moving, is_first_check })
     }
 
     /// Checks the documents at the newest snapshot of `cluster_state`, and returns what must still be true at
     /// the commit.
     ///
-    /// Without an access filter nothing has to stay true, because a patch of a document that is deleted in
-    /// the meantime simply does nothing. A purge in the meantime gets the check repeated in any case.
+    /// Without an access filter or a condition nothing has to stay true, because a patch of a document that is
+    /// deleted in the meantime simply does nothing. A purge in the meantime gets the check repeated in any case.
     pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
-        let id = cluster_state.collection(self.collection)?.id;
-        if self.presumed.iter().any(|&presumed| presumed != id) {
-            let message = format!("{} was dropped and made again during the write", self.collection);
-            return Err(Error::new(ErrorCode::ShardUnavailable, message));
+        let collection = require_same(&cluster_state, self.collection, self.presumed.iter().copied())?;
+        self.require_chosen_unpurged(collection).await?;
+        let unchanged = match self.demands.unchanged_since {
+            Some(since) => Some(self.require_unchanged(&cluster_state, collection, since).await?),
+            None => None,
+        };
+        let allowed = self.require_present_and_allowed(&cluster_state, collection).await?;
+        // The condition is checked no later than the filter, and depends on more, so it covers both.
+        Ok(unchanged.or(allowed))
+    }
+
+    /// Fails with `conflict` if a document has changed after `since`.
+    async fn require_unchanged(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+        since: Snapshot,
+    ) -> Result<Checked> {
+        let is_valid = || cluster_state.snapshot_for(collection, Some(since).filter(|it| it.0 > 0));
+        let is_valid = || is_valid().map_err(|error| error.within("if_unchanged_since"));
+        // The log refuses the commit unless its hashes show that the condition holds. So if it still has them, and
+        // nothing else has to be looked up, the shards are only asked after such a refusal.
+        let is_first = self.is_first_check.swap(false, Relaxed);
+        let is_known = since >= collection.last_write || cluster_state.knows_writes_after(collection, since);
+        if is_first && is_known && self.access_filter.is_none() && self.required == 0 {
+            return is_valid().map(|_| Checked { at: since, attributes: None });
         }
-        self.require_chosen_unpurged(&cluster_state).await?;
-        if self.access_filter.is_none() && self.are_all_here(&cluster_state)? {
-            return Ok(None);
+        let ids = self.changed_since(cluster_state, collection, since).await?;
+        is_valid()?;
+        let Some(first) = ids.first() else {
+            return Ok(Checked { at: collection.last_write, attributes: None });
+        };
+        let others = match ids.len() - 1 {
+            0 => "has".to_owned(),
+            more => format!("and {more} more have"),
+        };
+        let message =
+            format!("{:?} {others} changed since snapshot {since}, so nothing was written", first.as_str());
+        Err(Error { ids, ..Error::new(ErrorCode::Conflict, message) })
+    }
+
+    /// The documents that have changed. Fails with `forbidden` if the last version of any document is hidden,
+    /// whatever `since` is, or the key could find out when that version was written.
+    async fn changed_since(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+        since: Snapshot,
+    ) -> Result<Vec<DocId>> {
+        let (searcher, access_filter) = (&self.node.searcher, self.access_filter.as_ref());
+        let filter = access_filter.map(ValidatedAccessFilter::filter);
+        let standings = searcher.standings(cluster_state, self.collection, &self.ids, since, filter).await?;
+        let (mut changed, pace) = (Vec::new(), &mut pacer(self.node));
+        for (id, standing) in self.ids.iter().zip(standings) {
+            let (is_shown, has_changed) = match standing {
+                Standing::Purged { has_changed, scope } => {
+                    (shows_purged(access_filter, &collection.schema, id, scope, pace).await?, has_changed)
+                }
+                _ => (standing != Standing::Hidden, standing == Standing::Changed),
+            };
+            if !is_shown {
+                return Err(outside("the last version of", id));
+            }
+            changed.extend(has_changed.then(|| id.clone()));
         }
-        if self.are_found_and_unpurged(&cluster_state).await? {
-            return Ok(None);
-        }
-        if let Some(checked) = self.check_changes_only(&cluster_state).await? {
-            return Ok(Some(checked));
-        }
+        Ok(changed)
+    }
+
+    async fn require_present_and_allowed(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+    ) -> Result<Option<Checked>> {
         let filter = self.access_filter.as_ref().map(ValidatedAccessFilter::filter);
-        let (at, presence) =
-            self.node.searcher.presence(&cluster_state, self.collection, &self.ids, filter).await?;
+        let ids = if filter.is_some() { &self.ids } else { &self.ids[..self.required] };
+        // If this node's own replicas have the documents, a small patch saves its round trip to the shards.
+        let is_here = |id| self.node.replication.surely_has(cluster_state, collection, id);
+        if filter.is_none() && ids.len() <= MAX_LOCAL_LOOK_UPS && ids.iter().all(is_here) {
+            return Ok(None);
+        }
+        let (at, presence) = self.node.searcher.presence(cluster_state, self.collection, ids, filter).await?;
         // A document outside the access filter is reported in the same words as one that doesn't exist, so
         // that the error reveals nothing.
         if let Some(index) = presence[..self.required].iter().position(|&it| it != Presence::Passes) {
-            let message = format!("{} has no document {:?}", self.collection, self.ids[index].as_str());
+            let message = format!("{} has no document {:?}", self.collection, ids[index].as_str());
             return Err(Error::new(ErrorCode::NotFound, message).within(format_args!("patch[{index}]")));
         }
-        let Some(access_filter) = &self.access_filter else {
-            *self.found_at.lock() = Some(at);
-            return Ok(None);
-        };
+        let Some(access_filter) = &self.access_filter else { return Ok(None) };
         if let Some(index) = presence.iter().position(|&it| it == Presence::Fails) {
-            return Err(outside("the current version of", &self.ids[index]));
+            return Err(outside("the current version of", &ids[index]));
         }
         self.require_patched_within(access_filter).await?;
-        if self.moving.is_empty() && self.ids.len() > MAX_LOCAL_LOOK_UPS {
-            let absent = self.ids.iter().zip(presence).filter(|(_, it)| *it == Presence::Absent);
-            *self.last_check.lock() =
-                Some(PassedCheck { at, absent: absent.map(|(id, _)| id.clone()).collect() });
-        }
-        Ok(Some(Checked { at, attributes: access_filter.attributes() }))
-    }
-
-    /// Repeats a check by looking only at what has changed since. Returns `None` if that doesn't show that the
-    /// check would pass.
-    ///
-    /// To the log, a large write seems to overlap every other. Looking all its documents up again would take so
-    /// long that another write would always come in between.
-    async fn check_changes_only(&self, cluster_state: &ClusterState) -> Result<Option<Checked>> {
-        let last_check = self.last_check.lock().take();
-        let Some((PassedCheck { at, absent }, access_filter)) = last_check.zip(self.access_filter.as_ref())
-        else {
-            return Ok(None);
-        };
-        // A purged document leaves nothing to judge, and its id may have been given to a hidden one since.
-        let is_purged = cluster_state.collection(self.collection)?.shards.iter().any(|it| it.last_purge > at);
-        if is_purged || cluster_state.version() < Version::V4 {
-            return Ok(None);
-        }
-        let (searcher, filter) = (&self.node.searcher, access_filter.filter());
-        let (is_any_hidden, (now, presence)) = futures::try_join!(
-            searcher.hides_any_of(cluster_state, self.collection, at, filter),
-            searcher.presence(cluster_state, self.collection, &absent, Some(filter)),
-        )?;
-        if is_any_hidden || presence.contains(&Presence::Fails) {
-            return Ok(None);
-        }
-        // The next check starts from the full one too, since `absent` lacks what has been deleted after that.
-        *self.last_check.lock() = Some(PassedCheck { at, absent });
-        Ok(Some(Checked { at: now, attributes: access_filter.attributes() }))
-    }
-
-    /// Whether an earlier check found all the documents, and none has been purged since. This is quick enough
-    /// to fit between two purges, which looking up all the documents of a large patch again is not.
-    async fn are_found_and_unpurged(&self, cluster_state: &ClusterState) -> Result<bool> {
-        let found_at = self.found_at.lock().take();
-        let Some(found_at) = found_at.filter(|_| cluster_state.version() >= Version::V4) else {
-            return Ok(false);
-        };
-        let collection = cluster_state.collection(self.collection)?;
-        let purged = self.node.replication.purged_after(collection, found_at).await?;
-        let are_unpurged = !self.ids.iter().any(|id| purged.contains(id));
-        *self.found_at.lock() = are_unpurged.then_some(collection.last_write);
-        Ok(are_unpurged)
+        Ok(Some(Checked { at, attributes: Some(access_filter.attributes()) }))
     }
 
     /// The refusal is that of a purge during the choice, after which a retry chooses again.
-    async fn require_chosen_unpurged(&self, cluster_state: &ClusterState) -> Result<()> {
-        let Some((after, ids)) = &self.chosen else { return Ok(()) };
-        let purged =
-            self.node.replication.purged_after(cluster_state.collection(self.collection)?, *after).await?;
-        if purged.is_empty() || !ids.iter().any(|id| purged.contains(id)) {
+    async fn require_chosen_unpurged(&self, collection: &Collection) -> Result<()> {
+        let Some(Choice { after, .. }) = self.demands.choice else { return Ok(()) };
+        let purged = self.node.replication.purged_after(collection, after).await?;
+        if purged.is_empty() || !self.ids.iter().any(|id| purged.contains(id)) {
             return Ok(());
         }
         Err(Error::new(ErrorCode::ShardUnavailable, "a document that the filter chose has been purged since"))
-    }
-
-    /// Whether this node's own replicas show that all the documents exist. That saves a small patch its round
-    /// trip to the shards.
-    fn are_all_here(&self, cluster_state: &ClusterState) -> Result<bool> {
-        let collection = cluster_state.collection(self.collection)?;
-        let is_here = |id| self.node.replication.surely_has(collection, id);
-        Ok(self.ids.len() <= MAX_LOCAL_LOOK_UPS && self.ids.iter().all(is_here))
     }
 
     /// Checks that the documents still pass the access filter once they are patched.
@@ -235,7 +222,75 @@ impl<'a> Preconditions<'a> {
     }
 }
 
-fn pacer(node: &Node) -> Pacer {
+/// The patches that change an attribute which the filter tests. Fails if an upsert is outside the filter.
+async fn moving_patches(
+    node: &Node,
+    write: &Write,
+    access_filter: &ValidatedAccessFilter<'_>,
+) -> Result<BTreeMap<DocId, Patch>> {
+    let (tested, pace) = (access_filter.attributes(), &mut pacer(node));
+    let mut moving = BTreeMap::new();
+    for change in &write.changes {
+        match change {
+            Change::Upsert(new) if !access_filter.allows(new, pace).await? => {
+                return Err(outside("the new version of", &new.id));
+            }
+            Change::Patch(patch) if names_any(patch, &tested) => {
+                _ = moving.insert(patch.id.clone(), patch.clone())
+            }
+            _ => {}
+        }
+    }
+    if moving.values().map(|patch| patch.edit.bytes() as u64).sum::<u64>() > MAX_TRIED_BYTES {
+        let why = "the patch is too large to be checked against this key's filter for so many documents";
+        return Err(Error::new(ErrorCode::TooLarge, format!("{why}. Patch them in parts")));
+    }
+    Ok(moving)
+}
+
+/// Returns the collection, provided that each of `presumed` is still its id.
+pub(crate) fn require_same<'a>(
+    cluster_state: &'a ClusterState,
+    name: &str,
+    mut presumed: impl Iterator<Item = CollectionId>,
+) -> Result<&'a Collection> {
+    let collection = cluster_state.collection(name)?;
+    if presumed.any(|id| id != collection.id) {
+        let message = format!("{name} was dropped and made again during the write");
+        return Err(Error::new(ErrorCode::ShardUnavailable, message));
+    }
+    Ok(collection)
+}
+
+/// A larger write has no hashes of its ids, so any other write would overtake its check.
+pub(crate) fn require_few_ids(field: &str, count: usize) -> Result<()> {
+    if count > IdHashes::MAX_IDS {
+        let message = format!("{field}: this is for at most {} documents at once", IdHashes::MAX_IDS);
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    Ok(())
+}
+
+/// Whether a key may be told of a purged version. Only its id and its scope are left, so it is hidden from a
+/// filter that tests anything else.
+pub(crate) async fn shows_purged(
+    access_filter: Option<&ValidatedAccessFilter<'_>>,
+    schema: &Schema,
+    id: &DocId,
+    scope: ErasedScope,
+    pace: &mut Pacer,
+) -> Result<bool> {
+    let Some(access_filter) = access_filter else { return Ok(true) };
+    let mut remains = Document { id: id.clone(), ..Document::default() };
+    let mut unknown = access_filter.attributes();
+    if let (ErasedScope::Known(value), Some(name)) = (scope, &schema.cluster_by) {
+        unknown.remove(name);
+        remains.attributes.extend(value.map(|value| (name.clone(), value)));
+    }
+    Ok(unknown.is_empty() && access_filter.allows(&remains, pace).await?)
+}
+
+pub(crate) fn pacer(node: &Node) -> Pacer {
     Pacer::within(&node.env.memory.room_for_searches())
 }
 
@@ -243,7 +298,7 @@ fn names_any(patch: &Patch, attributes: &BTreeSet<String>) -> bool {
     patch.edit.operations().any(|(name, _)| attributes.contains(name))
 }
 
-fn outside(which: &str, id: &DocId) -> Error {
+pub(crate) fn outside(which: &str, id: &DocId) -> Error {
     let id: String = id.as_str().chars().take(DocId::MAX_BYTES).collect();
     Error::new(ErrorCode::Forbidden, format!("{which} {id:?} is outside this key's filter"))
 }

@@ -6,7 +6,7 @@
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
     AccessFilter, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, Patch, PatchByFilter, Result,
-    Search, Snapshot, Write,
+    Search, Snapshot, Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -14,7 +14,7 @@ use tideline_scheduler::Lane;
 use tideline_search::Options;
 
 use crate::Node;
-use crate::preconditions::Preconditions;
+use crate::preconditions::{Choice, Demands, Preconditions, require_few_ids};
 
 /// The most documents that one patch by filter may choose.
 pub const MAX_PATCHED_DOCUMENTS: u64 = 1 << 20;
@@ -46,7 +46,7 @@ pub struct WriteTarget<'a> {
 impl WriteTarget<'_> {
     /// The idempotency key, qualified by the access filter. Clients with different filters thus never
     /// collide, and a conflict can't reveal to one of them which keys another has used.
-    fn key(&self) -> Option<String> {
+    pub(crate) fn key(&self) -> Option<String> {
         let key = self.idempotency_key?;
         Some(
             self.access_filter
@@ -55,30 +55,38 @@ impl WriteTarget<'_> {
     }
 }
 
-/// Where a filter chose its documents.
-#[derive(Clone, Copy)]
-struct Choice {
-    collection: CollectionId,
-    /// The collection's last write before the choice.
-    after: Snapshot,
-}
-
 impl Node {
     /// Commits a write and returns its number.
     ///
     /// The whole write is refused if a document to patch doesn't exist. With an access filter it is also
     /// refused unless the filter passes each new version, and each version that is replaced or deleted.
     pub async fn write(&self, target: WriteTarget<'_>, write: Write) -> Result<Snapshot> {
+        self.write_if_unchanged(target, write, None).await
+    }
+
+    /// Like [`Self::write`]. With `since`, it fails with `conflict` if a write after that snapshot has upserted,
+    /// patched, deleted or purged one of its documents, and the error lists them.
+    pub async fn write_if_unchanged(
+        &self,
+        target: WriteTarget<'_>,
+        write: Write,
+        since: Option<Snapshot>,
+    ) -> Result<Snapshot> {
         let name = target.key();
-        let required: Vec<DocId> = write.patches().map(|patch| patch.id.clone()).collect();
-        if required.is_empty() {
-            return self
-                .commit_write(target, write, name.as_deref().map(IdempotencyKey::new), required, None)
-                .await;
+        let has_patches_by_id = write.patches().next().is_some();
+        let demands = Demands { has_patches_by_id, unchanged_since: since, ..Demands::default() };
+        if since.is_some() {
+            require_few_ids("if_unchanged_since", write.changes.len())?;
+            self.log.require_version(Version::V5, "if_unchanged_since").await?;
         }
-        let (write, request) = self.salted(write).await;
+        if !has_patches_by_id && (since.is_none() || name.is_none()) {
+            return self.commit_write(target, write, name.as_deref().map(IdempotencyKey::new), demands).await;
+        }
+        let (write, changes) = self.salted(write).await;
+        let request =
+            since.map_or(changes, |since| Digest::of_fields([&changes.0[..], &since.0.to_le_bytes()]));
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, request));
-        self.commit_write(target, write, key, required, None).await
+        self.commit_write(target, write, key, demands).await
     }
 
     /// Patches every document that passes a filter, as one write. Returns the write's number, and how many
@@ -93,7 +101,8 @@ impl Node {
         let number = match self.resolve(target, patch).await {
             Ok((write, choice, _memory)) => {
                 let count = write.changes.len() as u64;
-                let number = self.commit_write(target, write, key, Vec::new(), Some(choice)).await?;
+                let demands = Demands { choice: Some(choice), ..Demands::default() };
+                let number = self.commit_write(target, write, key, demands).await?;
                 if key.is_none() {
                     return Ok((number, count));
                 }
@@ -203,22 +212,19 @@ impl Node {
         self.replication.first_answer(target.collection, key).await.unwrap_or(Err(error))
     }
 
-    /// Commits the write, provided that the documents in `required` exist and that the access filter allows it.
-    /// If a filter chose its documents, the collection must be the same, and none may have been purged since.
-    async fn commit_write(
+    /// Commits the write, provided that its demands are met and that the access filter allows it.
+    pub(crate) async fn commit_write(
         &self,
         target: WriteTarget<'_>,
         write: Write,
         key: Option<IdempotencyKey<'_>>,
-        required: Vec<DocId>,
-        choice: Option<Choice>,
+        demands: Demands,
     ) -> Result<Snapshot> {
         let WriteTarget { collection, access_filter, .. } = target;
-        if access_filter.is_none() && required.is_empty() && choice.is_none() {
+        if access_filter.is_none() && demands.are_none() {
             return self.replication.write_if(collection, write, key, None).await;
         }
-        let mut presumed =
-            Vec::from_iter(choice.map(|it| it.collection).into_iter().chain(target.filter_made_for));
+        let mut presumed = Vec::from_iter(target.filter_made_for);
         let found;
         let access_filter = match access_filter {
             Some(access_filter) => {
@@ -228,17 +234,19 @@ impl Node {
             }
             None => None,
         };
-        let preconditions = Preconditions::new(self, collection, &write, required, access_filter).await?;
         let preconditions =
-            preconditions.unless_replaced(presumed).unless_purged(&write, choice.map(|it| it.after));
+            Preconditions::new(self, collection, &write, demands, access_filter, presumed).await?;
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
-        self.replication.write_if(collection, write, key, Some(&check)).await
+        match demands.validated_for {
+            Some(_) => self.replication.write_validated_if(collection, write, key, &check).await,
+            None => self.replication.write_if(collection, write, key, Some(&check)).await,
+        }
     }
 }
 
 /// Only searches fail with `incomplete`. For a write, a look-up that was cut off is reported as a shard that
 /// did not answer.
-fn as_write_error(error: Error) -> Error {
+pub(crate) fn as_write_error(error: Error) -> Error {
     match error.code {
         ErrorCode::Incomplete => Error { code: ErrorCode::ShardUnavailable, ..error },
         _ => error,

@@ -21,6 +21,7 @@
 //! ```
 
 mod chains;
+mod conditions;
 mod exports;
 mod group;
 mod handover;
@@ -61,11 +62,12 @@ use tideline_consensus::Log;
 use tideline_index::View;
 use tideline_model::{CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::Env;
-use tideline_state::{Collection, IdBits, Incarnation, ShardRef};
+use tideline_state::{ClusterState, Collection, Concern, IdHashes, Incarnation, ShardRef};
 use tideline_transport::Network;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
+pub use conditions::{Check, Checked};
 use exports::Exports;
 use in_flight::{InFlightLimit, PeerLimits};
 use lowered_limit::LoweredLimit;
@@ -81,7 +83,7 @@ pub use settings::Settings;
 use space::SpaceReservations;
 pub use status::{ReplicaPhase, ReplicaStatus, ReplicationStatus};
 pub use usage::NodeUsage;
-pub use write::{Check, Checked, IdempotencyKey};
+pub use write::IdempotencyKey;
 
 /// One node's replicas and stored parts, and the coordinator of the writes that reach the node.
 pub struct Replication {
@@ -244,7 +246,7 @@ impl Replication {
     /// Whether this node can tell, without a message or a wait, that the document exists in the newest
     /// snapshot of `collection`. That is so if its own replica has the document, and none of the writes that
     /// the replica has yet to apply could delete it.
-    pub fn surely_has(&self, collection: &Collection, id: &DocId) -> bool {
+    pub fn surely_has(&self, cluster_state: &ClusterState, collection: &Collection, id: &DocId) -> bool {
         let shard_ref = ShardRef { collection: collection.id, shard: id.shard(collection.shard_count()) };
         let Some((shard, index)) =
             collection.shard(shard_ref.shard).zip(self.replica(shard_ref).and_then(|it| it.serving_index()))
@@ -252,11 +254,12 @@ impl Replication {
             return false;
         };
         let applied = index.applied();
-        // The writes of a restore don't say in the log which documents they change.
-        let restored = collection.origin.as_ref().map_or(Snapshot(0), |origin| origin.last_write);
-        shard.pending_after(applied).next().is_none_or(|next| next.link.number > restored)
-            && !shard.may_have_changed(IdBits::of([id]), Some(&BTreeSet::new()), applied)
-            && index.view(applied).has(id)
+        let no_attributes = BTreeSet::new();
+        let is_spared =
+            |ids| cluster_state.has_spared(collection, &ids, Concern::Attributes(&no_attributes), applied);
+        index.view(applied).has(id)
+            && (!shard.may_have_changed(None, Some(&no_attributes), applied)
+                || IdHashes::of([id].into_iter()).is_some_and(is_spared))
     }
 
     /// Says that a read found the replica damaged. It stops serving until it has checked its files, and has

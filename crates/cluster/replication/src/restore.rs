@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tideline_model::{Change, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Write};
 use tideline_scheduler::Lane;
-use tideline_state::{ChainLink, Collection, Command, IdempotencyHash, RestoreBatch, ShardState};
+use tideline_state::{ChainLink, Collection, Command, IdBits, IdempotencyHash, RestoreBatch, ShardState};
 
 use crate::Replication;
 use crate::group::Group;
@@ -148,7 +148,7 @@ impl ArchivedWrites {
     /// for many writes.
     fn split(self, collection: &Collection, salt: u128) -> (Split, ChainLink, Vec<ChainLink>) {
         let part = |(shard, (head, shares)): (ShardId, (ChainLink, Vec<ShardChanges>))| {
-            ((Part::new(collection, shard, salt, shares), Default::default()), head)
+            ((Part::new(collection, shard, salt, shares), (Digest::default(), Some(IdBits::default()))), head)
         };
         let (parts, shard_heads) = self.shards.into_iter().map(part).unzip();
         (Split { purges: self.purges, parts, ..Split::default() }, self.head, shard_heads)

@@ -1,23 +1,21 @@
 //! The coordinator's side of a write. It splits the write into parts, stores each on a majority of its
 //! shard's replicas, and commits a record of that to the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Snapshot, Write};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot, Write};
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
-use tideline_state::{
-    ClusterState, Command, Commit, IdempotencyHash, Incarnation, Outcome, PartCopies, Refusal,
-};
+use tideline_state::{ClusterState, Command, Commit, IdempotencyHash, Incarnation, PartCopies, Refusal};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Replication;
+use crate::conditions::Check;
 use crate::group::{Group, StoreCall, reply_to_each};
 use crate::messages::{Request, Store};
 use crate::parts::{Split, memory_to_split};
@@ -26,23 +24,8 @@ use crate::quorum::QuorumTracker;
 /// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, or
 /// its parts expired before the commit.
 const MAX_ROUNDS: usize = 4;
-/// How often a write's preconditions are checked at most. They have to be checked again if another write came
-/// in between.
-const MAX_CHECKS: u64 = 16;
 /// A call to store parts that fails before its time is up is made once more, after this long.
 const STORE_AGAIN_AFTER: Duration = Duration::from_millis(20);
-
-/// Checks a write's preconditions against a cluster state that is no older than the request. If they must
-/// still hold at the commit, it returns what it looked at. It is repeated in any case if one of the write's
-/// documents may have been purged since that state.
-pub type Check<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
-
-/// What a [`Check`] looked at: these attributes of the write's documents, at this snapshot. The commit is
-/// refused if another write may have changed them since.
-pub struct Checked {
-    pub at: Snapshot,
-    pub attributes: BTreeSet<String>,
-}
 
 /// The name under which a client may safely send a write again.
 #[derive(Clone, Copy)]
@@ -86,6 +69,29 @@ impl Replication {
         key: Option<IdempotencyKey<'_>>,
         check: Option<&Check<'_>>,
     ) -> Result<Snapshot> {
+        self.validate_and_write(collection, write, Schema::validate_write, key, check).await
+    }
+
+    /// Like [`Self::write_if`], for a write whose vectors have been scaled already. `check` must make sure that the
+    /// collection is still the one for which that was done.
+    pub async fn write_validated_if(
+        self: &Arc<Self>,
+        collection: &str,
+        write: Write,
+        key: Option<IdempotencyKey<'_>>,
+        check: &Check<'_>,
+    ) -> Result<Snapshot> {
+        self.validate_and_write(collection, write, Schema::revalidate_write, key, Some(check)).await
+    }
+
+    async fn validate_and_write(
+        self: &Arc<Self>,
+        collection: &str,
+        write: Write,
+        validate: fn(&Schema, Write) -> Result<Write>,
+        key: Option<IdempotencyKey<'_>>,
+        check: Option<&Check<'_>>,
+    ) -> Result<Snapshot> {
         let bytes = write.total_bytes() as u64;
         let is_small = bytes < self.settings.small_write_bytes;
         // The state must be up to date. Otherwise the write could be validated against the schema of a
@@ -107,9 +113,10 @@ impl Replication {
                 return self.first_answer(&collection.name, key).await.unwrap_or(Err(error));
             }
         };
-        let salt = self.salt();
-        let split =
-            move || Ok::<_, Error>(Split::new(&collection, collection.schema.validate_write(write)?, salt));
+        let (salt, version) = (self.salt(), cluster_state.version());
+        let split = move || {
+            validate(&collection.schema, write).map(|write| Split::new(&collection, write, salt, version))
+        };
         let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
         let split = Split { fingerprint: key.and_then(|key| key.fingerprint), inherited_keys, ..split };
         let _permit = self.coordinating.try_acquire(split.bytes())?;
@@ -187,34 +194,6 @@ impl Replication {
         }
     }
 
-    /// Checks the preconditions and commits, and does both again if another write overtakes this one. The
-    /// parts are already stored, so the time in which that can happen is short.
-    async fn commit_if(
-        &self,
-        commit: Commit,
-        command: impl Fn(Commit) -> Command,
-        check: Option<&Check<'_>>,
-        group: &mut Group,
-    ) -> Result<Outcome> {
-        let Some(check) = check else { return group.commit(&self.log, command(commit)).await };
-        let mut checks = 1;
-        loop {
-            // The write began with a read of the log, so the first check needs no other. A later one must see
-            // the write that overtook it.
-            let cluster_state =
-                if checks == 1 { self.log.cluster_state() } else { self.log.read_index().await? };
-            let unpurged_at = Some(cluster_state.collection_by_id(commit.collection)?.last_write);
-            let (checked_at, checked_attributes) =
-                check(cluster_state).await?.map(|it| (it.at, it.attributes)).unzip();
-            let checked = Commit { checked_at, checked_attributes, unpurged_at, ..commit.clone() };
-            match group.commit(&self.log, command(checked)).await? {
-                Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
-                outcome => return Ok(outcome),
-            }
-            tokio::time::sleep(Duration::from_millis(self.env.random() % (checks * checks))).await;
-        }
-    }
-
     /// Returns the outcome that the log remembers for `key`, or `None` if it doesn't know the key.
     ///
     /// Only voters hold the keys, so this asks by sending a commit. That commit has already expired, so it
@@ -282,6 +261,7 @@ impl Replication {
             expires,
             max_pending: self.settings.max_pending,
             parts: parts.collect(),
+            ids: split.ids.clone(),
             purges: split.purges,
             patched: split.patched,
             fingerprint: split.fingerprint,
@@ -337,5 +317,15 @@ impl Replication {
 /// Whether a retry can fail with this code before it reaches the log, although an earlier try took effect.
 fn may_follow_a_successful_try(code: ErrorCode) -> bool {
     use ErrorCode::*;
-    matches!(code, ShardUnavailable | DiskFull | MemoryFull | Forbidden | NotFound | CorruptData)
+    matches!(
+        code,
+        ShardUnavailable
+            | DiskFull
+            | MemoryFull
+            | Forbidden
+            | NotFound
+            | CorruptData
+            | Conflict
+            | SnapshotPurged
+    )
 }

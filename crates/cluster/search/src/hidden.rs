@@ -9,7 +9,6 @@ use tideline_model::{Error, ErrorCode, Filter, Grant, Result, Snapshot};
 use tideline_postings::Pacer;
 use tideline_protocol::Task;
 use tideline_runtime::Env;
-use tideline_state::{ClusterState, IdBits};
 
 use crate::coordinator::Coordinator;
 use crate::trace::Trace;
@@ -29,23 +28,6 @@ impl Searcher {
                 .await?
                 .check_snapshot(Some(grant))
                 .await
-        };
-        self.supervise(&trace, Options::default(), work).await
-    }
-
-    /// Whether a validated access filter hides, at the newest snapshot in `cluster_state`, a document that it
-    /// showed at `earlier`.
-    pub async fn hides_any_of(
-        &self,
-        cluster_state: &ClusterState,
-        collection: &str,
-        earlier: Snapshot,
-        filter: &Filter,
-    ) -> Result<bool> {
-        let trace = Trace::default();
-        let work = async {
-            let present = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
-            present.hides_any_of(earlier, filter).await
         };
         self.supervise(&trace, Options::default(), work).await
     }
@@ -83,7 +65,7 @@ impl Coordinator<'_> {
     async fn hides_any_of(&self, earlier: Snapshot, filter: &Filter) -> Result<bool> {
         let attributes = filter.own_attributes();
         let changed = self.every_shard().zip(&self.collection.shards).filter_map(|(asked, shard)| {
-            shard.may_have_changed(IdBits::ALL, Some(&attributes), earlier).then_some(asked)
+            shard.may_have_changed(None, Some(&attributes), earlier).then_some(asked)
         });
         let changed = Vec::from_iter(changed);
         if changed.is_empty() {

@@ -4,16 +4,24 @@ use std::collections::BTreeMap;
 
 use futures::TryFutureExt;
 use serde::de::DeserializeOwned;
-use tideline_model::{DocId, Error, ErrorCode, Filter, Presence, Result, ShardId, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Filter, Presence, Result, ShardId, Snapshot, Standing};
 use tideline_protocol::Task;
 use tideline_state::ClusterState;
 
 use crate::coordinator::Coordinator;
+use crate::past::Stretch;
 use crate::trace::Trace;
 use crate::{Options, Searcher};
 
 /// Keeps a long list of ids from filling the streams that searches share.
 const IDS_A_ROUND: usize = 16_384;
+
+/// What a write's upsert found under its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    Inserted,
+    Replaced,
+}
 
 impl Searcher {
     /// What the newest snapshot in `cluster_state` has under each id, and which snapshot that was. `filter` has been admitted.
@@ -32,6 +40,42 @@ impl Searcher {
         let began = cluster_state.position();
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, None, began)));
         self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// Whether each id has changed after `since`, up to the newest snapshot in `cluster_state`. `filter` has been
+    /// validated.
+    pub async fn standings(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &str,
+        ids: &[DocId],
+        since: Snapshot,
+        filter: Option<&Filter>,
+    ) -> Result<Vec<Standing>> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
+            coordinator.ask_about(&Task::Standings(since, filter.cloned()), ids).await
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// For each id, how the write `number` upserted it, or `None` if it didn't.
+    pub async fn arrivals(
+        &self,
+        collection: &str,
+        ids: &[DocId],
+        number: Snapshot,
+    ) -> Result<Vec<Option<Arrival>>> {
+        let arrival = |versions: &Vec<Stretch>| match versions[..] {
+            [.., (_, Some(end)), (start, _)] if start == number && end == number => Some(Arrival::Replaced),
+            [.., (start, _)] if start == number => Some(Arrival::Inserted),
+            _ => None,
+        };
+        let trace = Trace::default();
+        let work =
+            async { Coordinator::begin(self, &trace, collection, Some(number)).await?.versions(ids).await };
+        Ok(self.supervise(&trace, Options::default(), work).await?.iter().map(arrival).collect())
     }
 
     /// How many changes the write `number` made.

@@ -37,7 +37,7 @@ use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
 use crate::shelves::Shelves;
 use crate::turns::in_turns;
-use crate::{Settings, fetch, hidden, past, report, tally};
+use crate::{Settings, fetch, hidden, last_versions, past, report, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -322,17 +322,8 @@ impl LeafTask {
                 };
                 worker.env.compute(0, lifetimes).await?
             }
-            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids)),
-            Task::Presence(None) => {
-                let ids = part.ids.clone();
-                encode(&worker.env.compute(0, move || view.presence(&ids)).await)
-            }
-            Task::Presence(Some(filter)) => {
-                let ids = part.ids.clone();
-                let filter = filter.clone();
-                let mut pace = Pacer::within(&self.room);
-                let look_up = async move { view.presence_within(&ids, &filter, &mut pace).await };
-                encode(&in_turns(&worker.env, look_up).await?)
+            Task::Presence(_) | Task::Standings(..) | Task::LastVersions => {
+                self.look_up(view, part, task).await?
             }
             Task::WriteSize => {
                 encode(&worker.shelves.look_up(view, &self.room, View::changes_in_last_write).await?)
@@ -363,6 +354,36 @@ impl LeafTask {
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
             Task::Tally(_) | Task::Terms(_) => unreachable!("shards share one copy of these"),
+        })
+    }
+
+    /// Answers a question that a write asks about its ids before it is committed.
+    async fn look_up(&self, view: View, part: &ShardRequest, task: &Task) -> Result<Bytes> {
+        let worker = &self.worker;
+        Ok(match task {
+            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids)),
+            Task::Presence(None) => {
+                let ids = part.ids.clone();
+                encode(&worker.env.compute(0, move || view.presence(&ids)).await)
+            }
+            Task::Presence(Some(filter)) => {
+                let ids = part.ids.clone();
+                let filter = filter.clone();
+                let mut pace = Pacer::within(&self.room);
+                let look_up = async move { view.presence_within(&ids, &filter, &mut pace).await };
+                encode(&in_turns(&worker.env, look_up).await?)
+            }
+            Task::Standings(since, filter) => {
+                let (ids, since, filter) = (part.ids.clone(), *since, filter.clone());
+                let mut pace = Pacer::within(&self.room);
+                let look_up = async move { view.standings(&ids, since, filter.as_ref(), &mut pace).await };
+                encode(&in_turns(&worker.env, look_up).await?)
+            }
+            Task::LastVersions => {
+                let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
+                encode(&worker.env.compute(0, move || last_versions::page(&view, &ids, bytes)).await?)
+            }
+            _ => unreachable!("no write asks this"),
         })
     }
 

@@ -10,6 +10,7 @@ use tideline_signature::PublicKey;
 use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
 use crate::moment::Reigns;
+use crate::recent_ids::RecentIds;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything
@@ -48,6 +49,8 @@ pub struct ClusterState {
     pub(crate) expired_through: Snapshot,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) reigns: Option<Arc<Reigns>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) recent_ids: Option<Arc<RecentIds>>,
 }
 
 impl ClusterState {

@@ -203,7 +203,9 @@ impl Command {
         const BYTES_PER_ITEM: usize = 200;
         let items = match self {
             Self::Once { command, .. } => return command.rough_bytes(),
-            Self::Commit(commit) | Self::Purge(commit) => commit.parts.len(),
+            Self::Commit(commit) | Self::Purge(commit) => {
+                commit.parts.len() + commit.ids.as_ref().map_or(0, |ids| ids.bytes() / BYTES_PER_ITEM)
+            }
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
             Self::ReportDeleted { shards, .. } => shards.len() / 3,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, DocId, NodeId, ShardId, Snapshot};
 
-use crate::Incarnation;
+use crate::{IdHashes, Incarnation};
 
 /// A write whose parts are stored on their replicas. A *part* is one shard's share of a write.
 ///
@@ -25,6 +25,9 @@ pub struct Commit {
     pub expires: Snapshot,
     /// One entry for each shard that the write touches, in the order of the shards.
     pub parts: Vec<PartCopies>,
+    /// The documents that the write names, from version 5 on, unless they are too many.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ids: Option<IdHashes>,
     pub purges: bool,
     /// If the write has preconditions, the snapshot at which they were checked. The commit is refused if one
     /// of its documents may have changed since.
@@ -55,8 +58,9 @@ pub struct PartCopies {
     pub bytes: u64,
     /// The [`Digest::of_set`] of the part's changes, which extends the shard's hash chain.
     pub changes: Digest,
-    /// The documents that the part changes.
-    pub ids: IdBits,
+    /// The documents that the part changes, below version 5. [`Commit::ids`] takes its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ids: Option<IdBits>,
     /// The nodes that confirmed that they had synced the part, each with the incarnation in which it did so.
     pub holders: Vec<(NodeId, Incarnation)>,
 }
@@ -67,16 +71,14 @@ pub struct PartCopies {
 pub struct IdBits(#[serde(with = "serde_bytes")] [u8; 16]);
 
 impl IdBits {
-    /// Stands for every id.
-    pub const ALL: Self = Self([u8::MAX; 16]);
-
     pub fn of<'a>(ids: impl IntoIterator<Item = &'a DocId>) -> Self {
         let bit = |id: &DocId| 1 << (Digest::of(id.as_str().as_bytes()).0[31] % 128);
         Self(ids.into_iter().fold(0u128, |bits, id| bits | bit(id)).to_le_bytes())
     }
 
-    pub(crate) fn overlaps(self, other: Self) -> bool {
-        u128::from_le_bytes(self.0) & u128::from_le_bytes(other.0) != 0
+    /// Whether a write with these bits may have changed one of `others`. A batch of a restore sets no bit.
+    pub(crate) fn may_cover(self, others: Self) -> bool {
+        self == Self::default() || u128::from_le_bytes(self.0) & u128::from_le_bytes(others.0) != 0
     }
 }
 

@@ -25,6 +25,7 @@ mod moment;
 mod node;
 mod placement;
 mod rebalance;
+mod recent_ids;
 mod reigns;
 mod replica_count;
 mod retention;
@@ -45,5 +46,6 @@ pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
 pub use rebalance::{Health, SAFE_VOTERS, plan_moves, plan_voters};
 
+pub use recent_ids::{Concern, IdHashes};
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};
 pub use tickets::TicketTable;

@@ -12,7 +12,7 @@ use crate::placement::PlacementOrder;
 use crate::replica_count::DEFAULT_REPLICAS;
 use crate::{
     Backlog, ChainLink, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit,
-    Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Placer, Refusal, ReplicaAssignment,
+    Concern, Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Placer, Refusal, ReplicaAssignment,
     ShardRef, ShardState,
 };
 
@@ -320,10 +320,14 @@ impl ClusterState {
             let link = ChainLink { number: at, chain: shard.head().chain.then(at, part.changes) };
             shard.append(link, collection.chain, part, commit);
         }
+        if self.version >= Version::V5 {
+            self.remember_ids(at, commit);
+        }
         Ok(at)
     }
 
-    /// Checks that the write has not expired, and that each of its shards can accept it.
+    /// Checks that the write has not expired, that each of its shards can accept it, and that no other write has
+    /// invalidated its preconditions.
     pub(crate) fn check_commit(&self, commit: &Commit) -> Result<(), Refusal> {
         let collection = self.collection_by_id(commit.collection)?;
         if self.has_expired(commit.expires) {
@@ -332,12 +336,32 @@ impl ClusterState {
         if !commit.parts.is_sorted_by(|a, b| a.shard < b.shard) {
             return Err(Error::invalid("a commit's parts must be in the order of their shards").into());
         }
-        commit.parts.iter().try_for_each(|part| self.check_part(collection, part, commit))
+        // A check still stands if the hashes of the writes since say so. Only otherwise are the shards' queues read.
+        let is_in_doubt = |since, concern| {
+            !commit.ids.as_ref().is_some_and(|ids| self.has_spared(collection, ids, concern, since))
+        };
+        let concern = commit.checked_attributes.as_ref().map_or(Concern::Everything, Concern::Attributes);
+        let checked_at = commit.checked_at.filter(|&since| is_in_doubt(since, concern));
+        let unpurged_at = commit.unpurged_at.filter(|_| self.version >= Version::V4);
+        let unpurged_at = unpurged_at.filter(|&since| is_in_doubt(since, Concern::Purges));
+        commit.parts.iter().try_for_each(|part| {
+            let shard = self.check_part(collection, part, commit)?;
+            let attributes = commit.checked_attributes.as_ref();
+            let is_overtaken = checked_at
+                .is_some_and(|since| shard.may_have_changed(part.ids, attributes, since))
+                || unpurged_at.is_some_and(|since| shard.may_have_purged(part.ids, since));
+            if is_overtaken { Err(Refusal::Overtaken(part.shard)) } else { Ok(()) }
+        })
     }
 
     /// A shard accepts a part if a majority of its replicas have confirmed it in their current incarnations,
-    /// its queue has room, and no other write has invalidated the preconditions.
-    fn check_part(&self, collection: &Collection, part: &PartCopies, commit: &Commit) -> Result<(), Refusal> {
+    /// and its queue has room. Returns the shard.
+    fn check_part<'a>(
+        &self,
+        collection: &'a Collection,
+        part: &PartCopies,
+        commit: &Commit,
+    ) -> Result<&'a ShardState, Refusal> {
         let shard = collection.shard(part.shard).ok_or_else(|| Error::invalid("no such shard"))?;
         let has_copy = |replica: &ReplicaAssignment| {
             self.incarnation(replica.node).is_some_and(|now| part.holders.contains(&(replica.node, now)))
@@ -349,15 +373,7 @@ impl ClusterState {
             let message = format!("the replicas of shard {} of {} lag", part.shard, collection.name);
             return Err(Error::new(ErrorCode::Overloaded, message).at([part.shard]).into());
         }
-        let attributes = commit.checked_attributes.as_ref();
-        if commit.checked_at.is_some_and(|since| shard.may_have_changed(part.ids, attributes, since)) {
-            return Err(Refusal::Overtaken(part.shard));
-        }
-        let unpurged_at = commit.unpurged_at.filter(|_| self.version >= Version::V4);
-        if unpurged_at.is_some_and(|since| shard.may_have_purged(part.ids, since)) {
-            return Err(Refusal::Overtaken(part.shard));
-        }
-        Ok(())
+        Ok(shard)
     }
 
     /// Records how far a node's checkpoints go. That may end moves, and lets writes be trimmed.
@@ -466,6 +482,7 @@ impl ClusterState {
             return Err(Refusal::Outdated);
         }
         self.ticks = count;
+        self.age_ids(at);
         Ok(at)
     }
 

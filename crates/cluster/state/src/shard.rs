@@ -85,7 +85,8 @@ pub struct PendingWrite {
     /// The hash of the part's bytes, by which a replica looks it up on its own disk or asks a peer for it.
     pub part: Digest,
     pub bytes: u64,
-    pub ids: IdBits,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ids: Option<IdBits>,
     /// See [`Commit::patched`].
     pub patched: Option<AttributeBits>,
 }
@@ -156,14 +157,14 @@ impl ShardState {
         self.pending.range(self.pending.partition_point(|pending| pending.link.number <= number)..)
     }
 
-    /// Whether a write after `since` may have changed one of the documents `ids`. If `attributes` is given,
-    /// patches that touch none of them are ignored.
+    /// Whether a write after `since` may have changed one of the documents `ids`, or without them any
+    /// document. If `attributes` is given, patches that touch none of them are ignored.
     ///
     /// Nothing is known about writes that have been trimmed, so they count as having changed everything. So does
-    /// a batch of a restore, which names no ids.
+    /// a write without [`IdBits`]. [`crate::ClusterState::has_spared`] knows more from version 5 on.
     pub fn may_have_changed(
         &self,
-        ids: IdBits,
+        ids: Option<IdBits>,
         attributes: Option<&BTreeSet<String>>,
         since: Snapshot,
     ) -> bool {
@@ -171,13 +172,14 @@ impl ShardState {
             Some((patched, attributes)) => attributes.iter().any(|name| patched.may_hold(name)),
             None => true,
         };
-        let overlaps = |pending: &PendingWrite| pending.ids.overlaps(ids) || pending.ids == IdBits::default();
+        let overlaps =
+            |pending: &PendingWrite| pending.ids.zip(ids).is_none_or(|(its, ids)| its.may_cover(ids));
         self.trimmed.number > since
             || self.pending_after(since).any(|pending| overlaps(pending) && matters(pending))
     }
 
     /// Whether a write after `since` may have purged one of the documents `ids`.
-    pub(crate) fn may_have_purged(&self, ids: IdBits, since: Snapshot) -> bool {
+    pub(crate) fn may_have_purged(&self, ids: Option<IdBits>, since: Snapshot) -> bool {
         self.last_purge > since && self.may_have_changed(ids, Some(&BTreeSet::new()), since)
     }
 

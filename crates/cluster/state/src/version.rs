@@ -16,6 +16,7 @@ impl Command {
         match self {
             Command::BeginRestore { origin, .. } if !origin.lost.is_empty() => Version::V4,
             Command::RestoreKeys { .. } => Version::V4,
+            Command::Commit(commit) | Command::Purge(commit) if commit.ids.is_some() => Version::V5,
             Command::Commit(commit)
                 if commit.patched.is_some()
                     || commit.fingerprint.is_some()

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
+use crate::{DocId, ShardId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -61,11 +61,14 @@ pub struct Error {
     pub message: String,
     /// The shards that caused the failure, if it was caused by any.
     pub shards: Vec<ShardId>,
+    /// For a write whose condition does not hold, the documents that have changed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ids: Vec<DocId>,
 }
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), shards: Vec::new() }
+        Self { code, message: message.into(), shards: Vec::new(), ids: Vec::new() }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {

@@ -18,6 +18,7 @@ mod grant;
 mod held;
 mod highlight;
 mod ids;
+mod last_version;
 mod like;
 mod nesting;
 mod patch;
@@ -49,6 +50,7 @@ pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
 pub use held::{Held, Reserved, Room};
 pub use highlight::{highlights, highlights_in_steps};
 pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snapshot};
+pub use last_version::{KeptVersion, LastVersion, Standing};
 pub use like::Like;
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{

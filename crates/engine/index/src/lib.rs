@@ -35,6 +35,7 @@ mod file_check;
 mod filter;
 mod folder;
 mod hidden;
+mod last_versions;
 mod past_patches;
 mod policy;
 mod purge;

@@ -206,7 +206,7 @@ fn protocols(buffer_bytes: u64, allows_large_frames: bool) -> auto::Builder<Toki
 /// A write needs no watching: if its client hangs up before the body's end, reading the body fails.
 fn is_write<B>(request: &Request<B>) -> bool {
     request.method() == Method::POST
-        && matches!(request.uri().path().rsplit('/').next(), Some("write" | "patch" | "purge"))
+        && matches!(request.uri().path().rsplit('/').next(), Some("write" | "load" | "patch" | "purge"))
 }
 
 /// Routes one request. If there is no room for it, the stream is reset with `REFUSED_STREAM`, which

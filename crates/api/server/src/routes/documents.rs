@@ -37,8 +37,11 @@ pub async fn write(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let parse = |json: &[u8]| parse::<WriteRequest>(json)?.into_parts();
-    let (((write, key), share), permit) =
+    let parse = |json: &[u8]| {
+        let request = parse::<WriteRequest>(json)?;
+        Ok((request.if_unchanged_since, request.into_parts()?))
+    };
+    let (((unchanged_since, (write, key)), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     caller.confirm(&app).await?;
     let (access_filter, filter_made_for) =
@@ -53,7 +56,7 @@ pub async fn write(
             access_filter: access_filter.as_ref(),
             filter_made_for,
         };
-        node.write(writer, write).await
+        node.write_if_unchanged(writer, write, unchanged_since).await
     };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(collection, snapshot, json(&WriteResponse { snapshot })))

@@ -11,6 +11,7 @@ mod history;
 mod idempotency;
 mod keys;
 mod known_histories;
+mod load;
 mod report;
 mod rerun;
 mod retention;
@@ -60,6 +61,7 @@ pub fn router(app: Arc<App>) -> Router {
         ))
         .routes(routes!(collections::raise_replicas))
         .routes(routes!(documents::write))
+        .routes(routes!(load::load))
         .routes(routes!(documents::patch))
         .routes(routes!(documents::read))
         .routes(routes!(documents::read_by_query))

@@ -180,7 +180,7 @@ fn a_journal_that_is_rewritten_in_pieces_is_whole_only_with_all_of_them() {
             name: Digest::default(),
             bytes: index,
             changes: Digest::default(),
-            ids: IdBits::default(),
+            ids: Some(IdBits::default()),
             holders: Vec::new(),
         };
         Arc::new(Command::commit(Commit { parts: vec![part; 400], ..Commit::default() }))

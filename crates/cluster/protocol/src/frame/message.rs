@@ -108,6 +108,12 @@ pub enum Task {
     /// Answered with whether a document that passed the first filter may have been deleted, as far as a key with
     /// the second may be told. A program up to 0.3.0 drops the request, and another replica is asked.
     MayHaveDeleted(Filter, Filter),
+    /// Answered, for each requested id, with its `Standing` since this snapshot, for a key with this access filter.
+    /// It needs version 5.
+    Standings(Snapshot, Option<Filter>),
+    /// Answered with a `LastVersion` for each of the requested ids. A shard may answer for only the first few, but
+    /// for at least one. It needs version 5.
+    LastVersions,
 }
 
 impl Task {
@@ -121,10 +127,13 @@ impl Task {
             Task::MayHaveDeleted(sought, access) => [Some(sought), Some(access)],
             Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
             Task::Tally(query) => [query.filter.as_ref(), None],
-            Task::Presence(filter) => [filter.as_ref(), None],
-            Task::Statistics(_) | Task::Fetch(_) | Task::Chain | Task::Lifetimes | Task::WriteSize => {
-                [None, None]
-            }
+            Task::Presence(filter) | Task::Standings(_, filter) => [filter.as_ref(), None],
+            Task::Statistics(_)
+            | Task::Fetch(_)
+            | Task::Chain
+            | Task::Lifetimes
+            | Task::WriteSize
+            | Task::LastVersions => [None, None],
         };
         let after = match self {
             Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => query.after.as_ref(),

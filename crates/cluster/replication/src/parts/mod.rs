@@ -17,8 +17,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_model::{Change, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Write};
-use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdempotencyHash, ShardRef};
+use tideline_model::{Change, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Version, Write};
+use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
 pub(crate) use files::{FOLDER, KEPT, Record, records_on};
@@ -89,28 +89,31 @@ pub(crate) struct ShardChanges {
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
-    /// This and the next two fields are explained in [`tideline_state::Commit`].
+    /// This and the next three fields are explained in [`tideline_state::Commit`].
+    pub ids: Option<IdHashes>,
     pub patched: Option<AttributeBits>,
     pub fingerprint: Option<Digest>,
     pub inherited_keys: Vec<(IdempotencyHash, Snapshot)>,
     /// The parts in the order of their shards, each with the digest of its changes and a summary of their ids.
-    pub parts: Vec<(Part, (Digest, IdBits))>,
+    pub parts: Vec<(Part, (Digest, Option<IdBits>))>,
 }
 
 impl Split {
-    pub fn new(collection: &Collection, write: Write, salt: u128) -> Self {
+    pub fn new(collection: &Collection, write: Write, salt: u128, version: Version) -> Self {
         let purges = write.purges();
+        let has_hashes = version >= Version::V5;
+        let ids = has_hashes.then(|| IdHashes::of(write.changes.iter().map(Change::id))).flatten();
         let mut parts = Vec::new();
         let mut all_digests = Vec::new();
         let patched = patched_attributes(&write);
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
-            let ids = IdBits::of(changes.iter().map(Change::id));
+            let bits = (!has_hashes).then(|| IdBits::of(changes.iter().map(Change::id)));
             let part = Part::new(collection, shard, salt, vec![ShardChanges { restores: None, changes }]);
-            parts.push((part, (Digest::of_set(digests), ids)));
+            parts.push((part, (Digest::of_set(digests), bits)));
         }
-        Self { digest: Digest::of_set(all_digests), purges, patched, parts, ..Self::default() }
+        Self { digest: Digest::of_set(all_digests), ids, purges, patched, parts, ..Self::default() }
     }
 
     pub fn bytes(&self) -> u64 {

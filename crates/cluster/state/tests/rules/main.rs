@@ -349,7 +349,7 @@ fn a_checked_write_is_refused_once_its_ids_may_have_changed() {
     let mut story = Story::new();
     let write = |story: &mut Story, id: &str, checked_at| {
         let mut commit = Commit { checked_at, ..story.commit_on(&[1, 2]) };
-        commit.parts[0].ids = IdBits::of([&id.into()]);
+        commit.parts[0].ids = Some(IdBits::of([&id.into()]));
         story.commit(&commit)
     };
     let checked_at = Some(story.state.position());
@@ -369,7 +369,7 @@ fn a_patch_overtakes_a_checked_write_only_if_it_names_an_attribute_that_was_chec
         let mut commit = Commit { checked_at, ..story.commit_on(&[1, 2]) };
         commit.checked_attributes = Some(["matter".to_owned()].into());
         commit.patched = patched.map(|name| AttributeBits::of([name]));
-        commit.parts[0].ids = IdBits::of([&"a".into()]);
+        commit.parts[0].ids = Some(IdBits::of([&"a".into()]));
         story.commit(&commit)
     };
     let checked_at = write(None, None).ok();

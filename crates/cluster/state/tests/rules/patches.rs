@@ -30,7 +30,7 @@ fn a_collection_can_be_created_again_as_it_was_or_as_it_is_after_attributes_were
 fn a_checked_write_is_overtaken_only_by_patches_of_the_attributes_that_it_checked() {
     let commit_of_one_id = |story: &Story| {
         let mut commit = story.commit_on(&[1, 2]);
-        commit.parts[0].ids = IdBits::of([&DocId::from("a")]);
+        commit.parts[0].ids = Some(IdBits::of([&DocId::from("a")]));
         commit
     };
     let names: Vec<String> = (0..50).map(|number| format!("attribute {number}")).collect();

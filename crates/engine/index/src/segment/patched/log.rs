@@ -82,6 +82,13 @@ impl Log {
         self.entries[one.min(other)..one.max(other)].iter().map(|entry| entry.ordinal).collect()
     }
 
+    /// The number of the document's last operation up to `snapshot`.
+    pub fn last_number(&self, ordinal: u32, snapshot: Snapshot) -> Option<Snapshot> {
+        let newest = self.entries.get(*self.newest.get(&ordinal)? as usize);
+        let entries = std::iter::successors(newest, |entry| self.entries.get(entry.previous as usize));
+        entries.map(|entry| entry.number).find(|&number| number <= snapshot)
+    }
+
     /// The operations that decide a document's value after the first `seen` entries, oldest first.
     /// Those before its last `set` or `unset` no longer matter and are left out.
     pub fn operations_on(&self, ordinal: u32, seen: usize) -> Vec<Arc<Operation>> {

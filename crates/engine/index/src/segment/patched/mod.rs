@@ -151,6 +151,11 @@ impl PatchLog {
         }
     }
 
+    /// The number of the document's last patch up to `snapshot`. Thinning never forgets that one.
+    pub fn last_patch(&self, ordinal: u32, snapshot: Snapshot) -> Option<Snapshot> {
+        self.0.lock().values().filter_map(|it| it.log.lock().last_number(ordinal, snapshot)).max()
+    }
+
     /// The documents in which a write above `after` and up to `through` has patched one of these
     /// attributes. `after` may be below the floor, since thinning keeps each document's last operation.
     pub fn patched_between(&self, names: &BTreeSet<String>, after: Snapshot, through: Snapshot) -> DocSet {

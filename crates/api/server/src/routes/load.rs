@@ -1,0 +1,97 @@
+//! The route that loads a batch of documents without overwriting any.
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{Difference, DocumentBody, LoadRequest, LoadResponse, Removal, check_label, parse};
+use tideline_model::Result;
+use tideline_node::{Load, Loaded, Loader, Node, Record, Verdict, WriteTarget};
+use tideline_runtime::joined;
+use tideline_scheduler::{Phase, inherit, timed};
+use tracing::Instrument;
+
+use super::Shared;
+use crate::auth::Caller;
+use crate::extract::Path;
+use crate::reply::{HandlerResult, json, with_audited_snapshot};
+
+/// Load documents
+///
+/// Inserts the records whose ids never had a document, as one atomic write, and says what it found
+/// under each of the others. It overwrites nothing unless it is told to, and even then keeps the
+/// attributes that a record says nothing about.
+#[utoipa::path(post, path = "/v1/collections/{name}/load", params(("name" = String, Path)),
+    request_body = LoadRequest, responses((status = 200, body = LoadResponse)))]
+pub async fn load(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
+    let (((load, is_dry_run, key), share), permit) =
+        app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
+    caller.confirm(&app).await?;
+    let (access_filter, filter_made_for) =
+        caller.access_filter_in(&name, &app.node.log.cluster_state())?.unzip();
+    let node = app.node.clone();
+    let collection = name.clone();
+    let task = async move {
+        let _held = (share, permit);
+        let target = WriteTarget {
+            collection: &name,
+            idempotency_key: key.as_deref(),
+            access_filter: access_filter.as_ref(),
+            filter_made_for,
+        };
+        carry_out(&node, target, load, is_dry_run).await
+    };
+    let loaded = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
+    Ok(with_audited_snapshot(collection, loaded.snapshot, json(&response(loaded))))
+}
+
+/// Returns the load, whether it is a dry run, and its idempotency key.
+fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
+    let LoadRequest { documents, columns, replace, bring_back, dry_run, idempotency_key } = parse(json)?;
+    check_label("idempotency_key", idempotency_key.as_deref())?;
+    let record = |body: DocumentBody| {
+        let has_text = body.text.is_some();
+        Record::new(body.into(), has_text)
+    };
+    let load = Load {
+        records: documents.into_iter().map(record).collect(),
+        columns: columns.into_iter().collect(),
+        replaces: replace,
+        brings_back_deleted: bring_back.contains(&Removal::Deleted),
+        brings_back_purged: bring_back.contains(&Removal::Purged),
+    };
+    Ok((load, dry_run, idempotency_key))
+}
+
+async fn carry_out(node: &Node, target: WriteTarget<'_>, load: Load, is_dry_run: bool) -> Result<Loaded> {
+    let mut loader = Loader::new(node, target, load).await?;
+    loop {
+        let plan = loader.plan().await?;
+        if is_dry_run {
+            return plan.into_answer();
+        }
+        if let Some(loaded) = loader.commit(plan).await? {
+            return Ok(loaded);
+        }
+    }
+}
+
+fn response(Loaded { snapshot, verdicts }: Loaded) -> LoadResponse {
+    let mut response = LoadResponse { snapshot, ..LoadResponse::default() };
+    for (id, verdict) in verdicts {
+        match verdict {
+            Verdict::Inserted => response.inserted.push(id),
+            Verdict::Replaced => response.replaced.push(id),
+            Verdict::Unchanged => response.unchanged.push(id),
+            Verdict::Different(fields) => response.different.push(Difference { id, fields }),
+            Verdict::Deleted => response.deleted.push(id),
+            Verdict::Purged => response.purged.push(id),
+            Verdict::Pending => response.pending.push(id),
+        }
+    }
+    response
+}

@@ -1,0 +1,373 @@
+//! Loads a batch of records without overwriting what the collection has.
+//!
+//! A load has two steps. [`Loader::plan`] compares each record with the last version of its id, at one snapshot.
+//! [`Loader::commit`] writes the documents that the plan chose, on condition that none of them has changed since
+//! that snapshot. If one has, the load is planned again. So a document that is replaced keeps every tag that was
+//! acknowledged before its new version.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tideline_model::{
+    Change, Digest, DocId, Document, Error, ErrorCode, KeptVersion, LastVersion, Pacer, Result, Schema,
+    Snapshot, ValidatedAccessFilter, Value, Version, Write,
+};
+use tideline_replication::IdempotencyKey;
+use tideline_runtime::{Charge, Purpose};
+use tideline_search::Arrival;
+use tideline_state::{ClusterState, Collection};
+
+use crate::preconditions::{Demands, outside, pacer, require_few_ids, require_same, shows_purged};
+use crate::writes::as_write_error;
+use crate::{Node, WriteTarget};
+
+/// How often a load is planned at most. From the third plan on, each writes half as many documents as the last.
+const MAX_PLANS: u32 = 32;
+
+/// A batch of records, and what to do with those whose ids are taken.
+#[derive(Default)]
+pub struct Load {
+    pub records: Vec<Record>,
+    /// The attributes that count as a record's own even if it has no value for them.
+    pub columns: BTreeSet<String>,
+    pub replaces: bool,
+    pub brings_back_deleted: bool,
+    pub brings_back_purged: bool,
+}
+
+/// One document of a load, as far as the input describes it.
+pub struct Record {
+    document: Document,
+    /// A record without a text says nothing about it, unlike one whose text is empty.
+    has_text: bool,
+    /// The attributes that it gives as empty lists, which validation removes.
+    emptied: Vec<String>,
+}
+
+/// What a load does with one record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Inserted,
+    Replaced,
+    Unchanged,
+    /// It is skipped, and these of its fields differ from those with which its document was upserted.
+    Different(Vec<String>),
+    Deleted,
+    Purged,
+    /// It is still to be written, and the client must send it again.
+    Pending,
+}
+
+/// The answer to a load. The verdicts are in the order of the records.
+#[derive(Debug)]
+pub struct Loaded {
+    pub snapshot: Snapshot,
+    pub verdicts: Vec<(DocId, Verdict)>,
+}
+
+/// Carries out one load.
+pub struct Loader<'a> {
+    node: &'a Node,
+    target: WriteTarget<'a>,
+    /// The collection for whose schema the records were validated.
+    collection: Arc<Collection>,
+    load: Load,
+    /// The digest of the request, which is the same for every try although what they write may differ.
+    request: Digest,
+    plans: u32,
+    /// The most documents that the next plan may write.
+    most_written: usize,
+}
+
+/// What a load would do at one snapshot.
+pub struct LoadPlan {
+    snapshot: Snapshot,
+    /// For each record its verdict, or why the key may not load it.
+    verdicts: Vec<(DocId, Result<Verdict>)>,
+    /// The documents to write, by the places of their records.
+    documents: BTreeMap<usize, Document>,
+    memory: Vec<Charge>,
+}
+
+impl Record {
+    pub fn new(document: Document, has_text: bool) -> Self {
+        let is_empty = |value: &Value| matches!(value, Value::Keywords(words) if words.is_empty());
+        let emptied = document.attributes.iter().filter(|(_, value)| is_empty(value));
+        Self { emptied: emptied.map(|(name, _)| name.clone()).collect(), document, has_text }
+    }
+}
+
+impl Load {
+    fn validated(mut self, schema: &Schema) -> Result<Self> {
+        if let Some(name) = self.columns.iter().find(|&name| !schema.attributes.contains_key(name)) {
+            return Err(Error::invalid(format!("columns: the collection has no attribute {name:?}")));
+        }
+        let mut ids = BTreeSet::new();
+        for (place, Record { document, .. }) in self.records.iter_mut().enumerate() {
+            let located = |error| Error::invalid(format!("documents[{place}].{error}"));
+            *document = schema.validate_document(std::mem::take(document)).map_err(located)?;
+            if !ids.insert(document.id.clone()) {
+                return Err(located(Error::invalid(format!("id: {:?} appears twice", document.id.as_str()))));
+            }
+        }
+        Ok(self)
+    }
+
+    fn digest(&self) -> Digest {
+        let flags = [self.replaces, self.brings_back_deleted, self.brings_back_purged].map(u8::from);
+        let columns = Digest::of_fields(self.columns.iter().map(String::as_bytes));
+        let records = Digest::of_set(self.records.iter().map(|record| {
+            let fields = [&record.document.digest().0[..], &[record.has_text.into()]];
+            Digest::of_fields(fields.into_iter().chain(record.emptied.iter().map(String::as_bytes)))
+        }));
+        Digest::of_fields([&b"load"[..], &flags, &columns.0, &records.0])
+    }
+
+    /// Whether the record says what the attribute's value is, or that it has none.
+    fn owns(&self, record: &Record, name: &String) -> bool {
+        record.document.attributes.contains_key(name)
+            || self.columns.contains(name)
+            || record.emptied.contains(name)
+    }
+
+    /// The names of the record's own fields in which it differs from `stored`.
+    fn differences(&self, record: &Record, stored: &Document) -> Vec<String> {
+        let Document { text, vector, attributes, .. } = &record.document;
+        let mut fields = Vec::new();
+        fields.extend((record.has_text && *text != stored.text).then(|| "text".to_owned()));
+        fields.extend((vector.is_some() && *vector != stored.vector).then(|| "vector".to_owned()));
+        let names =
+            attributes.keys().chain(stored.attributes.keys().filter(|&it| !attributes.contains_key(it)));
+        let differing = names.filter(|&name| attributes.get(name) != stored.attributes.get(name));
+        fields.extend(
+            differing.filter(|name| self.owns(record, name)).map(|name| format!("attributes.{name}")),
+        );
+        fields
+    }
+
+    /// The record's own fields, and the others of `stored`. A model's vector doesn't outlast the text that it is of.
+    fn merged(&self, record: &Record, mut stored: Document, schema: &Schema) -> Document {
+        let Document { text, vector, attributes, .. } = &record.document;
+        if record.has_text && *text != stored.text {
+            stored.text.clone_from(text);
+            stored.vector.take_if(|_| schema.model.is_some());
+        }
+        stored.vector = vector.clone().or(stored.vector);
+        stored.attributes.retain(|name, _| !self.owns(record, name));
+        stored.attributes.extend(attributes.clone());
+        stored
+    }
+}
+
+impl LoadPlan {
+    /// The documents that would be written. They have been validated, so a vector that is added must be too.
+    pub fn documents_mut(&mut self) -> impl Iterator<Item = &mut Document> {
+        self.documents.values_mut()
+    }
+
+    /// Leaves some of those documents for a later request.
+    pub fn postpone(&mut self, mut is_postponed: impl FnMut(&Document) -> bool) {
+        for (place, _) in self.documents.extract_if(.., |_, document| is_postponed(document)) {
+            self.verdicts[place].1 = Ok(Verdict::Pending);
+        }
+    }
+
+    /// The answer to a dry run.
+    pub fn into_answer(self) -> Result<Loaded> {
+        let verdicts = self.verdicts.into_iter().map(|(id, verdict)| Ok((id, verdict?)));
+        Ok(Loaded { snapshot: self.snapshot, verdicts: verdicts.collect::<Result<_>>()? })
+    }
+
+    /// Corrects the verdicts by what a write has really done. That may be the write of an earlier try.
+    fn settle(&mut self, arrivals: Vec<Option<Arrival>>) {
+        for ((_, verdict), arrival) in self.verdicts.iter_mut().zip(arrivals) {
+            *verdict = match (arrival, &verdict) {
+                (Some(Arrival::Inserted), _) => Ok(Verdict::Inserted),
+                (Some(Arrival::Replaced), _) => Ok(Verdict::Replaced),
+                (None, Ok(Verdict::Inserted | Verdict::Replaced)) => Ok(Verdict::Pending),
+                (None, _) => continue,
+            }
+        }
+    }
+}
+
+impl<'a> Loader<'a> {
+    /// Validates the records.
+    pub async fn new(node: &'a Node, target: WriteTarget<'a>, load: Load) -> Result<Self> {
+        require_few_ids("documents", load.records.len())?;
+        let collection = node.collection(target.collection).await?;
+        let bytes = load.records.iter().map(|record| record.document.total_bytes() as u64).sum();
+        let (schema, has_key) = (collection.schema.clone(), target.idempotency_key.is_some());
+        let validate = move || {
+            load.validated(&schema)
+                .map(|load| (if has_key { load.digest() } else { Digest::default() }, load))
+        };
+        let (request, load) = node.env.compute(bytes, validate).await?;
+        node.log.require_version(Version::V5, "a load").await?;
+        Ok(Self { node, target, collection, load, request, plans: 0, most_written: usize::MAX })
+    }
+
+    /// Decides what to do with each record, at a snapshot that holds every acknowledged write.
+    pub async fn plan(&mut self) -> Result<LoadPlan> {
+        self.plans += 1;
+        if self.plans > MAX_PLANS {
+            return Err(Error::new(
+                ErrorCode::Overloaded,
+                "other writes keep changing the documents of this load",
+            ));
+        }
+        let cluster_state = self.node.log.read_index().await?;
+        let mut plan = self.plan_in(&cluster_state).await.map_err(as_write_error)?;
+        if plan.verdicts.iter().any(|(_, verdict)| verdict.is_err()) {
+            plan.postpone(|_| true);
+        }
+        let mut places = 0..;
+        plan.postpone(|_| places.next() >= Some(self.most_written));
+        Ok(plan)
+    }
+
+    /// Writes the plan's documents. Returns `None` if one of them has changed meanwhile, so that nothing was written
+    /// and another plan is needed.
+    pub async fn commit(&mut self, mut plan: LoadPlan) -> Result<Option<Loaded>> {
+        let name = self.target.key();
+        let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, self.request));
+        let documents = std::mem::take(&mut plan.documents);
+        let count = documents.len();
+        let number = match key {
+            _ if count > 0 => Some(self.write(documents.into_values(), plan.snapshot, key).await),
+            Some(key) => self.node.replication.first_answer(self.target.collection, key).await,
+            None => None,
+        };
+        match number {
+            Some(Err(conflict)) if !conflict.ids.is_empty() => {
+                // Reviewers who keep tagging would overtake a large write every time, but not a small one.
+                self.most_written = if self.plans > 1 { count.div_ceil(2) } else { usize::MAX };
+                return Ok(None);
+            }
+            Some(number) => self.note_write(&mut plan, number?).await?,
+            None => {}
+        }
+        plan.into_answer().map(Some)
+    }
+
+    async fn plan_in(&self, cluster_state: &ClusterState) -> Result<LoadPlan> {
+        let Collection { name, schema, id, .. } = &*self.collection;
+        let presumed = self.target.filter_made_for.into_iter().chain([*id]);
+        let snapshot = require_same(cluster_state, name, presumed)?.last_write;
+        let access_filter = self.target.access_filter.map(|it| it.validate(schema)).transpose()?;
+        let ids = Vec::from_iter(self.load.records.iter().map(|record| record.document.id.clone()));
+        let verdicts = ids.iter().map(|id| (id.clone(), Ok(Verdict::Pending))).collect();
+        let mut plan = LoadPlan { snapshot, verdicts, documents: BTreeMap::new(), memory: Vec::new() };
+        let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?;
+        let pace = &mut pacer(self.node);
+        while let Some(page) = pages.next().await? {
+            let mut bytes = 0;
+            for (place, last) in page {
+                tokio::task::coop::consume_budget().await;
+                let judged = self.judge(&self.load.records[place], last, access_filter.as_ref(), pace).await;
+                plan.verdicts[place].1 = judged.map(|(verdict, document)| {
+                    bytes += document.as_ref().map_or(0, Document::total_bytes);
+                    plan.documents.extend(document.map(|document| (place, document)));
+                    verdict
+                });
+            }
+            if bytes > 0 {
+                plan.memory.push(self.node.env.memory.reserve(bytes as u64, Purpose::Growth)?);
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Returns the record's verdict, and the document to write for it if there is one.
+    async fn judge(
+        &self,
+        record: &Record,
+        last: LastVersion,
+        access_filter: Option<&ValidatedAccessFilter<'_>>,
+        pace: &mut Pacer,
+    ) -> Result<(Verdict, Option<Document>)> {
+        let (id, schema) = (&record.document.id, &self.collection.schema);
+        let (verdict, document) = match last {
+            LastVersion::Purged(scope)
+                if !shows_purged(access_filter, schema, id, scope.clone(), pace).await? =>
+            {
+                return Err(outside("the last version of", id));
+            }
+            LastVersion::Purged(_) if !self.load.brings_back_purged => (Verdict::Purged, None),
+            LastVersion::Missing | LastVersion::Purged(_) => {
+                (Verdict::Inserted, Some(record.document.clone()))
+            }
+            LastVersion::Kept(version) => self.judge_beside(record, *version, access_filter, pace).await?,
+        };
+        match &document {
+            Some(new) if !allows(access_filter, new, pace).await? => Err(outside("the new version of", id)),
+            _ => Ok((verdict, document)),
+        }
+    }
+
+    async fn judge_beside(
+        &self,
+        record: &Record,
+        KeptVersion { upserted: mut stored, patched, is_deleted }: KeptVersion,
+        access_filter: Option<&ValidatedAccessFilter<'_>>,
+        pace: &mut Pacer,
+    ) -> Result<(Verdict, Option<Document>)> {
+        let load = &self.load;
+        let as_upserted =
+            allows(access_filter, &stored, pace).await?.then(|| load.differences(record, &stored));
+        stored.attributes = patched.unwrap_or(stored.attributes);
+        if !allows(access_filter, &stored, pace).await? {
+            return Err(outside("the last version of", &stored.id));
+        }
+        // A key must not be able to test guesses at what a document held while it was hidden.
+        let differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored));
+        let verdict = match is_deleted {
+            true if load.brings_back_deleted => Verdict::Inserted,
+            true => Verdict::Deleted,
+            false if !differences.is_empty() && !load.replaces => Verdict::Different(differences),
+            false if !differences.is_empty() => Verdict::Replaced,
+            false if load.replaces && !load.differences(record, &stored).is_empty() => Verdict::Replaced,
+            false => Verdict::Unchanged,
+        };
+        let is_written = matches!(verdict, Verdict::Inserted | Verdict::Replaced);
+        Ok((verdict, is_written.then(|| load.merged(record, stored, &self.collection.schema))))
+    }
+
+    async fn write(
+        &self,
+        documents: impl Iterator<Item = Document>,
+        planned_at: Snapshot,
+        key: Option<IdempotencyKey<'_>>,
+    ) -> Result<Snapshot> {
+        let write = Write { changes: documents.map(Change::Upsert).collect() };
+        let validated_for = Some(self.collection.id);
+        let demands = Demands { unchanged_since: Some(planned_at), validated_for, ..Demands::default() };
+        self.node.commit_write(self.target, write, key, demands).await
+    }
+
+    /// With an idempotency key, `number` may be that of another try, which may have had another plan. So the shards
+    /// are asked what it wrote.
+    async fn note_write(&self, plan: &mut LoadPlan, number: Snapshot) -> Result<()> {
+        plan.snapshot = plan.snapshot.max(number);
+        if self.target.idempotency_key.is_some() {
+            let ids = Vec::from_iter(plan.verdicts.iter().map(|(id, _)| id.clone()));
+            let arrivals = self.node.searcher.arrivals(self.target.collection, &ids, number).await;
+            plan.settle(arrivals.map_err(|error| {
+                let message = format!("the load is write {number}, but its ids could not be listed: {error}");
+                Error::new(ErrorCode::OutcomeUnknown, message)
+            })?);
+        }
+        Ok(())
+    }
+}
+
+async fn allows(
+    filter: Option<&ValidatedAccessFilter<'_>>,
+    document: &Document,
+    pace: &mut Pacer,
+) -> Result<bool> {
+    match filter {
+        Some(filter) => filter.allows(document, pace).await,
+        None => Ok(true),
+    }
+}

@@ -1,0 +1,159 @@
+//! Finds the last version of an id and what has become of it, for conditional writes and loads.
+//!
+//! Every replica gives the same answer, whichever of its patches are shelved and whichever of its idle deletes are
+//! set apart. The one exception is a purge beyond the view's snapshot, which counts as soon as it is applied.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_model::{DocId, ErasedScope, Filter, KeptVersion, LastVersion, Result, Snapshot, Standing};
+use tideline_postings::{DocSet, Pacer};
+
+use crate::hidden::LOOK_UP_EFFORT;
+use crate::segment::Tombstone;
+use crate::{View, purge};
+
+/// Where an id's last version is, and the numbers of the writes that made it and removed it.
+struct Fate {
+    place: u32,
+    ordinal: u32,
+    upserted: Snapshot,
+    /// The first delete after the upsert. Later ones found no document, and so changed nothing.
+    deleted: Option<Snapshot>,
+    /// The last purge after the upsert, but for those that are set apart as idle.
+    purged: Option<Snapshot>,
+}
+
+impl View {
+    /// For each id, whether a write after `since` has upserted, patched, deleted or purged it. `filter` tests only
+    /// attributes.
+    pub async fn standings(
+        &self,
+        ids: &[DocId],
+        since: Snapshot,
+        filter: Option<&Filter>,
+        pace: &mut Pacer,
+    ) -> Result<Vec<Standing>> {
+        let mut fates = Vec::with_capacity(ids.len());
+        for id in ids {
+            pace.spend(LOOK_UP_EFFORT * self.all_segments().len()).await;
+            fates.push(self.fate(id));
+        }
+        let purged_again = self.purged_again(ids.iter().zip(&fates), since)?;
+        let hidden = self.failing(fates.iter().flatten(), filter, pace).await?;
+        let mut standings = Vec::with_capacity(ids.len());
+        for (id, fate) in ids.iter().zip(&fates) {
+            pace.spend(LOOK_UP_EFFORT).await;
+            let last_change = fate.as_ref().map(|fate| self.last_change(fate)).transpose()?;
+            let has_changed = last_change > Some(since) || purged_again.contains(id);
+            standings.push(match fate {
+                Some(fate) if filter.is_some() && self.is_erased(fate) => {
+                    Standing::Purged { has_changed, scope: self.erased_scope(fate)? }
+                }
+                Some(fate) if hidden.get(&fate.place).is_some_and(|it| it.contains(fate.ordinal)) => {
+                    Standing::Hidden
+                }
+                _ if has_changed => Standing::Changed,
+                _ => Standing::Unchanged,
+            });
+        }
+        Ok(standings)
+    }
+
+    /// The last version that was upserted under `id` up to the snapshot, even if it has been removed since.
+    pub fn last_version(&self, id: &DocId) -> Result<LastVersion> {
+        let Some(fate) = self.fate(id) else { return Ok(LastVersion::Missing) };
+        if self.is_erased(&fate) {
+            return self.erased_scope(&fate).map(LastVersion::Purged);
+        }
+        let upserted = self.all_segments()[fate.place as usize].document(fate.ordinal)?;
+        let log = self.patch_log(fate.place, self.snapshot())?;
+        let patched = log.last_patch(fate.ordinal, self.snapshot()).map(|_| {
+            let mut attributes = upserted.attributes.clone();
+            log.apply(fate.ordinal, self.snapshot(), &mut attributes);
+            attributes
+        });
+        Ok(LastVersion::Kept(Box::new(KeptVersion { upserted, patched, is_deleted: fate.deleted.is_some() })))
+    }
+
+    /// It is `None` if the id has had no version up to the snapshot.
+    fn fate(&self, id: &DocId) -> Option<Fate> {
+        let segments = self.all_segments();
+        let rows = |place: u32| &segments[place as usize].rows;
+        let changes = || purge::supersessions(segments, id.as_str());
+        let versions = changes().filter(|&(_, place, ordinal)| rows(place).is_version(ordinal));
+        let (upserted, place, ordinal) = versions.filter(|version| version.0 <= self.snapshot()).max()?;
+        let mut fate = Fate { place, ordinal, upserted, deleted: None, purged: None };
+        for (number, place, ordinal) in changes().filter(|change| change.0 > upserted) {
+            if rows(place).tombstones.get(&ordinal) == Some(&Tombstone::Purge) {
+                fate.purged = fate.purged.max(Some(number));
+            } else if number <= self.snapshot() {
+                fate.deleted = Some(fate.deleted.map_or(number, |other| other.min(number)));
+            }
+        }
+        Some(fate)
+    }
+
+    fn last_change(&self, fate: &Fate) -> Result<Snapshot> {
+        // A delete after a purge finds no document, and a purge after a delete is the later of the two.
+        if let Some(removed) = fate.purged.or(fate.deleted) {
+            return Ok(removed);
+        }
+        let patched = self.patch_log(fate.place, self.snapshot())?.last_patch(fate.ordinal, self.snapshot());
+        Ok(patched.unwrap_or(fate.upserted))
+    }
+
+    /// The ids whose versions have been purged, and that an idle purge after `since` has named again.
+    fn purged_again<'a>(
+        &self,
+        fates: impl Iterator<Item = (&'a DocId, &'a Option<Fate>)>,
+        since: Snapshot,
+    ) -> Result<BTreeSet<DocId>> {
+        let was_purged = |fate: &Fate| fate.purged.is_some_and(|purged| purged <= since);
+        let ids =
+            BTreeSet::from_iter(fates.filter(|it| it.1.as_ref().is_some_and(was_purged)).map(|it| it.0));
+        let checksums = BTreeSet::from_iter(ids.iter().map(|id| crc32fast::hash(id.as_str().as_bytes())));
+        let mut named = BTreeSet::new();
+        for segment in self.all_segments().iter().filter(|_| !ids.is_empty()) {
+            for purge in segment.idle_purges_among(&checksums, since) {
+                named.extend(ids.get(purge?.id()).copied().cloned());
+            }
+        }
+        Ok(named)
+    }
+
+    /// For each segment, those of these versions that have their content and fail the filter.
+    async fn failing(
+        &self,
+        fates: impl Iterator<Item = &Fate> + Send,
+        filter: Option<&Filter>,
+        pace: &mut Pacer,
+    ) -> Result<BTreeMap<u32, DocSet>> {
+        let Some(filter) = filter else { return Ok(BTreeMap::new()) };
+        let mut ordinals = BTreeMap::<u32, Vec<u32>>::new();
+        for fate in fates.filter(|fate| !self.is_erased(fate)) {
+            ordinals.entry(fate.place).or_default().push(fate.ordinal);
+        }
+        let mut failing = BTreeMap::new();
+        for (place, ordinals) in ordinals {
+            let versions: DocSet = ordinals.into_iter().collect();
+            let passing = self.passing_at(place, versions.clone(), self.snapshot(), filter, pace).await?;
+            failing.insert(place, versions.and_not(&passing));
+        }
+        Ok(failing)
+    }
+
+    /// Whether the version's content is gone, or must no longer be shown.
+    fn is_erased(&self, fate: &Fate) -> bool {
+        fate.purged.is_some() || !self.all_segments()[fate.place as usize].rows.is_upsert(fate.ordinal)
+    }
+
+    /// The scope that an erased version keeps, whether or not its file has been rewritten yet.
+    fn erased_scope(&self, fate: &Fate) -> Result<ErasedScope> {
+        let segment = &self.all_segments()[fate.place as usize];
+        Ok(match segment.rows.tombstones.get(&fate.ordinal) {
+            None => ErasedScope::of(&segment.document(fate.ordinal)?, self.schema().cluster_by.as_deref()),
+            Some(Tombstone::ErasedFrom(_, value)) => ErasedScope::Known(value.clone()),
+            Some(_) => ErasedScope::Unknown,
+        })
+    }
+}
