@@ -1,0 +1,115 @@
+//! Gets embeddings from OpenAI-compatible endpoints, such as Ollama's.
+//!
+//! Only the node's configuration can name an endpoint. If a request could, any API key could make
+//! the node send documents to an outsider, or reach hosts behind the firewall.
+
+mod endpoint;
+mod gist;
+mod run;
+
+use std::collections::BTreeMap;
+
+use tideline_api::{EmbedRequest, TextRole};
+use tideline_model::{Document, Error, ErrorCode, Result, Schema};
+use tokio::time::Instant;
+
+pub use self::endpoint::ModelEndpoint;
+use self::endpoint::{Endpoint, Fault};
+use self::run::{Embedded, Run};
+
+/// The embedding models that this node is configured for, by name.
+pub struct EmbeddingModels {
+    endpoints: BTreeMap<String, Endpoint>,
+}
+
+impl EmbeddingModels {
+    pub fn new(endpoints: Vec<ModelEndpoint>) -> Result<Self> {
+        // Proxies and redirects are off, so that texts go only to the address that the operator
+        // gave.
+        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build();
+        let http = http.map_err(|error| Error::invalid(error.to_string()))?;
+        let mut by_model = BTreeMap::new();
+        for settings in endpoints {
+            let model = settings.model.clone();
+            let endpoint = Endpoint::new(settings, http.clone()).ok_or_else(|| {
+                Error::invalid(format!("the URL of model {model:?} must begin with http:// or https://"))
+            })?;
+            if by_model.insert(model.clone(), endpoint).is_some() {
+                return Err(Error::invalid(format!("model {model:?} is configured twice")));
+            }
+        }
+        Ok(Self { endpoints: by_model })
+    }
+
+    /// Returns one vector for each text, from the collection's model. It fails unless they have the
+    /// collection's dimensions.
+    pub async fn embed(&self, schema: &Schema, texts: &[String], role: TextRole) -> Result<Vec<Vec<f32>>> {
+        let endpoint = self.endpoint(schema)?;
+        if !(1..=EmbedRequest::MAX_TEXTS).contains(&texts.len()) {
+            return Err(Error::invalid(format!("texts: there must be 1 to {}", EmbedRequest::MAX_TEXTS)));
+        }
+        if texts.iter().any(|text| text.trim().is_empty()) {
+            return Err(Error::invalid("a text to embed can't be blank"));
+        }
+        let texts = Vec::from_iter(texts.iter().map(String::as_str));
+        let mut run = Run::new(endpoint, role, texts.len());
+        let mut vectors = Vec::new();
+        while vectors.len() < texts.len() {
+            let next = run.embed_next(&texts[vectors.len()..]).await;
+            for embedded in checked(next, schema)? {
+                let place = vectors.len() + 1;
+                let refused = |reason| Error::invalid(format!("the model refuses text {place}: {reason}"));
+                vectors.push(embedded.map_err(refused)?);
+            }
+        }
+        Ok(vectors)
+    }
+
+    fn endpoint(&self, schema: &Schema) -> Result<&Endpoint> {
+        let no_model = || Error::invalid("the collection was made without a `model`, so give a vector");
+        let model = schema.model.as_deref().ok_or_else(no_model)?;
+        self.endpoints.get(model).ok_or_else(|| {
+            let known: Vec<&String> = self.endpoints.keys().collect();
+            let message = format!(
+                "this node has no endpoint for model {model:?}, only for {known:?}; an operator names one with --embeddings"
+            );
+            Error::new(ErrorCode::Conflict, message)
+        })
+    }
+}
+
+/// Turns a fault into an error, and fails too if a vector doesn't fit the collection.
+fn checked(outcome: Result<Vec<Embedded>, Fault>, schema: &Schema) -> Result<Vec<Embedded>> {
+    let model = schema.model.as_deref().unwrap_or_default();
+    let error = |fault| error_for(fault).within(format_args!("model {model:?}"));
+    let embedded = outcome.map_err(error)?;
+    for vector in embedded.iter().flatten() {
+        if let Some(dimensions) = schema.dimensions.filter(|&it| it as usize != vector.len()) {
+            let message = format!(
+                "model {model:?} gives {} dimensions, but the collection has {dimensions}",
+                vector.len()
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        if !Document::can_score(vector) {
+            return Err(error(Fault::Unavailable("its endpoint gave numbers that are out of range".into())));
+        }
+    }
+    Ok(embedded)
+}
+
+fn error_for(fault: Fault) -> Error {
+    match fault {
+        Fault::Misconfigured(reason) | Fault::Refused { reason, may_be_chance: false } => {
+            Error::new(ErrorCode::Conflict, reason)
+        }
+        Fault::Unavailable(reason) | Fault::Refused { reason, may_be_chance: true } => {
+            Error::new(ErrorCode::ModelUnavailable, reason)
+        }
+        Fault::Paused(pause) => {
+            let seconds = pause.until.saturating_duration_since(Instant::now()).as_secs() + 1;
+            let message = format!("{}, and is not called for another {seconds} s", pause.reason);
+            Error::new(ErrorCode::ModelUnavailable, message)
+        }
+    }
+}
