@@ -6,6 +6,14 @@ from playwright.sync_api import sync_playwright
 
 from support import SCHEMA, Cluster, corpus
 
+#: The tests in these files race a real clock, or measure a node under a burst. scripts/test keeps them apart.
+TIMED = {"test_freed_memory", "test_hang_ups", "test_slow_links", "test_strangers_and_audit", "test_upgrade"}
+
+
+def pytest_itemcollected(item):
+    if item.path.stem in TIMED:
+        item.add_marker("timed")
+
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
