@@ -22,34 +22,71 @@ pub type Check<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<Ch
 
 /// What a [`Check`] looked at: the write's documents, at this snapshot. The commit is refused if another write
 /// may have changed them since.
+#[derive(Clone)]
 pub struct Checked {
     pub at: Snapshot,
     /// If these are given, patches of other attributes don't count.
     pub attributes: Option<BTreeSet<String>>,
 }
 
+/// A write's check, and what it found when it last passed.
+pub(crate) struct Checker<'a, 'b> {
+    check: &'a Check<'b>,
+    passed: Option<Passed>,
+}
+
+/// The fields of a [`Commit`] by which the log decides whether a check still stands.
+#[derive(Clone)]
+struct Passed {
+    checked: Option<Checked>,
+    unpurged_at: Snapshot,
+}
+
+impl<'a, 'b> Checker<'a, 'b> {
+    pub fn new(check: &'a Check<'b>) -> Self {
+        Self { check, passed: None }
+    }
+
+    async fn run(&mut self, cluster_state: Arc<ClusterState>, commit: &Commit) -> Result<Passed> {
+        let unpurged_at = cluster_state.collection_by_id(commit.collection)?.last_write;
+        let checked = (self.check)(cluster_state).await?;
+        Ok(self.passed.insert(Passed { checked, unpurged_at }).clone())
+    }
+}
+
+impl Passed {
+    fn attach_to(self, commit: Commit) -> Commit {
+        let (checked_at, checked_attributes) =
+            self.checked.map_or((None, None), |it| (Some(it.at), it.attributes));
+        Commit { checked_at, checked_attributes, unpurged_at: Some(self.unpurged_at), ..commit }
+    }
+}
+
 impl Replication {
     /// Checks the preconditions and commits, and does both again if another write overtakes this one. The
     /// parts are already stored, so the time in which that can happen is short.
+    ///
+    /// Parts can expire during a slow check. So if they won't be stored again, the write first relies on the check
+    /// that passed when they were last stored. That is safe, since the log decides whether it has been overtaken.
     pub(crate) async fn commit_if(
         &self,
         commit: Commit,
         command: impl Fn(Commit) -> Command,
-        check: Option<&Check<'_>>,
+        checker: Option<&mut Checker<'_, '_>>,
+        is_last_round: bool,
         group: &mut Group,
     ) -> Result<Outcome> {
-        let Some(check) = check else { return group.commit(&self.log, command(commit)).await };
+        let Some(checker) = checker else { return group.commit(&self.log, command(commit)).await };
         let mut checks = 1;
         loop {
             // The write began with a read of the log, so the first check needs no other. A later one must see
             // the write that overtook it.
-            let cluster_state =
-                if checks == 1 { self.log.cluster_state() } else { self.log.read_index().await? };
-            let unpurged_at = Some(cluster_state.collection_by_id(commit.collection)?.last_write);
-            let (checked_at, checked_attributes) =
-                check(cluster_state).await?.map_or((None, None), |it| (Some(it.at), it.attributes));
-            let checked = Commit { checked_at, checked_attributes, unpurged_at, ..commit.clone() };
-            match group.commit(&self.log, command(checked)).await? {
+            let passed = match (checks, checker.passed.take().filter(|_| is_last_round)) {
+                (1, Some(earlier)) => earlier,
+                (1, None) => checker.run(self.log.cluster_state(), &commit).await?,
+                _ => checker.run(self.log.read_index().await?, &commit).await?,
+            };
+            match group.commit(&self.log, command(passed.attach_to(commit.clone()))).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
             }

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Replication;
-use crate::conditions::Check;
+use crate::conditions::{Check, Checker};
 use crate::group::{Group, StoreCall, reply_to_each};
 use crate::messages::{Request, Store};
 use crate::parts::{Split, memory_to_split};
@@ -180,11 +180,12 @@ impl Replication {
     ) -> Result<Snapshot> {
         let mut round = 1;
         let mut margin = 0;
+        let mut checker = check.map(Checker::new);
         loop {
             let cluster_state = self.log.cluster_state();
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
             let commit = self.store(&cluster_state, id, split, key, expires, &mut group).await?;
-            match self.commit_if(commit, &command, check, &mut group).await? {
+            match self.commit_if(commit, &command, checker.as_mut(), round == MAX_ROUNDS, &mut group).await? {
                 Err(Refusal::TooFewCopies(_)) if round < MAX_ROUNDS => {}
                 // Otherwise a steady stream of abandoned parts would expire a slow write every time.
                 Err(Refusal::Expired) if round < MAX_ROUNDS => margin += self.settings.part_lifetime,

@@ -323,9 +323,7 @@ async fn a_part_that_is_abandoned_after_two_expiries_leaves_the_disks_with_the_p
     assert!(cluster.node(1).replication.status().part_bytes == 0, "the purged document is still in a part");
 }
 
-/// A known issue: see the README.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "code: Overloaded")]
 async fn a_slow_write_gets_through_beside_frequent_purges() {
     let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
     let mut cluster =
