@@ -106,8 +106,11 @@ fn edit(section: &mut Vec<u8>, kind: u8, offset: usize, bytes: &[u8]) {
 fn import(file: &[u8]) -> Result<ShardStore> {
     let disk = Arc::new(MemoryDisk::default());
     let files = vec![SegmentFile { digest: Digest::of(file), length: file.len() as u64 }];
-    let mut import =
-        CheckpointImport::begin(disk.clone(), "shard", FileListing { durable: LAST_WRITE, files })?;
+    let mut import = CheckpointImport::begin(
+        disk.clone(),
+        "shard",
+        FileListing { durable: LAST_WRITE, files, uid: None },
+    )?;
     import.append(file)?;
     import.install()?;
     ShardStore::open(disk, "shard", sample::schema(), Settings::small())

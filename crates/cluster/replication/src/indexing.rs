@@ -12,16 +12,12 @@ use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::ChainLink;
 
-use crate::lowered_limit::LimitChange;
 use crate::parts::{Part, ShardChanges};
 use crate::removals::RemovalAccounts;
 use crate::{Replication, lowered_limit};
 
 /// Deletes and purges that need no more memory than this are taken by a full node too. See `removals`.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
-/// Programs before 0.4.0 accepted a part if they had room for about this many times its size, besides its decoded
-/// changes. Those are in use already when the rest is reserved.
-const EARLIER_COPIES_OF_A_PART: u64 = 3;
 /// The memory for a small part's place in the cache of prepared parts, besides its changes.
 const BYTES_PER_CACHED_PART: u64 = 512;
 
@@ -91,8 +87,8 @@ struct Budget {
     /// The index of the part's replica, if that is open.
     index: Option<Arc<Index>>,
     source: Source,
-    /// If the replica is rejoining, how the limit compares with the one that its parts were accepted under.
-    limit_change: LimitChange,
+    /// Whether the replica is rejoining under a lower limit than its parts were accepted under.
+    is_limit_lowered: bool,
 }
 
 impl Budget {
@@ -104,8 +100,8 @@ impl Budget {
         }
     }
 
-    fn reserve(&self, schema: &Schema, shares: &[ShardChanges], part_bytes: u64) -> Result<Charge> {
-        let Self { memory, removals, index, source, limit_change } = self;
+    fn reserve(&self, schema: &Schema, shares: &[ShardChanges]) -> Result<Charge> {
+        let Self { memory, removals, index, source, is_limit_lowered } = self;
         let to_fold = |changes| index.as_ref().map_or(0, |index| index.memory_to_fold(changes));
         let bytes =
             shares.iter().map(|it| memory_to_prepare(schema, &it.changes) + to_fold(&it.changes)).sum();
@@ -118,15 +114,8 @@ impl Budget {
         let is_welcome = only_removes && (removals.has_spare_room(memory) || all_have_effect());
         match source {
             Source::Disk if only_removes && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),
-            Source::Disk => match limit_change {
-                LimitChange::NotLowered => Ok(memory.charge(bytes)),
-                LimitChange::Lowered => lowered_limit::reserve(memory, bytes, Purpose::Maintenance),
-                // Today's estimate could refuse for good what an earlier program accepted under this limit.
-                LimitChange::Unknown => {
-                    let accepted_bytes = bytes.min(EARLIER_COPIES_OF_A_PART * part_bytes);
-                    lowered_limit::reserve(memory, accepted_bytes, Purpose::Maintenance)
-                }
-            },
+            Source::Disk if *is_limit_lowered => lowered_limit::reserve(memory, bytes),
+            Source::Disk => Ok(memory.charge(bytes)),
             _ if is_welcome && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),
             Source::Coordinator if !only_removes => removals.reserve_growth(memory, bytes),
             Source::Coordinator if !is_welcome => memory
@@ -154,13 +143,13 @@ impl Replication {
             removals: self.removals.clone(),
             index,
             source,
-            limit_change: if is_rejoining { self.lowered_limit.change() } else { LimitChange::NotLowered },
+            is_limit_lowered: is_rejoining && self.lowered_limit.applies(),
         };
         let decode_part = move || {
             let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.shares())?;
             let part_bytes = part.size();
             drop(part);
-            let memory = budget.reserve(&schema, &shares, part_bytes)?;
+            let memory = budget.reserve(&schema, &shares)?;
             Ok(DecodedPart { schema, shares, part_bytes, memory })
         };
         self.transcode(all_bytes, decode_part).await

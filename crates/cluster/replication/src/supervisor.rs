@@ -16,7 +16,7 @@ use crate::messages::Request;
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
 use crate::space::free_bytes;
-use crate::{Replication, Settings, lowered_limit, parts, unexplained};
+use crate::{Replication, Settings, lowered_limit, unexplained};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -80,12 +80,11 @@ impl Replication {
         let limit_bytes = self.env.memory.limit_bytes();
         let survey = move || {
             let on_disk = replica::on_disk(&*disk)?;
-            let has_data = !on_disk.is_empty() || !disk.list(parts::FOLDER)?.is_empty();
-            let limit_change = lowered_limit::compare(&*disk, limit_bytes, has_data);
-            io::Result::Ok((unexplained::marked(&*disk, on_disk.clone())?, on_disk, limit_change))
+            let is_lowered = lowered_limit::is_lowered(&*disk, limit_bytes);
+            io::Result::Ok((unexplained::marked(&*disk, on_disk.clone())?, on_disk, is_lowered))
         };
-        let (marked, on_disk, limit_change) = self.env.blocking(survey).await?;
-        self.lowered_limit.set(limit_change);
+        let (marked, on_disk, is_lowered) = self.env.blocking(survey).await?;
+        self.lowered_limit.set(is_lowered);
         self.unexplained.send_replace(marked);
         let _ = self.parts.set(PartStore::open(self.env.clone(), &self.settings).await?);
         Ok(on_disk)

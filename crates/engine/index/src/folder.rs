@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_model::{Digest, Error, ErrorCode, Result, Snapshot};
+use tideline_model::{CollectionUid, Digest, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::{Disk, is_shortage};
 
 const MAGIC: &[u8] = b"TLMF";
@@ -32,6 +32,9 @@ pub(crate) const PART: &str = ".part";
 pub struct FileListing {
     pub durable: Snapshot,
     pub files: Vec<SegmentFile>,
+    /// The collection that the files belong to. Files from before cluster version 5 don't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uid: Option<CollectionUid>,
 }
 
 /// Identifies a segment's file by its content.

@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
@@ -107,6 +108,13 @@ impl View {
                 ..(*self.0).clone()
             })),
         }
+    }
+
+    /// A view of the same files at an earlier snapshot.
+    pub fn earlier(&self, snapshot: Snapshot) -> View {
+        assert!(snapshot <= self.0.snapshot, "a view can't look ahead");
+        let ViewState { schema, settings, segments, past_patches, .. } = &*self.0;
+        Self::new(schema.clone(), settings, snapshot, segments.clone(), Arc::default(), past_patches.clone())
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -445,6 +453,25 @@ impl View {
         let checksums = BTreeSet::from_iter(ids.iter().map(|id| crc32fast::hash(id.as_str().as_bytes())));
         let mut purges = self.0.segments.iter().flat_map(|it| it.idle_purges_among(&checksums, after));
         purges.any(|purge| purge.map_or(true, |purge| ids.contains(purge.id())))
+    }
+
+    /// The id and the number of every purge after `after`, even beyond the view's snapshot, and even if it found
+    /// nothing to erase.
+    pub fn all_purges_after(&self, after: Snapshot) -> Result<Vec<(DocId, Snapshot)>> {
+        let listed = purge::purges_after(&self.0.segments, after).map(|(id, number)| Ok((id.into(), number)));
+        listed.chain(self.0.segments.iter().flat_map(|segment| segment.idle_purges_after(after))).collect()
+    }
+
+    /// The name of the part that brought each of these writes. Those that programs up to 0.6.0 applied have none.
+    pub fn part_names(&self, writes: RangeInclusive<Snapshot>) -> Result<BTreeMap<Snapshot, Digest>> {
+        let mut names = BTreeMap::new();
+        let overlaps = |it: &&Arc<Segment>| {
+            it.rows.first_number <= *writes.end() && *writes.start() <= it.rows.last_number
+        };
+        for segment in self.0.segments.iter().filter(overlaps) {
+            segment.each_part_name(|named| names.extend(writes.contains(&named.0).then_some(named)))?;
+        }
+        Ok(names)
     }
 
     /// The ids whose content is erased in some write, although no later write purges them.

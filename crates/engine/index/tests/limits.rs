@@ -105,31 +105,26 @@ fn text_attributes_take_no_room_for_documents_that_lack_them() {
     const MOST_BYTES: u64 = 200 * DOCUMENTS as u64;
     let _turn = TURN.lock();
     let rich = [upsert("rich", (0..256).map(|number| (format!("field{number}"), Value::Text("x".into()))))];
-    for is_sparse in [false, true] {
-        let disk = MemoryDisk::default();
-        let shard = open(&disk);
-        if is_sparse {
-            shard.allow_sparse_lengths();
-        }
-        apply(&shard, &[&rich[..], &bare(DOCUMENTS)].concat());
-        assert!(shard.heap_bytes() < MOST_BYTES, "{} bytes before the checkpoint", shard.heap_bytes());
-        assert!(
-            shard.memory_to_checkpoint() > 2 * shard.unsaved_bytes(),
-            "rows are built, encoded and read back"
-        );
-        shard.checkpoint().unwrap();
-        assert_eq!(shard.stored_bytes() < MOST_BYTES, is_sparse, "older programs need every length");
+    let disk = MemoryDisk::default();
+    let shard = open(&disk);
+    apply(&shard, &[&rich[..], &bare(DOCUMENTS)].concat());
+    assert!(shard.heap_bytes() < MOST_BYTES, "{} bytes before the checkpoint", shard.heap_bytes());
+    assert!(
+        shard.memory_to_checkpoint() > 2 * shard.unsaved_bytes(),
+        "rows are built, encoded and read back"
+    );
+    shard.checkpoint().unwrap();
+    assert!(shard.stored_bytes() < MOST_BYTES);
 
-        let shard = open(&disk);
-        assert!(shard.heap_bytes() < MOST_BYTES, "{} bytes after opening", shard.heap_bytes());
-        apply(&shard, &[Change::Purge("0".into())]);
-        shard.checkpoint().unwrap();
-        let erased = shard.erase_once_within(|cost| {
-            assert!(cost.memory_bytes < 2 * MOST_BYTES, "{cost:?}");
-            Ok(())
-        });
-        erased.unwrap();
-    }
+    let shard = open(&disk);
+    assert!(shard.heap_bytes() < MOST_BYTES, "{} bytes after opening", shard.heap_bytes());
+    apply(&shard, &[Change::Purge("0".into())]);
+    shard.checkpoint().unwrap();
+    let erased = shard.erase_once_within(|cost| {
+        assert!(cost.memory_bytes < 2 * MOST_BYTES, "{cost:?}");
+        Ok(())
+    });
+    erased.unwrap();
 }
 
 #[test]
@@ -226,7 +221,6 @@ fn the_checkpoint_of_a_text_of_distinct_words_does_not_build_its_index_again() {
     let disk = Arc::new(RealDisk::open(folder.path().to_owned()).unwrap());
     let settings = Settings { max_segment_bytes: 4 << 20, ..Settings::default() };
     let shard = ShardStore::open(disk, "shard", Schema::default(), settings).unwrap();
-    shard.allow_sparse_lengths();
     apply(&shard, &with_text((0..1 << 20).map(|number| format!("{number:x} ")).collect()));
     let index_bytes = shard.unsaved_bytes() as usize;
     let bytes = peak_bytes(|| _ = shard.checkpoint().unwrap());

@@ -138,6 +138,11 @@ impl ReplicaDriver {
             self.node.set_aside(self.replica.shard_ref).await?;
         }
         let mut index = match self.open(goal, Files::Unchecked).await? {
+            Some(index) if index.uid().zip(goal.uid).is_some_and(|(own, wanted)| own != wanted) => {
+                return self
+                    .reject_fork(Error::corrupt("it is of another collection with this number"))
+                    .await;
+            }
             Some(index) if index.applied() >= goal.shard.trimmed.number => index,
             _ => {
                 let index = match self.fetch_released_parts(goal).await {
@@ -154,6 +159,9 @@ impl ReplicaDriver {
                 index
             }
         };
+        if index.applied() == Snapshot(0) {
+            self.adopt_uid(goal, &index).await;
+        }
         while let Some(missing) = self.replay(goal, &index).await? {
             if !missing.everywhere && self.failures < FAILURES_BEFORE_COPY {
                 let message = format!("no peer in reach has write {}", missing.number);
@@ -167,7 +175,18 @@ impl ReplicaDriver {
         if index.applied() > goal.shard.last_write() && self.replica.phase() != ReplicaPhase::Serving {
             return self.rule_out_fork(&index).await;
         }
-        self.serve(goal, index).await
+        self.serve(goal, index.clone()).await?;
+        self.adopt_uid(goal, &index).await;
+        Ok(())
+    }
+
+    /// Has the manifest name the collection. The index must be empty, or have matched the hash chain.
+    async fn adopt_uid(&self, goal: &Goal, index: &Arc<Index>) {
+        let Some(uid) = goal.uid.filter(|_| index.uid().is_none()) else { return };
+        let index = index.clone();
+        if let Err(error) = self.node.env.blocking(move || index.adopt_uid(uid)).await {
+            self.node.env.failures.report("checkpoint", &error.within(self.replica.shard_ref));
+        }
     }
 
     /// Opens the index if it isn't open yet, after checking every byte of its files. Returns `None` if they
@@ -181,7 +200,7 @@ impl ReplicaDriver {
         }
         let node = self.node.clone();
         let Some(_turn) = node.lowered_limit.turn().await else { return self.load(goal, files, None).await };
-        let room = Arc::new(OpeningRoom::new(node.env.memory.clone(), node.lowered_limit.change()));
+        let room = Arc::new(OpeningRoom::new(node.env.memory.clone()));
         let opened = self.load(goal, files, Some(room.clone())).await;
         let opened = opened.map_err(|error| error.within("opening under a lowered memory limit"));
         let shortage = opened.as_ref().err().filter(|error| error.code == ErrorCode::MemoryFull).cloned();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::Either;
 use tideline_index::ShardStore as Index;
-use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_state::{Backlog, ShardState};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -52,7 +52,6 @@ impl Replication {
 
     /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
-        self.choose_layout(index);
         let (memory, tight_checkpoints) = (&self.env.memory, &self.work_limits.tight_checkpoints);
         let beside_others = tight_checkpoints.read().await;
         let (_memory, _turn) = match memory.reserve(index.memory_to_checkpoint(), Purpose::Maintenance) {
@@ -75,13 +74,6 @@ impl Replication {
         self.run_limited(&self.work_limits.checkpoints, bytes, save).await?;
         self.progressed.notify_one();
         Ok(())
-    }
-
-    /// Replicas copy each other's files, so the newer layout waits until every node can read it.
-    fn choose_layout(&self, index: &Index) {
-        if self.log.cluster_state().version() >= Version::V4 {
-            index.allow_sparse_lengths();
-        }
     }
 
     pub(super) async fn keep_merging(self: Arc<Self>, replica: Arc<Replica>) {
@@ -127,7 +119,6 @@ impl Replication {
     async fn merge(&self, replica: &Replica) -> Result<()> {
         while let Some(index) = replica.serving_index() {
             replica.update_memory();
-            self.choose_layout(&index);
             if index.erased_through() < index.durable() {
                 let began = Instant::now();
                 self.erase_through(replica, index.durable()).await;
@@ -159,7 +150,6 @@ impl Replication {
             replica.serving_index().filter(|it| it.erased_through() < goal.min(it.durable()))
         {
             replica.update_memory();
-            self.choose_layout(&index);
             self.erase(replica, index).await;
         }
     }

@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_index::{ShardStore as Index, View};
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot};
+use tideline_model::{
+    CollectionId, CollectionUid, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot,
+};
 use tideline_runtime::{Charge, Disk};
 use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardState};
 use tokio::sync::{Notify, watch};
@@ -54,6 +56,7 @@ pub(crate) struct Replica {
 /// The shard as the cluster state describes it.
 #[derive(Clone)]
 struct Goal {
+    uid: Option<CollectionUid>,
     schema: Arc<Schema>,
     shard: Arc<ShardState>,
     /// The position that gave the shard to this node.
@@ -135,11 +138,12 @@ impl Replica {
             let shard = collection.shard(self.shard_ref.shard)?;
             Some(Goal {
                 since: shard.holder(self.me)?.since,
+                uid: collection.uid,
                 schema: collection.schema.clone(),
                 shard: shard.clone(),
             })
         });
-        let address = |goal: &Option<Goal>| goal.as_ref().map(|goal| Arc::as_ptr(&goal.shard));
+        let address = |goal: &Option<Goal>| goal.as_ref().map(|goal| (Arc::as_ptr(&goal.shard), goal.uid));
         self.goal.send_if_modified(|old| {
             let changed = address(old) != address(&goal);
             *old = goal;

@@ -153,6 +153,7 @@ fn apply_next_writes(source: &View, index: &Index, bytes: u64, memory: &Memory) 
     if writes.is_empty() || !writes.iter().map(|write| write.0).eq(chains.iter().map(|link| link.0)) {
         return Err(Error::corrupt("the kept files lack a write's hash chain"));
     }
+    let parts = source.part_names(writes[0].0..=writes[writes.len() - 1].0)?;
     let schema = source.schema();
     let charge =
         memory.charge(writes.iter().map(|(_, write)| memory_to_prepare(schema, &write.changes)).sum());
@@ -160,6 +161,7 @@ fn apply_next_writes(source: &View, index: &Index, bytes: u64, memory: &Memory) 
     let committed = committed.map(|((number, write), (_, chain))| CommittedWrite {
         number,
         chain,
+        part: parts.get(&number).copied(),
         changes: write.changes,
     });
     index.apply_run(schema, &Vec::from_iter(committed))?;

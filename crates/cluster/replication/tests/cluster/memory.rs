@@ -198,17 +198,6 @@ async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded() {
-    let cluster = with_a_lowered_limit().await;
-    let disk = cluster.kill(1);
-    disk.remove("memory-limit").unwrap();
-    cluster.start(1, disk);
-    sleep(Duration::from_secs(20)).await;
-    let loaded_bytes = cluster.node(1).env.memory.used_bytes();
-    assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_drop_makes_room_for_the_replicas_that_a_lowered_limit_left_closed() {
     let mut cluster = with_a_lowered_limit().await;
     cluster.create("other", 12, 3).await;
@@ -308,37 +297,6 @@ async fn a_start_replays_the_unsaved_writes_of_many_shards_within_its_limit() {
         }
     }
     assert_eq!(phases(&cluster, 1), vec![ReplicaPhase::Serving; 34]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_that_has_saved_nothing_yet_keeps_to_a_limit_that_is_lowered_as_it_is_upgraded() {
-    let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
-    let mut cluster = Cluster::with(settings, 3).await;
-    for number in 0..40 {
-        cluster.try_write(batch(number, upsert), None).await.unwrap();
-    }
-    cluster.check().await;
-    cluster.memory_limit_bytes = used_bytes(&cluster) / 2;
-    let disk = cluster.kill(1);
-    ["memory-limit", "shards"].into_iter().for_each(|path| disk.remove(path).unwrap());
-    cluster.start(1, disk);
-    sleep(Duration::from_secs(20)).await;
-    let loaded_bytes = cluster.node(1).env.memory.used_bytes();
-    assert!(loaded_bytes <= cluster.memory_limit_bytes, "the node has loaded more than its limit");
-}
-
-/// Without a record the first start is lenient, and may have been killed for that.
-#[tokio::test(start_paused = true)]
-async fn a_first_start_after_an_upgrade_that_opens_too_little_leaves_the_limit_lowered() {
-    let cluster = with_a_lowered_limit().await;
-    let disk = cluster.kill(1);
-    disk.remove("memory-limit").unwrap();
-    cluster.start(1, disk);
-    sleep(Duration::from_secs(5)).await;
-    cluster.start(1, cluster.kill(1));
-    sleep(Duration::from_secs(20)).await;
-    assert_eq!(phases(&cluster, 1), [ReplicaPhase::Rejoining, ReplicaPhase::Rejoining]);
-    assert!(cluster.node(1).env.memory.used_bytes() <= cluster.memory_limit_bytes / 10 * 9);
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use tideline_model::{
-    AttributeKind, Change, Document, ErrorCode, Schema, Snapshot, Value, Version, VersionRange, Write,
-};
+use tideline_model::{Change, ErrorCode, Write};
 use tideline_replication::Settings;
-use tideline_runtime::Disk;
-use tideline_state::{Backlog, CollectionSpec, Command};
+use tideline_state::Backlog;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SPARE, sample, until};
+use crate::harness::{Cluster, SPARE, sample};
 
 fn segment_files(cluster: &Cluster, node: u32) -> Vec<String> {
     let paths = cluster.node(node).disk.files().into_iter().map(|(path, _)| path);
@@ -37,32 +34,6 @@ async fn a_connection_that_is_found_dead_late_gets_no_write_refused() {
     cluster.lose_replies(SPARE, 2, 1);
     cluster.write(1).await;
     cluster.check().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn files_have_sparse_lengths_only_once_every_node_can_read_them() {
-    for newest in [Version::V3, Version::V4] {
-        let versions = VersionRange { newest, ..VersionRange::SUPPORTED };
-        let settings = Settings { index: Default::default(), ..Settings::small() };
-        let cluster = Cluster::of_versions(versions, settings, 3).await;
-        let is_at_4 = || cluster.node(1).log.cluster_state().version() == Version::V4;
-        until("the version has risen if it can", || is_at_4() == (newest == Version::V4)).await;
-        let schema =
-            Schema { attributes: [("note".into(), AttributeKind::Text)].into(), ..Schema::default() };
-        let spec =
-            CollectionSpec { name: "rare".into(), shards: Some(1), schema, ..CollectionSpec::default() };
-        cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
-        let upsert = |id: u32| {
-            let attributes =
-                (id == 0).then(|| ("note".to_owned(), Value::Text("x".into()))).into_iter().collect();
-            Change::Upsert(Document { id: id.to_string().into(), attributes, ..Document::default() })
-        };
-        let write = Write { changes: (0..100).map(upsert).collect() };
-        cluster.node(SPARE).replication.write("rare", write, None).await.unwrap();
-        until("the write is saved", || !segment_files(&cluster, 1).is_empty()).await;
-        let file = cluster.node(1).disk.read(&segment_files(&cluster, 1)[0]).unwrap().unwrap();
-        assert_eq!(file.windows(4).any(|bytes| bytes == b"TLS2"), newest == Version::V4);
-    }
 }
 
 /// The writes take a little more memory than the usual size of a checkpoint, which is too little for one to be due.

@@ -15,13 +15,19 @@ use super::patch_rows::PatchRows;
 use super::{Body, Rows, Segment, Tombstone};
 
 /// A write that has been indexed, and only needs its number to be applied.
-pub struct PreparedWrite(Option<Segment>, Digest);
+pub struct PreparedWrite {
+    segment: Option<Segment>,
+    chain: Digest,
+    part: Option<Digest>,
+}
 
 /// One shard's part of a write that the log has numbered, and that has not been indexed yet.
 pub struct CommittedWrite {
     pub number: Snapshot,
     /// The collection's hash chain after this write.
     pub chain: Digest,
+    /// The name of the part that brought it, if that is known.
+    pub part: Option<Digest>,
     pub changes: Vec<Change>,
 }
 
@@ -29,7 +35,7 @@ pub struct CommittedWrite {
 /// validated under `schema`, so that no id appears twice and every vector has the right length.
 pub fn prepare(schema: &Schema, changes: &[Change]) -> PreparedWrite {
     let unnumbered = changes.iter().map(|change| (Snapshot::default(), change));
-    PreparedWrite(build(schema, unnumbered.collect()), Digest::default())
+    PreparedWrite { segment: build(schema, unnumbered.collect()), chain: Digest::default(), part: None }
 }
 
 /// Builds one segment for several writes. They must be in the order of their numbers, and no two
@@ -38,7 +44,8 @@ pub(crate) fn build_run(schema: &Schema, writes: &[CommittedWrite]) -> Option<Se
     let numbered = writes.iter().flat_map(|write| write.changes.iter().map(|change| (write.number, change)));
     let mut segment = build(schema, numbered.collect())?;
     let effective = writes.iter().filter(|write| !write.changes.is_empty());
-    segment.rows.chains = effective.map(|write| (write.number, write.chain)).collect();
+    segment.rows.chains = effective.clone().map(|write| (write.number, write.chain)).collect();
+    segment.rows.parts = effective.filter_map(|write| Some((write.number, write.part?))).collect();
     Some(segment)
 }
 
@@ -69,16 +76,21 @@ impl PreparedWrite {
     /// Attaches the collection's hash chain after this write, which [`crate::View::chain`] later
     /// returns.
     pub fn chained(self, chain: Digest) -> Self {
-        Self(self.0, chain)
+        Self { chain, ..self }
+    }
+
+    /// Attaches the name of the part that brought this write, which [`crate::View::part_names`] later returns.
+    pub fn of_part(self, name: Digest) -> Self {
+        Self { part: Some(name), ..self }
     }
 
     pub fn heap_bytes(&self) -> u64 {
-        self.0.as_ref().map_or(0, Segment::heap_bytes)
+        self.segment.as_ref().map_or(0, Segment::heap_bytes)
     }
 
     pub(crate) fn numbered(self, number: Snapshot) -> Option<Segment> {
-        let mut segment = self.0?;
-        segment.rows.number_all(number, self.1);
+        let mut segment = self.segment?;
+        segment.rows.number_all(number, self.chain, self.part);
         Some(segment)
     }
 }

@@ -189,6 +189,13 @@ impl Segment {
         sought.map(|(ordinal, _)| self.idle_delete(ordinal))
     }
 
+    /// The id and the number of each idle purge after the write `after`.
+    pub fn idle_purges_after(&self, after: Snapshot) -> impl Iterator<Item = Result<(DocId, Snapshot)>> {
+        let idle = (self.rows.changes()..).zip(&self.idle);
+        let purges = idle.filter(move |(_, it)| it.is_purge && it.number > after);
+        purges.map(|(ordinal, it)| Ok((self.idle_delete(ordinal)?.id().clone(), it.number)))
+    }
+
     pub(super) fn idle_delete(&self, ordinal: u32) -> Result<Change> {
         let IdleDelete { start, id_bytes, checksum, is_purge, .. } =
             self.idle[(ordinal - self.rows.changes()) as usize];

@@ -13,7 +13,7 @@ use std::thread::{Scope, ScopedJoinHandle};
 use bytes::Bytes;
 use itertools::Itertools;
 use tideline_kernels::Isa;
-use tideline_model::{Digest, Error, ErrorCode, Result, Schema, Snapshot};
+use tideline_model::{Error, ErrorCode, Result, Schema, Snapshot};
 use tideline_postings::{DROPPED, Layout};
 use tideline_runtime::give_way;
 use tideline_vectors::Builder;
@@ -22,6 +22,7 @@ use super::column::Column;
 use super::content::Blobs;
 use super::file::{Section, Sink};
 use super::patch_rows::PatchRows;
+use super::rows::ByWrite;
 use super::{FittedBasis, Rows, Segment, Source, Tombstone, Vectors};
 
 /// The plan for one new segment: which changes of its inputs it takes, and in what order.
@@ -34,7 +35,6 @@ pub(crate) struct Merge<'a> {
     /// The upserts and patches whose content is dropped, each with the tombstone that replaces it.
     erased: BTreeMap<Source, Tombstone>,
     basis: Option<FittedBasis>,
-    layout: Layout,
     closed: &'a AtomicBool,
 }
 
@@ -55,11 +55,7 @@ impl<'a> Merge<'a> {
         });
         let documents = sources.partition_point(|source| inputs[source.input].rows.is_upsert(source.ordinal));
         let erased = BTreeMap::new();
-        Self { schema, inputs, sources, documents, erased, basis: None, layout: Layout::Sparse, closed }
-    }
-
-    pub fn in_layout(self, layout: Layout) -> Self {
-        Self { layout, ..self }
+        Self { schema, inputs, sources, documents, erased, basis: None, closed }
     }
 
     /// Makes the merge replace these upserts and patches by tombstones.
@@ -160,7 +156,9 @@ impl<'a> Merge<'a> {
         rows.finish();
         let kept = self.sources[self.documents..].iter().filter(|source| !self.erased.contains_key(source));
         rows.patches = PatchRows::new(kept.filter_map(|it| self.inputs[it.input].rows.patch(it.ordinal)));
-        rows.chains = self.chains(rows.numbers.clone());
+        let numbers = rows.numbers.iter().copied().sorted_unstable().collect_vec();
+        rows.chains = self.of_writes(&numbers, |rows| &rows.chains);
+        rows.parts = self.of_writes(&numbers, |rows| &rows.parts);
         rows.columns = self.columns();
         rows.fitted_on = self.basis.as_ref().map(|fitted| fitted.fitted_on.clone());
         rows
@@ -185,9 +183,9 @@ impl<'a> Merge<'a> {
         names.into_iter().map(|name| (name.clone(), merged(name))).collect()
     }
 
-    fn chains(&self, mut numbers: Vec<Snapshot>) -> Vec<(Snapshot, Digest)> {
-        numbers.sort_unstable();
-        let all = self.inputs.iter().flat_map(|input| input.rows.chains.iter().copied());
+    /// What the inputs' lists say of the writes with these numbers, which must be sorted.
+    fn of_writes(&self, numbers: &[Snapshot], list: fn(&Rows) -> &ByWrite) -> ByWrite {
+        let all = self.inputs.iter().flat_map(|input| list(&input.rows).iter().copied());
         let kept: BTreeMap<_, _> = all.filter(|link| numbers.binary_search(&link.0).is_ok()).collect();
         kept.into_iter().collect()
     }
@@ -212,7 +210,7 @@ impl<'a> Merge<'a> {
         let new_ordinals = self.new_ordinals();
         let inputs = readers.iter().zip(&new_ordinals).map(|(readers, new)| (&readers.postings, &new[..]));
         let write = |piece: &[u8]| check_open(self.closed).and_then(|()| sink.write(piece));
-        tideline_postings::merge_in_pieces(&inputs.collect::<Vec<_>>(), self.layout, give_way, write)
+        tideline_postings::merge_in_pieces(&inputs.collect::<Vec<_>>(), Layout::Sparse, give_way, write)
     }
 
     /// Writes the compressed vectors. A vector's codes are reused if its basis stays the same, and

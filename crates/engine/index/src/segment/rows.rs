@@ -19,6 +19,9 @@ use super::content::Blobs;
 use super::patch_rows::PatchRows;
 use super::span;
 
+/// A hash for each of some writes, in the order of their numbers.
+pub(crate) type ByWrite = Vec<(Snapshot, Digest)>;
+
 /// The rows are stored under the names of their fields. A new field needs a default that is right
 /// for older segments.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,7 +52,10 @@ pub(crate) struct Rows {
     pub tombstones: BTreeMap<u32, Tombstone>,
     /// Each write that has changes here, in ascending order, with the whole collection's hash chain
     /// after it.
-    pub chains: Vec<(Snapshot, Digest)>,
+    pub chains: ByWrite,
+    /// Each of those writes with the name of the part that brought it. Programs up to 0.6.0 didn't record this.
+    #[serde(default)]
+    pub parts: ByWrite,
     #[serde(default)]
     pub patches: PatchRows,
     /// If the codes have a basis, see `FittedBasis::fitted_on`. Versions up to 0.3.0 didn't record this.
@@ -191,9 +197,10 @@ impl Rows {
             && self.records.are_well_formed(documents, |_| true)
     }
 
-    pub fn number_all(&mut self, number: Snapshot, chain: Digest) {
+    pub fn number_all(&mut self, number: Snapshot, chain: Digest, part: Option<Digest>) {
         self.numbers.fill(number);
         self.chains = vec![(number, chain)];
+        self.parts = Vec::from_iter(part.map(|name| (number, name)));
         self.first_number = number;
         self.last_number = number;
     }

@@ -107,6 +107,15 @@ impl Segment {
         self.read_shelf(|stored| stored.each_chain(take))
     }
 
+    /// Gives `take` each of the file's [`Rows::parts`], even those that `rows` leaves out.
+    pub fn each_part_name(&self, take: impl FnMut((Snapshot, Digest))) -> Result<()> {
+        if self.shelf.is_some() && !self.rows.parts.is_empty() {
+            return self.read_shelf(|stored| stored.each_part_name(take));
+        }
+        self.rows.parts.iter().copied().for_each(take);
+        Ok(())
+    }
+
     /// It reads the map, because a merge may have deleted the file since.
     fn read_shelf<T>(&self, read: impl FnOnce(StoredRows) -> Result<T>) -> Result<T> {
         let (file, shelf) = self.file.as_ref().zip(self.shelf.as_ref()).expect("only a shelf is read again");
@@ -147,13 +156,14 @@ impl Rows {
     }
 
     /// The rows without their patches, which changes no other ordinal. Of the hash chains that only those
-    /// needed, it keeps the one after the `last` patch.
+    /// needed, it keeps the one after the `last` patch. One name of a part stays, to show that the file has them.
     fn without_patches(mut self, last: Snapshot) -> Self {
         self.truncate(self.patch_ordinals().start);
         self.patches = Default::default();
         let mut numbers = self.numbers.clone();
         numbers.sort_unstable();
         self.chains.retain(|link| link.0 == last || numbers.binary_search(&link.0).is_ok());
+        self.parts.truncate(1);
         self.shrunk()
     }
 }

@@ -73,6 +73,11 @@ impl<'a> StoredRows<'a> {
         self.each(&["chains"], |_, link| take(link))
     }
 
+    /// Gives `take` each of [`Rows::parts`] in turn.
+    pub fn each_part_name(&self, mut take: impl FnMut((Snapshot, Digest))) -> Result<()> {
+        self.each(&["parts"], |_, named| take(named))
+    }
+
     /// The edits and salts of the patches at these places among all patches.
     fn contents(&self, places: &[u32]) -> Result<PatchRows> {
         let mut rows = self.pick::<(u32, Salt)>(&["patches", "rows"], places)?;

@@ -143,9 +143,7 @@ impl ShardStore {
         let segments = self.state().segments;
         let purged = PurgedVersions::after(&segments, erased);
         self.bases.shared.lock().latest.take_if(|latest| purged.are_among(&latest.fitted_on));
-        let is_spoilt =
-            |file: &&Arc<Segment>| file.rows.fitted_on.as_ref().is_some_and(|it| purged.are_among(it));
-        segments.iter().find(is_spoilt).cloned()
+        segments.iter().find(|file| purged.spoil_basis_of(file)).cloned()
     }
 
     /// Finds a file of live documents that has no basis, but would get one if it were rewritten.
@@ -197,17 +195,25 @@ impl Bases {
 }
 
 /// The [`version_hash`] of each change that some purges cover, in ascending order.
-struct PurgedVersions(Vec<u64>);
+pub(super) struct PurgedVersions(Vec<u64>);
 
 impl PurgedVersions {
     fn after(segments: &[Arc<Segment>], erased: Snapshot) -> Self {
-        let hashes = purges_after(segments, erased).flat_map(|(id, purge)| {
+        Self::of(segments, purges_after(segments, erased))
+    }
+
+    pub fn of<'a>(segments: &[Arc<Segment>], purges: impl Iterator<Item = (&'a str, Snapshot)>) -> Self {
+        let hashes = purges.flat_map(|(id, purge)| {
             let covered = changes_to(segments, id).filter(move |change| change.0 < purge);
             covered.map(move |(number, ..)| version_hash(id, number))
         });
         let mut hashes: Vec<u64> = hashes.collect();
         hashes.sort_unstable();
         Self(hashes)
+    }
+
+    pub fn spoil_basis_of(&self, file: &Segment) -> bool {
+        file.rows.fitted_on.as_ref().is_some_and(|sample| self.are_among(sample))
     }
 
     fn are_among(&self, sample: &[u64]) -> bool {
@@ -289,7 +295,7 @@ mod tests {
         let listed = old.file.as_ref().unwrap().listed;
         shard
             .folder
-            .commit(&FileListing { durable: Snapshot(1), files: vec![listed] }, &[(path, listed)])
+            .commit(&FileListing { durable: Snapshot(1), files: vec![listed], uid: None }, &[(path, listed)])
             .unwrap();
 
         let shard = open();

@@ -4,8 +4,10 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use tideline_model::{Result, Snapshot};
+use itertools::Itertools;
+use tideline_model::{DocId, Result, Snapshot};
 
+use super::bases::PurgedVersions;
 use crate::purge::purges_after;
 use crate::segment::Segment;
 use crate::{RewriteCost, ShardStore};
@@ -45,24 +47,43 @@ impl ShardStore {
         for segment in &*state.segments {
             let to_read = RewriteCost { disk_bytes: 0, memory_bytes: segment.memory_to_unshelve() };
             let reading = segment.may_shelve_any_of(&purges).then(|| reserve(to_read)).transpose()?;
-            let mut ordinals = to_erase(segment, &purges, goal)?;
+            let ordinals = to_erase(segment, &purges, goal)?;
             drop(reading);
             if ordinals.is_empty() {
                 segment.shelf.iter().for_each(|shelf| shelf.note_erased(goal));
                 continue;
             }
-            ordinals.sort_unstable();
-            ordinals.dedup();
             let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
-            return self.rewrite_without(segment, &ordinals);
+            return self.rewrite_without(segment, &ordinals, Self::known_basis);
         }
         if let Some(segment) = self.file_with_purged_basis(erased) {
             let _reservation = reserve(RewriteCost::to_rewrite([&segment]))?;
-            return self.rewrite_without(&segment, &[]);
+            return self.rewrite_without(&segment, &[], Self::known_basis);
         }
         self.remove_orphans()?;
         self.erased_through.fetch_max(goal.0, Ordering::Release);
         Ok(())
+    }
+
+    /// Erases all saved content of these documents, although no write of this shard purges them. It is for the files
+    /// of a history that the log has lost, in which nothing else may be going on. Their hash chains stay the same.
+    pub fn erase_documents<R>(
+        &self,
+        ids: &BTreeSet<DocId>,
+        reserve: impl Fn(RewriteCost) -> Result<R>,
+    ) -> Result<()> {
+        let after_all = Snapshot(u64::MAX);
+        let purges = Vec::from_iter(ids.iter().map(|id| (id.as_str(), after_all)));
+        let segments = self.state().segments;
+        let purged = PurgedVersions::of(&segments, purges.iter().copied());
+        for segment in &*segments {
+            let ordinals = to_erase(segment, &purges, after_all)?;
+            if !ordinals.is_empty() || purged.spoil_basis_of(segment) {
+                let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
+                self.rewrite_without(segment, &ordinals, |_, _| Ok(None))?;
+            }
+        }
+        self.remove_orphans()
     }
 }
 
@@ -77,5 +98,5 @@ fn to_erase(segment: &Segment, purges: &[(&str, Snapshot)], goal: Snapshot) -> R
         return Ok(Vec::new());
     }
     let ordinals = purges.iter().flat_map(content).map(|ordinal| segment.ordinal_in_file(ordinal));
-    Ok(ordinals.chain(shelved.into_iter().map(|(_, ordinal, _)| ordinal)).collect())
+    Ok(ordinals.chain(shelved.into_iter().map(|(_, ordinal, _)| ordinal)).sorted_unstable().dedup().collect())
 }

@@ -8,11 +8,11 @@ mod rewrite;
 mod scrub;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
-use tideline_model::{Error, Result, Schema, Snapshot};
+use tideline_model::{CollectionUid, Error, Result, Schema, Snapshot};
 use tideline_runtime::Disk;
 
 use self::bases::Bases;
@@ -20,7 +20,7 @@ pub use self::memory::RemovalBytes;
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
 use crate::past_patches::{self, PastPatches};
-use crate::segment::{Rows, Segment, build_run, removals};
+use crate::segment::{Rows, Segment, build_run, check_open, removals};
 use crate::view::Searchable;
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
 
@@ -37,8 +37,7 @@ pub struct ShardStore {
     bases: Bases,
     past_patches: Arc<PastPatches>,
     pub(crate) closed: AtomicBool,
-    /// See [`Self::allow_sparse_lengths`].
-    pub(crate) writes_sparse_lengths: AtomicBool,
+    uid: OnceLock<CollectionUid>,
     pub(crate) drafts: AtomicU64,
     /// Every purge up to this number has been carried out on disk.
     pub(crate) erased_through: AtomicU64,
@@ -92,9 +91,9 @@ impl State {
         self.earlier.get_or_insert_with(|| (snapshot, Arc::default())).1.clone()
     }
 
-    pub fn listing(&self) -> FileListing {
+    pub fn listing(&self, uid: Option<CollectionUid>) -> FileListing {
         let files = self.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.listed));
-        FileListing { durable: self.durable, files: files.collect() }
+        FileListing { durable: self.durable, files: files.collect(), uid }
     }
 }
 
@@ -125,7 +124,7 @@ impl ShardStore {
             bases: Bases::default(),
             past_patches: Arc::default(),
             closed: AtomicBool::new(false),
-            writes_sparse_lengths: AtomicBool::new(false),
+            uid: listing.uid.map_or_else(OnceLock::new, OnceLock::from),
             drafts: AtomicU64::new(0),
             erased_through: AtomicU64::new(0),
             erasing_through: AtomicU64::new(0),
@@ -144,6 +143,11 @@ impl ShardStore {
         Ok(!Folder::new(disk, folder).listing()?.files.is_empty())
     }
 
+    /// Reads the manifest in `folder`, and no other file.
+    pub fn listing_of(disk: Arc<dyn Disk>, folder: &str) -> Result<FileListing> {
+        Folder::new(disk, folder).listing()
+    }
+
     /// Checks the last checkpoint in `folder` and shows all of it, without changing a file. It is for
     /// when the schema is lost, so use the view only to read documents and history.
     pub fn view_of_files(disk: Arc<dyn Disk>, folder: &str) -> Result<View> {
@@ -159,10 +163,22 @@ impl ShardStore {
         Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default(), Arc::default()))
     }
 
-    /// Lets new files leave out the lengths of `text` attributes that documents don't have. Programs
-    /// from before cluster version 4 can't read such files.
-    pub fn allow_sparse_lengths(&self) {
-        self.writes_sparse_lengths.store(true, Ordering::Relaxed);
+    /// The collection that the shard belongs to, if its manifest or [`Self::adopt_uid`] has said.
+    pub fn uid(&self) -> Option<CollectionUid> {
+        self.uid.get().copied()
+    }
+
+    /// Records the shard's collection in its manifest, unless it names one already. If that fails, or if the
+    /// shard has no files yet, the next checkpoint records it.
+    pub fn adopt_uid(&self, uid: CollectionUid) -> Result<()> {
+        let _writing = self.writing.read();
+        check_open(&self.closed)?;
+        let _committing = self.committing.lock();
+        let listing = self.state().listing(Some(uid));
+        if self.uid.set(uid).is_err() || listing.files.is_empty() {
+            return Ok(());
+        }
+        self.folder.commit(&listing, &[])
     }
 
     /// Makes a write visible, atomically. A write whose number is not above [`Self::applied`] is
@@ -257,7 +273,7 @@ impl ShardStore {
     pub fn export(&self) -> CheckpointExport {
         let state = self.state();
         let contents = state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.whole.clone()));
-        CheckpointExport { listing: state.listing(), contents: contents.collect() }
+        CheckpointExport { listing: state.listing(self.uid()), contents: contents.collect() }
     }
 
     /// Stops any running merge or checkpoint and waits for it to end. After this nothing writes to

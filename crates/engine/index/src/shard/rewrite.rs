@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tideline_model::{ErrorCode, Result, Snapshot};
-use tideline_postings::{DROPPED, DocSet, Layout};
+use tideline_postings::{DROPPED, DocSet};
 
 use crate::folder::PART;
 use crate::policy::{self, Size};
@@ -161,10 +161,15 @@ impl ShardStore {
         }
     }
 
-    /// Rewrites a file without the content of some upserts and patches, and without any basis that was
-    /// fitted on purged vectors. It does nothing if a merge is using the file or has replaced it, and
-    /// the caller then tries again. `purged` are ordinals in the file.
-    pub(super) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
+    /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge is using the
+    /// file or has replaced it, and the caller then tries again. `purged` are ordinals in the file, and
+    /// `choose_basis` must not choose one that was fitted on purged vectors.
+    pub(super) fn rewrite_without(
+        &self,
+        segment: &Arc<Segment>,
+        purged: &[u32],
+        choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
+    ) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let inputs = vec![segment.clone()];
@@ -174,7 +179,7 @@ impl ShardStore {
         }
         let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
         let whole = claim.with_all_rows()?;
-        let output = claim.write(&inputs, &whole, sources(&whole).collect(), &purged, Self::known_basis)?;
+        let output = claim.write(&inputs, &whole, sources(&whole).collect(), &purged, choose_basis)?;
         claim.commit(vec![output], Snapshot::default())
     }
 
@@ -185,7 +190,7 @@ impl ShardStore {
         check_open(&self.closed)?;
         let _committing = self.committing.lock();
         self.folder.remove_unfinished()?;
-        self.folder.remove_orphans(&self.state().listing())
+        self.folder.remove_orphans(&self.state().listing(self.uid()))
     }
 
     /// Merges small segments in memory for as long as the policy asks for it. The caller must hold
@@ -264,8 +269,7 @@ impl RewriteGuard<'_> {
         self.drafts.push(path.clone());
         let merge = Merge::new(&shard.schema, whole, sources, &shard.closed).erasing(purged)?;
         let basis = choose_basis(shard, &merge.vectors())?;
-        let is_sparse = shard.writes_sparse_lengths.load(Ordering::Relaxed);
-        let merge = merge.rotating(basis).in_layout(if is_sparse { Layout::Sparse } else { Layout::Dense });
+        let merge = merge.rotating(basis);
         let written = merge.write(FileSink::create(&shard.folder, &path)?)?;
         let written =
             written.shelved(&shard.settings).without_idle_deletes(&shard.state().segments, &shard.settings);
@@ -285,7 +289,7 @@ impl RewriteGuard<'_> {
     fn commit(mut self, outputs: Vec<Output>, durable: Snapshot) -> Result<()> {
         let shard = self.shard;
         let _committing = shard.committing.lock();
-        let listing = shard.state().rewritten(&self.segments, &outputs, durable).listing();
+        let listing = shard.state().rewritten(&self.segments, &outputs, durable).listing(shard.uid());
         let files = outputs.iter().filter_map(|output| Some(output.segment.file.as_ref()?.listed));
         shard.folder.commit(&listing, &self.drafts.iter().cloned().zip(files).collect::<Vec<_>>())?;
         shard.folder.release_drafts(&std::mem::take(&mut self.drafts));

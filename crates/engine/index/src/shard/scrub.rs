@@ -66,12 +66,12 @@ impl ShardStore {
     }
 
     fn file_after(&self, done_through: Option<Digest>) -> Option<SegmentFile> {
-        let files = self.state().listing().files.into_iter();
+        let files = self.state().listing(None).files.into_iter();
         files.filter(|file| Some(file.digest) > done_through).min_by_key(|file| file.digest)
     }
 
     fn is_listed(&self, file: SegmentFile) -> bool {
         let _committing = self.committing.lock();
-        self.state().listing().files.contains(&file)
+        self.state().listing(None).files.contains(&file)
     }
 }

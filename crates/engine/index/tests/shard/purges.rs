@@ -232,3 +232,25 @@ fn an_erasure_removes_the_files_that_could_not_be_removed_before() {
         }
     }
 }
+
+#[test]
+fn documents_are_erased_without_a_purge_and_the_hash_chain_stays() {
+    for seed in 0..12 {
+        let mut world = World::new(seed);
+        let disk = MemoryDisk::default();
+        let shard = world.open(&disk).unwrap();
+        world.grow(&shard, 8);
+        shard.checkpoint().unwrap();
+        let contents = |shard: &ShardStore| {
+            let writes = shard.view(world.last()).history(Snapshot(0), usize::MAX).unwrap().writes;
+            let changes = writes.into_iter().flat_map(|(_, write)| write.changes);
+            Vec::from_iter(changes.filter(|it| it.document().is_some() || it.patch().is_some()))
+        };
+        let (mut expected, chain) = (contents(&shard), shard.view(world.last()).digest());
+        let ids = BTreeSet::from_iter(expected.iter().step_by(7).map(|change| change.id().clone()));
+        expected.retain(|change| !ids.contains(change.id()));
+        shard.erase_documents(&ids, |_| Ok(())).unwrap();
+        let shard = world.open(&disk).unwrap();
+        assert_eq!((contents(&shard), shard.view(world.last()).digest()), (expected, chain), "seed {seed}");
+    }
+}

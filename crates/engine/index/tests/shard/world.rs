@@ -63,6 +63,7 @@ impl World {
             let committed = |(number, write): &(Snapshot, Write)| CommittedWrite {
                 number: *number,
                 chain: Digest::default(),
+                part: None,
                 changes: write.changes.clone(),
             };
             let all: Vec<_> = self.writes.iter().map(committed).collect();
