@@ -275,7 +275,9 @@ impl Replication {
         let (node, cluster_state) = (self.me(), self.log.cluster_state());
         let is_news = cluster_state.node(node).is_some_and(|it| it.keeps_unexplained != keeps);
         if is_news && cluster_state.version() >= Version::V4 {
-            self.log.commit(Command::NoteUnexplained { node, incarnation, keeps }).await??;
+            self.log
+                .commit(Command::NoteUnexplained { node, incarnation, keeps, erased_through: None })
+                .await??;
         }
         Ok(())
     }

@@ -46,6 +46,9 @@ pub enum Command {
         node: NodeId,
         incarnation: Incarnation,
         keeps: bool,
+        /// See [`crate::NodeState::kept_erased_through`]. This needs version 5.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        erased_through: Option<Snapshot>,
     },
     /// Raises the cluster's version. It is refused unless every node supports the new one, and succeeds if
     /// the cluster has it already.

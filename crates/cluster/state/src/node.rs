@@ -46,9 +46,12 @@ pub struct NodeState {
     /// The nonces of its earlier registrations, oldest first. They are recorded from version 4 on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) earlier_nonces: Vec<u64>,
-    /// Whether its disk has data that the log doesn't explain, and that no purge therefore reaches.
+    /// Whether its disk has data that the log doesn't explain.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_unexplained: bool,
+    /// That data holds nothing that the purges up to this position have erased, by the word of its latest start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_erased_through: Option<Snapshot>,
 }
 
 impl NodeState {

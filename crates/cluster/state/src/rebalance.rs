@@ -559,6 +559,7 @@ mod tests {
             let shard = std::sync::Arc::make_mut(shard);
             shard.holder_mut(NodeId(1)).unwrap().durable = Some(Snapshot(0));
             shard.pending.push_back(crate::PendingWrite {
+                restored_at: None,
                 link: crate::ChainLink { number: Snapshot(1), ..Default::default() },
                 collection_chain: Default::default(),
                 part: Default::default(),

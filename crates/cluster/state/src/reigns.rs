@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use tideline_model::{Snapshot, Version};
 
-use crate::ClusterState;
 use crate::moment::{ClusterId, Moment, Reign, Reigns};
+use crate::{ClusterState, Collection, PendingWrite};
 
 /// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
 const REIGNS_KEPT: usize = 1024;
@@ -53,6 +53,37 @@ impl ClusterState {
     pub fn contradicts(&self, moment: Moment) -> bool {
         // The first reign has the cluster's name in every history, so its name alone doesn't show its gap.
         self.moment_at(moment.position).is_some_and(|own| own != moment) || self.is_in_gap(moment.position)
+    }
+
+    /// Whether this history has come through `moment`, as far as it remembers.
+    pub fn includes(&self, moment: Moment) -> bool {
+        moment.position <= self.position && !self.contradicts(moment)
+    }
+
+    /// The moment at which a write in one of the collection's queues was committed. For a batch that was restored
+    /// before version 5, it is the moment at which its restore began.
+    pub fn moment_of(&self, collection: &Collection, write: &PendingWrite) -> Moment {
+        let is_restored = collection.origin.as_ref().is_some_and(|it| write.link.number <= it.last_write);
+        let otherwise = if is_restored { Snapshot(collection.id.0) } else { write.link.number };
+        let position = write.restored_at.unwrap_or(otherwise);
+        self.moment_at(position).unwrap_or(Moment { position, reign: None })
+    }
+
+    /// The reigns that this history remembers, oldest first.
+    pub fn reigns(&self) -> Vec<Reign> {
+        self.reigns.iter().flat_map(|reigns| &reigns.latest).map(|&(_, reign)| reign).collect()
+    }
+
+    /// The position after which this history has nothing in common with one that had these reigns.
+    pub fn parts_from(&self, reigns: &[Reign]) -> Snapshot {
+        let mut end = self.position;
+        for (began, reign) in self.reigns.iter().flat_map(|reigns| &reigns.latest).rev() {
+            if reigns.contains(reign) {
+                return end;
+            }
+            end = *began;
+        }
+        Snapshot(0)
     }
 
     fn is_in_gap(&self, position: Snapshot) -> bool {
@@ -103,6 +134,13 @@ mod tests {
         assert!(!history([(2, 1), (5, 2)]).contradicts(seen));
         assert!(history([(2, 1), (5, 2), (9, 3)]).contradicts(seen));
         assert!(history([(8, 1)]).contradicts(seen));
+    }
+
+    #[test]
+    fn two_histories_part_where_the_last_reign_that_they_share_ends() {
+        let state = history([(2, 1), (5, 2), (9, 3), (12, 4)]);
+        let parting = |reigns: [u64; 3]| state.parts_from(&reigns.map(Reign)).0;
+        assert_eq!([[1, 2, 7], [1, 7, 8], [2, 3, 4], [6, 7, 8]].map(parting), [9, 5, 12, 0]);
     }
 
     #[test]

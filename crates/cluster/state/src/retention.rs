@@ -54,10 +54,11 @@ impl ClusterState {
     }
 
     /// The nodes on whose disks documents that were purged from the collection may still be. These include
-    /// the nodes that keep unexplained data, since nobody knows what is in that.
+    /// the nodes that keep unexplained data, until they have erased from that too.
     pub fn erasing(&self, collection: &Collection) -> BTreeSet<NodeId> {
-        let has_purged = collection.shards.iter().any(|shard| shard.last_purge > Snapshot(0));
-        let keepers = self.nodes().filter(|node| has_purged && node.keeps_unexplained);
+        let last_purge = collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
+        let is_behind = |node: &NodeState| node.kept_erased_through.unwrap_or_default() < last_purge;
+        let keepers = self.nodes().filter(|node| node.keeps_unexplained && is_behind(node));
         keepers.map(|node| node.spec.id).chain(collection.erasing()).collect()
     }
 
@@ -173,12 +174,14 @@ impl ClusterState {
             return Err(Refusal::Outdated);
         }
         self.check_commit(commit)?;
+        let restored_at = (self.version >= Version::V5).then_some(at);
         let collection = self.collection_mut(commit.collection);
         collection.last_write = head.number;
         collection.chain = head.chain;
         for (part, &link) in commit.parts.iter().zip(shard_heads) {
             let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
             shard.append(link, head.chain, part, commit);
+            shard.pending.back_mut().expect("a write was appended").restored_at = restored_at;
         }
         collection.end_restore_if_whole();
         Ok(at)

@@ -34,8 +34,8 @@ impl ClusterState {
             Command::Register { node, replaces, nonce, supports } => {
                 self.register(at, *node, *replaces, *nonce, *supports)
             }
-            Command::NoteUnexplained { node, incarnation, keeps } => {
-                self.note_unexplained(at, *node, *incarnation, *keeps)
+            Command::NoteUnexplained { node, incarnation, keeps, erased_through } => {
+                self.note_unexplained(at, *node, *incarnation, *keeps, *erased_through)
             }
             Command::RaiseVersion(version) => self.raise_version(at, *version),
             Command::CreateCollection { spec, seen } => {
@@ -113,6 +113,7 @@ impl ClusterState {
                     supports: Version::V1,
                     earlier_nonces: Vec::new(),
                     keeps_unexplained: false,
+                    kept_erased_through: None,
                 },
             };
             Arc::make_mut(&mut self.nodes).insert(spec.id, Arc::new(node));
@@ -174,6 +175,7 @@ impl ClusterState {
         node.incarnation = Some(Incarnation(at));
         node.nonce = nonce;
         node.supports = supports;
+        node.kept_erased_through = None;
         // The node may have lost its disk, so what it reported about its checkpoints no longer counts.
         let held: Vec<ShardRef> = self.shards_on(id).map(|(shard_ref, _)| shard_ref).collect();
         for shard_ref in held {
@@ -188,11 +190,13 @@ impl ClusterState {
         id: NodeId,
         incarnation: Incarnation,
         keeps: bool,
+        erased_through: Option<Snapshot>,
     ) -> Outcome {
         if self.incarnation(id) != Some(incarnation) {
             return Err(Refusal::Outdated);
         }
-        self.node_mut(id).keeps_unexplained = keeps;
+        let node = self.node_mut(id);
+        (node.keeps_unexplained, node.kept_erased_through) = (keeps, erased_through);
         Ok(at)
     }
 

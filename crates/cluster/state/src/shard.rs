@@ -89,6 +89,9 @@ pub struct PendingWrite {
     pub ids: Option<IdBits>,
     /// See [`Commit::patched`].
     pub patched: Option<AttributeBits>,
+    /// The position that committed it, if it is a batch of a restore under version 5. Its number is the archive's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_at: Option<Snapshot>,
 }
 
 /// The number and total size of some writes, or a limit on both.
@@ -230,6 +233,7 @@ impl ShardState {
             bytes: part.bytes,
             ids: part.ids,
             patched: commit.patched,
+            restored_at: None,
         });
         if commit.purges {
             self.last_purge = link.number;
