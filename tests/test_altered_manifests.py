@@ -1,18 +1,18 @@
-"""What `verify` makes of changes to the parts of a manifest that its seal does not sign."""
+"""What `verify` makes of changes to an archive on which no search depends."""
 
 import json
 import os
+import shutil
 import subprocess
 
 import pytest
 
-from support import PROGRAM
+from support import PROGRAM, ROOT
 from test_strangers_and_audit import CASES, Node
 
 
 @pytest.fixture
 def verify_after(tmp_path):
-    """Gives a function that edits the manifest of a sound archive, and then runs `verify`."""
     archive, answer = tmp_path / "archive", tmp_path / "answer.json"
     with Node(tmp_path) as node:
         answer.write_bytes(node.ask(node.key, f"POST {CASES}/search", {"k": 1})[1])
@@ -20,45 +20,79 @@ def verify_after(tmp_path):
         environment = {**os.environ, "TIDELINE_KEY": node.root}
         subprocess.run([PROGRAM, "backup", "--archive", archive, "--url", url], env=environment, check=True)
         (tmp_path / "signers.json").write_bytes(node.ask(node.key, "GET /v1/signers")[1])
-    command = [PROGRAM, "verify", answer, "--archive", archive, "--signers", tmp_path / "signers.json"]
-    subprocess.run(command, check=True)
+    return verifier(archive, [answer, "--signers", tmp_path / "signers.json"])
+
+
+def verifier(archive, arguments):
+    """Returns a function that edits the manifest of a sound archive, and then runs `verify`."""
+    path = archive / "cases/manifest.json"
+    sound = path.read_text()
 
     def verify_after(edit):
-        path = archive / "cases/manifest.json"
-        manifest = json.loads(path.read_text())
+        manifest = json.loads(sound)
         edit(manifest)
         path.write_text(json.dumps(manifest))
+        command = [PROGRAM, "verify", "--archive", archive, *arguments]
         return subprocess.run(command, capture_output=True, text=True)
 
     return verify_after
 
 
-def test_a_false_length_of_a_run_is_not_verified(verify_after):
-    outcome = verify_after(lambda manifest: manifest["runs"][0].update(bytes=1))
-    assert outcome.returncode == 1 and "its length is not the one in the manifest" in outcome.stderr
-
-
 def pass_off_as_older(manifest):
+    manifest["version"] = 1
+    del manifest["idempotency_keys"]
+
+
+def pass_seal_off_as_older(manifest):
+    pass_off_as_older(manifest)
+    for field in ("version", "ends", "files"):
+        del manifest["seal"][field]
+
+
+def test_a_change_to_any_part_of_a_manifest_is_not_verified(verify_after):
+    edits = [
+        lambda manifest: manifest["runs"][0].update(bytes=1),
+        lambda manifest: manifest["seal"]["settings"].update(shards=2),
+        lambda manifest: manifest["seal"]["settings"].update(replicas=2),
+        lambda manifest: manifest["seal"].pop("ends"),
+        lambda manifest: manifest["seal"].pop("files"),
+        lambda manifest: manifest["seal"].update(cover="00"),
+        lambda manifest: manifest.pop("idempotency_keys"),
+        lambda manifest: manifest.update(cover="00"),
+        lambda manifest: manifest.update(note="unsigned"),
+        lambda manifest: manifest.update(version=3),
+        pass_off_as_older,
+        pass_seal_off_as_older,
+    ]
+    assert [verify_after(edit).returncode for edit in edits] == [1] * len(edits)
+    assert verify_after(lambda manifest: None).returncode == 0
+
+
+def test_a_change_to_the_idempotency_keys_of_an_archive_is_not_verified(verify_after, tmp_path):
+    [file] = (tmp_path / "archive/cases").glob("idempotency-keys*")
+    for change in (lambda: file.write_bytes(b"other keys"), file.unlink):
+        change()
+        outcome = verify_after(lambda manifest: None)
+        assert outcome.returncode == 1 and file.name in outcome.stderr
+
+
+def remove_cover(manifest):
     del manifest["key_ends"], manifest["cover"]
     manifest["seal"]["sealed_at"] = manifest["seal"]["sealed_at"].replace("+00:00", "Z")
 
 
-@pytest.mark.parametrize(
-    "edit",
-    [
-        lambda manifest: manifest["seal"]["settings"].update(shards=2),
+def test_a_change_to_what_the_cover_of_an_older_archive_signs_is_not_verified(tmp_path):
+    fixture = ROOT / "crates/bin/tideline/tests/fixtures/0.6"
+    archive = shutil.copytree(fixture / "archive", tmp_path / "archive")
+    verify_after = verifier(archive, [fixture / "replies.jsonl"])
+    edits = [
+        lambda manifest: manifest["runs"][0].update(bytes=1),
+        lambda manifest: manifest["seal"]["settings"].update(shards=7),
         lambda manifest: manifest["seal"]["settings"].update(replicas=2),
         lambda manifest: manifest.pop("key_ends"),
         lambda manifest: manifest.pop("cover"),
-        pass_off_as_older,
-    ],
-    ids=["shards", "replicas", "key_ends", "cover", "older"],
-)
-def test_a_change_to_an_unsigned_part_of_a_manifest_is_not_verified(verify_after, edit):
-    assert verify_after(edit).returncode == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signature covers the idempotency keys")
-def test_a_change_to_the_idempotency_keys_of_an_archive_is_not_verified(verify_after, tmp_path):
-    (tmp_path / "archive/cases/idempotency-keys").write_bytes(b"other keys")
-    assert verify_after(lambda manifest: None).returncode == 1
+        remove_cover,
+    ]
+    assert [verify_after(edit).returncode for edit in edits] == [1] * len(edits)
+    outcome = verify_after(lambda manifest: None)
+    assert outcome.returncode == 3 and "idempotency keys are not signed" in outcome.stdout

@@ -1,11 +1,10 @@
 """An archive that is ahead of its cluster, because the cluster's log has gone back since the backup."""
 
-import json
 import shutil
 
 import pytest
 
-from support import Cluster
+from support import Cluster, Proxy
 from test_archives import Case
 from test_runbook import force_recovery, replace_disks
 
@@ -52,19 +51,45 @@ def test_writes_that_took_the_numbers_of_a_restored_archive_can_be_sent_again(ca
     require_writes_to_outlast_a_restore(case)
 
 
-def test_the_same_goes_for_an_older_archive_after_a_force(own_cluster):
+def test_the_same_goes_after_a_force(own_cluster):
     case = Case(own_cluster)
     own_cluster.stop(0)
     for number in range(20):
         own_cluster.client().collection(case.name).write([{"id": f"lost-{number}"}])
     case.backup()
-    seal = own_cluster.http.get(f"{own_cluster.urls[1]}/v1/collections/{case.name}/seal").json()
-    path = case.folder / "manifest.json"
-    path.write_text(json.dumps({"version": 1, "seal": seal, "runs": json.loads(path.read_text())["runs"]}))
     replace_disks(own_cluster, 1, 2)
     own_cluster.start(0)
     force_recovery(own_cluster)
     require_writes_to_outlast_a_restore(case)
+
+
+def test_keys_that_a_backup_reads_from_another_history_swallow_nothing(case):
+    def tag(key):
+        case.ok(
+            "POST", "/write", {"patch": [{"id": "first", "add": {"tags": [key]}}], "idempotency_key": key}
+        )
+
+    def add_tags(keys):
+        case.cluster.client().collection(case.name).add_attributes({"tags": "keywords"})
+        for key in keys:
+            tag(key)
+
+    add_tags(f"lost-{number}" for number in range(20))
+    case.backup()
+    keys = [f"since-{number}" for number in range(20)]
+
+    def go_back_after_the_seal(path, _, answer):
+        if path.endswith("/seal"):
+            go_back(case.cluster)
+            add_tags(keys)
+        return answer
+
+    with Proxy(case.cluster, go_back_after_the_seal) as proxy:
+        assert case.backup_through(proxy).returncode == 0
+    case.drop_and_restore()
+    for key in keys:
+        tag(key)
+    assert set(keys) <= set(case.ok("GET", "/documents/first")["attributes"]["tags"])
 
 
 @pytest.mark.parametrize("lost", ["signing key", "attribute", "retirement"])

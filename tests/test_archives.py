@@ -2,6 +2,7 @@
 
 import fcntl
 import itertools
+import json
 import os
 import shutil
 import struct
@@ -59,6 +60,9 @@ class Case:
 
     def runs(self):
         return sorted(self.folder.glob("*.zst*"))
+
+    def keys_files(self):
+        return sorted(self.folder.glob("idempotency-keys*"))
 
     def archived_text(self):
         return b"".join(pyarrow.input_stream(run, compression="zstd").read() for run in self.runs()).decode()
@@ -124,6 +128,35 @@ def test_a_backup_that_fails_takes_its_files_back(case):
     with Proxy(case.cluster, purge_and_then_refuse) as proxy:
         assert "staged" in case.backup_through(proxy).stderr
     assert case.runs() == []
+
+
+def test_a_backup_that_a_rotation_overtakes_is_signed_by_a_key_in_use(case):
+    case.write("a")
+    seals = []
+
+    def rotate(path, _, answer):
+        if path.endswith("/seal"):
+            seals.append(answer)
+            if len(seals) == 1:
+                case.cluster.run("signers", "--rotate")
+                case.write("b", idempotency_key="b")
+        return answer
+
+    with Proxy(case.cluster, rotate) as proxy:
+        assert case.backup_through(proxy).returncode == 0
+    seal = json.loads((case.folder / "manifest.json").read_text())["seal"]
+    assert seal["signer"] == seals[1]["signer"] != seals[0]["signer"]
+    case.drop_and_restore()
+    assert case.write("b", idempotency_key="b") == seal["last_write"]
+
+
+def test_any_node_signs_the_files_of_a_seal_of_its_own_cluster_and_of_no_other(case, own_cluster):
+    request = {"seal": case.ok("GET", "/seal"), "files": "0" * 64}
+    signed = case.send("POST", "/seal/files", request, node=1).json()
+    assert signed["files"] == request["files"] and signed["signer"] != request["seal"]["signer"]
+    assert Case(own_cluster, case.name).send("POST", "/seal/files", request).status_code == 409
+    request["seal"]["holds"] = ["forged"]
+    assert case.send("POST", "/seal/files", request).status_code == 400
 
 
 def test_a_backup_replaces_a_damaged_file(case):

@@ -1,10 +1,10 @@
 """What holds across a drop and a restore, and for writes that race a purge."""
 
 import json
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pyarrow
 import pytest
 
 from support import Proxy, eventually
@@ -50,11 +50,11 @@ def test_idempotency_keys_come_with_an_archive_to_another_cluster(case, own_clus
         numbers = list(pool.map(lambda key: case.write(key, idempotency_key=key), keys))
         case.ok("POST", "/write", {"patch": [{"id": "key0", "set": {"note": "privileged"}}]})
         case.backup()
-        manifest = (case.folder / "manifest.json").read_bytes()
+        shutil.copytree(case.folder, "earlier")
         case.write("lost", idempotency_key="lost")
         # This stands for a backup that is interrupted just before it replaces the manifest.
         case.backup()
-        (case.folder / "manifest.json").write_bytes(manifest)
+        shutil.copytree("earlier", case.folder, dirs_exist_ok=True)
         own_cluster.run("restore", "--archive", "archive")
         elsewhere = Case(own_cluster, case.name)
         assert list(pool.map(lambda key: elsewhere.write(key, idempotency_key=key), keys)) == numbers
@@ -69,18 +69,25 @@ def test_idempotency_keys_come_with_an_archive_to_another_cluster(case, own_clus
 
 def test_a_restore_takes_no_damaged_keys_and_none_that_have_ended(case, own_cluster):
     first = case.write("a", idempotency_key="key")
-    case.backup()
-    case.ok("DELETE", "")
-    file = case.folder / "idempotency-keys"
-    page = json.loads(pyarrow.input_stream(file, compression="zstd").read())
-    file.write_bytes(file.read_bytes()[:-1])
-    assert "is damaged" in case.cluster.refuse("restore", "--archive", "archive")
 
-    page["keys"][0]["ends_at"] -= 27 * 3600
-    file.write_bytes(pyarrow.compress(json.dumps(page).encode(), "zstd", asbytes=True))
+    def age(path, _, answer):
+        for key in answer["keys"] if "/idempotency" in path else []:
+            key["ends_at"] -= 27 * 3600
+        return answer
+
+    with Proxy(case.cluster, age) as proxy:
+        assert case.backup_through(proxy).returncode == 0
     own_cluster.run("restore", "--archive", "archive")
     assert Case(own_cluster, case.name).write("a", idempotency_key="key") > first
+
+    case.backup()
     case.ok("DELETE", "")
+    [file] = case.keys_files()
+    file.write_bytes(file.read_bytes()[:-1])
+    refusal = case.cluster.refuse("restore", "--archive", "archive")
+    assert file.name in refusal and "--without-idempotency-keys" in refusal
+    case.cluster.run("restore", "--archive", "archive", "--without-idempotency-keys")
+    assert case.write("a", idempotency_key="key") > first
 
 
 def test_the_archive_of_another_cluster_inherits_no_keys_of_a_namesake(case, own_cluster):
@@ -213,7 +220,7 @@ def test_a_drop_during_a_backup_takes_no_keys_out_of_the_archive(case, has_news)
     seen = []
     with Proxy(case.cluster, drop) as proxy:
         assert (case.backup_through(proxy).returncode == 0) == has_news
-    assert (case.folder / "idempotency-keys").exists()
+    assert case.keys_files()
     case.cluster.run("restore", case.name, "--archive", "archive")
     assert case.write("a", idempotency_key="first") == first
 
@@ -232,4 +239,4 @@ def test_a_backup_takes_no_keys_from_a_collection_that_replaces_its_own(case):
 
     with Proxy(case.cluster, replace) as proxy:
         assert "was replaced during the backup" in case.backup_through(proxy).stderr
-    assert (case.folder / "idempotency-keys").exists()
+    assert case.keys_files()

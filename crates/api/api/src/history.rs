@@ -13,7 +13,8 @@ use utoipa::ToSchema;
 
 use crate::json::object;
 use crate::{
-    ArchivedPatches, Attribute, CollectionSettings, DocumentBody, FilterBody, SealedKeyEnds, Vector,
+    ArchivedPatches, Attribute, CollectionSettings, DocumentBody, FilterBody, KeyEndBody, SealedKeyEnds,
+    Vector,
 };
 
 /// The documents to erase from every snapshot, past ones included.
@@ -102,6 +103,9 @@ pub struct VersionsResponse {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Seal {
+    /// It is 2, or absent in the seals of 0.6.0 and earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u32>,
     pub collection: String,
     pub settings: CollectionSettings,
     #[schema(value_type = u64)]
@@ -125,14 +129,30 @@ pub struct Seal {
     pub sealed_at: String,
     pub signer: String,
     pub signature: String,
-    /// Present only if the header `Tideline-Key-Ends` asked for it. `signature` doesn't cover it.
+    /// How far each of `signers` may have signed for the collection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ends: Option<BTreeMap<String, KeyEndBody>>,
+    /// The digest of the list of an archive's files, once they have been written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files: Option<String>,
+    /// What a seal without a version has in place of `ends`, with a signature of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_ends: Option<SealedKeyEnds>,
-    /// Present only if the header `Tideline-Cover` asked for it. It signs `shards`, `replicas` and `key_ends`.
+    /// In a seal of 0.6.0, the signature over `shards`, `replicas` and `key_ends`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cover: Option<String>,
 }
 object!(Seal);
+
+/// A request to sign a seal again, together with the files that a backup has written for it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct SealFiles {
+    pub seal: Seal,
+    /// The digest of the list of files.
+    pub files: String,
+}
+object!(SealFiles);
 
 /// One write, with its documents as they are stored. Under `cosine`, their vectors are already
 /// scaled.
@@ -229,8 +249,19 @@ pub struct ArchivedKey {
     pub number: Snapshot,
     /// When the key may be forgotten, in seconds since 1970.
     pub ends_at: u64,
+    /// The first 16 digits of the collection's hash chain after the write. It is absent if the key was
+    /// used before cluster version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chain: Option<String>,
 }
 object!(ArchivedKey);
+
+impl ArchivedKey {
+    pub const CHAIN_DIGITS: usize = 16;
+    /// The `digest` of a key whose write a restored history may or may not hold. No write has this digest,
+    /// so each with that key is refused.
+    pub const IN_DOUBT: &str = "ffffffffffffffffffffffffffffffff";
+}
 
 /// A request to create a collection that will be filled from an archive.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -255,6 +286,9 @@ pub struct RestoreRequest {
 object!(RestoreRequest);
 
 impl Seal {
+    /// From this version on, one signature covers all of a seal, and through `files` all of its archive.
+    pub const VERSION: u32 = 2;
+
     pub fn signed(mut self, key: &SecretKey) -> Self {
         self.signer = key.public().to_string();
         self.signature = key.sign(self.message());
@@ -263,18 +297,37 @@ impl Seal {
 
     /// Verifies the signature, and returns the key that made it.
     pub fn check(&self) -> Result<PublicKey> {
+        let has_foreign_fields = match self.version {
+            None => self.ends.is_some() || self.files.is_some(),
+            Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
+            Some(_) => return Err(Error::invalid("seal: it is from a later version of Tideline")),
+        };
+        if has_foreign_fields {
+            return Err(Error::invalid("seal: it has been altered, for it has a field of another version"));
+        }
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
-        signer.map_err(|error| error.within("seal"))
+        let signer = signer.map_err(|error| error.within("seal"))?;
+        self.key_ends.iter().try_for_each(SealedKeyEnds::check)?;
+        Ok(signer)
     }
 
-    /// Its `key_ends`, unless they were made for another seal. Their signature is not checked here.
-    pub fn own_key_ends(&self) -> Option<&SealedKeyEnds> {
-        self.key_ends.as_ref().filter(|ends| ends.seal == self.signature && ends.signer == self.signer)
+    /// How far each key may have signed, if the seal says so. `key_ends` that were made for another seal
+    /// don't count.
+    pub fn ends_of_keys(&self) -> Option<&BTreeMap<String, KeyEndBody>> {
+        let is_own = |it: &&SealedKeyEnds| it.seal == self.signature && it.signer == self.signer;
+        self.ends.as_ref().or_else(|| Some(&self.key_ends.as_ref().filter(is_own)?.ends))
     }
 
-    /// The digest that is signed. It leaves out the numbers of shards and replicas, which only
-    /// the cover signs.
+    /// The digest that is signed.
     fn message(&self) -> Digest {
+        let Some(version) = self.version else { return self.first_message() };
+        let values = (version, self.settings.shards, self.settings.replicas, &self.ends, &self.files);
+        let values = serde_json::to_vec(&values).expect("plain data");
+        Digest::of_fields([&b"tideline whole seal"[..], &self.first_message().0, &values])
+    }
+
+    /// The digest of the fields that a seal without a version signs.
+    fn first_message(&self) -> Digest {
         let CollectionSettings { dimensions, metric, attributes, cluster_by, model, .. } = &self.settings;
         let Self {
             collection, created, last_write, through, chain, holds, signers, sealed_at, signer, ..

@@ -4,14 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Result, Snapshot};
-use tideline_signature::SecretKey;
 use utoipa::ToSchema;
 
-/// The header that asks for a seal with its `key_ends`. Programs up to 0.4.0 can't read such a seal.
-pub const KEY_ENDS_HEADER: &str = "tideline-key-ends";
-
-/// The ends of a seal's keys. They have a signature of their own, so that the seal stays one that
-/// earlier programs can check.
+/// The ends of a seal's keys, as releases 0.5.0 and 0.6.0 wrote them: with a signature of their own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SealedKeyEnds {
@@ -40,13 +35,7 @@ pub struct KeyEndBody {
 }
 
 impl SealedKeyEnds {
-    pub fn signed(ends: BTreeMap<String, KeyEndBody>, seal_signature: &str, key: &SecretKey) -> Self {
-        let (seal, signer) = (seal_signature.to_owned(), key.public().to_string());
-        let unsigned = Self { ends, seal, signer, signature: String::new() };
-        Self { signature: key.sign(unsigned.message()), ..unsigned }
-    }
-
-    pub fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         signer.map(drop).map_err(|error| error.within("key_ends"))
     }

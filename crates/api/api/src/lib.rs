@@ -42,7 +42,6 @@ pub use cluster::{
     ReplicasBody, ShardBody, UsageBody,
 };
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
-pub use cover::COVER_HEADER;
 pub use document::{DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
 pub use error::{ErrorBody, ErrorDetail};
@@ -52,11 +51,11 @@ pub use findings::{
 };
 pub use history::{
     ArchivedKey, ArchivedWrite, BeginRestore, Erased, HistoryBody, IdempotencyKeys, PurgePreview,
-    PurgeRequest, RestoreRequest, Seal, SnapshotRange, VersionsRequest, VersionsResponse,
+    PurgeRequest, RestoreRequest, Seal, SealFiles, SnapshotRange, VersionsRequest, VersionsResponse,
 };
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
-pub use key_ends::{KEY_ENDS_HEADER, KeyEndBody, SealedKeyEnds};
+pub use key_ends::{KeyEndBody, SealedKeyEnds};
 pub use known_history::{KnownHistory, name_digest};
 pub use load::{Difference, LoadRequest, LoadResponse, Removal};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};

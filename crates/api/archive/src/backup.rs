@@ -8,20 +8,20 @@ use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
-use tideline_api::{HistoryBody, KeyEndBody, Seal};
+use tideline_api::{HistoryBody, KeyEndBody, Seal, SealFiles};
 use tideline_client::Client;
-use tideline_model::{Change, DocId, Snapshot, Write};
+use tideline_model::{Change, DocId, ErrorCode, Snapshot, Write};
 
 use crate::folder::drafted;
 use crate::format::{
-    ArchiveManifest, ChainHead, KEYS, MANIFEST, RUN_SUFFIX, Run, RunWriter, VERSION, head_of,
+    ArchiveManifest, ChainHead, KEYS, ListedFile, MANIFEST, RUN_SUFFIX, Run, RunWriter, head_of,
 };
 use crate::restore::note_erasures;
 use crate::store::Claim;
 use crate::{Archive, keys, with_retries};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
-/// came after its seal.
+/// came after its seal, or because the signing keys have changed since.
 const MAX_SEALS: usize = 64;
 
 /// What one backup added to its archive.
@@ -33,6 +33,8 @@ pub struct BackupSummary {
     /// How many existing files were written again, because a purge changed them or because they
     /// were missing or damaged.
     pub replaced: u64,
+    /// How many earlier files of idempotency keys the store would not delete.
+    pub undeleted_keys: u64,
 }
 
 struct Backup<'a> {
@@ -67,21 +69,12 @@ pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Res
         notes: PurgeNotes::default(),
         copied: BackupSummary::default(),
     };
-    let seal = with_retries(|| client.seal_for_archive(collection)).await?;
+    let seal = with_retries(|| client.seal(collection)).await?;
     if let Some(old) = &claim.manifest {
         backup.require_sequel(old, &seal).await?;
     }
     let files_before = archive.files(collection).await?;
-    let written = async {
-        // The keys come first, so that a drop which lets the writes be copied can't take them away.
-        let (mut keys, last_write) = (keys::fetch(client, &seal).await?, seal.last_write);
-        let manifest = backup.write_runs(claim.manifest.as_ref(), seal).await?;
-        if manifest.seal.last_write != last_write {
-            keys = keys::fetch(client, &manifest.seal).await?;
-        }
-        Ok((manifest, keys))
-    };
-    match written.await {
+    match backup.write_files(claim.manifest.as_ref(), seal).await {
         Ok((manifest, keys)) => backup.finish(manifest, keys, &claim).await,
         Err(error) => {
             // If this fails too, the next backup deletes the files.
@@ -114,14 +107,52 @@ impl Backup<'_> {
         Ok(())
     }
 
-    /// Writes every file that the new manifest needs, and returns that manifest.
-    async fn write_runs(&mut self, old: Option<&ArchiveManifest>, seal: Seal) -> Result<ArchiveManifest> {
-        let runs = match old {
+    /// Writes every run that the new manifest needs. Returns that manifest, signed, and its file of keys.
+    async fn write_files(
+        &mut self,
+        old: Option<&ArchiveManifest>,
+        mut seal: Seal,
+    ) -> Result<(ArchiveManifest, Option<Vec<u8>>)> {
+        // The keys come first, so that a drop which lets the writes be copied can't take them away.
+        let (mut keys, mut keys_through) = (keys::fetch(self.client, &seal).await?, seal.last_write);
+        let mut runs = match old {
             Some(old) => self.mend(old).await?,
             None => Vec::new(),
         };
-        let manifest = self.extend(runs, seal).await?;
-        Ok(ArchiveManifest { runs: self.erase(&manifest).await?, ..manifest })
+        for _ in 0..MAX_SEALS {
+            let mut manifest = self.extend(runs, seal).await?;
+            manifest.runs = self.erase(&manifest).await?;
+            if manifest.seal.last_write != keys_through {
+                (keys, keys_through) =
+                    (keys::fetch(self.client, &manifest.seal).await?, manifest.seal.last_write);
+            }
+            if self.sign(&mut manifest, keys.as_deref()).await? {
+                return Ok((manifest, keys));
+            }
+            (seal, runs) = (self.seal_after(&manifest.seal).await?, manifest.runs);
+        }
+        bail!("rotations of the signing keys kept overtaking the backup of {}", self.collection)
+    }
+
+    /// Has a node sign the manifest's files. Returns `false` if that needs a newer seal.
+    async fn sign(&self, manifest: &mut ArchiveManifest, keys: Option<&[u8]>) -> Result<bool> {
+        if !manifest.signs_files() {
+            return Ok(true);
+        }
+        manifest.idempotency_keys = keys.map(ListedFile::of);
+        let request = SealFiles { seal: manifest.seal.clone(), files: manifest.files_digest().to_string() };
+        match with_retries(|| self.client.seal_files(&request)).await {
+            Err(failure) if failure.code() == Some(ErrorCode::Conflict) => return Ok(false),
+            signed => manifest.seal = signed?,
+        }
+        Ok(true)
+    }
+
+    async fn seal_after(&self, seal: &Seal) -> Result<Seal> {
+        let newer = with_retries(|| self.client.seal(self.collection)).await?;
+        let is_same = newer.created == seal.created && newer.through >= seal.through;
+        ensure!(is_same, "{} was replaced during the backup", self.collection);
+        Ok(newer)
     }
 
     /// Returns the archive's runs, after fetching again those that are missing or damaged.
@@ -151,11 +182,9 @@ impl Backup<'_> {
         for _ in 0..MAX_SEALS {
             runs.extend(self.copy(head_of(&runs)?, seal.last_write, &seal.chain).await?);
             let Some(id) = self.notes.unexplained.first() else {
-                let (key_ends, cover) = (seal.key_ends.take(), seal.cover.take());
-                return Ok(ArchiveManifest { version: VERSION, seal, key_ends, cover, runs });
+                return Ok(ArchiveManifest::new(seal, runs));
             };
-            let newer = with_retries(|| self.client.seal_for_archive(self.collection)).await?;
-            ensure!(newer.created == seal.created, "{} was replaced during the backup", self.collection);
+            let newer = self.seal_after(&seal).await?;
             ensure!(
                 newer.chain != seal.chain,
                 "the cluster lacks the content of {id}, and no purge explains it: purge that id"
@@ -230,7 +259,7 @@ impl Backup<'_> {
     /// Replaces the manifest, and deletes the files that it doesn't need. They are listed first, so
     /// that those of a backup which begins just afterwards are safe even without a lock.
     async fn finish(
-        self,
+        mut self,
         manifest: ArchiveManifest,
         keys: Option<Vec<u8>>,
         claim: &Claim,
@@ -242,12 +271,18 @@ impl Backup<'_> {
             is_unchanged && manifest.runs.iter().all(is_there),
             "another backup is writing to this archive"
         );
-        match keys {
-            Some(keys) => self.archive.put(self.collection, KEYS, keys).await?,
-            None if files.contains_key(KEYS) => self.archive.delete(self.collection, KEYS).await?,
-            None => {}
+        let keys_name = manifest.keys_file_name().filter(|_| keys.is_some());
+        if let Some((name, keys)) = keys_name.as_ref().zip(keys) {
+            self.archive.put(self.collection, name, keys).await?;
         }
         self.archive.put_manifest(&manifest, claim).await?;
+        let old_keys =
+            files.keys().filter(|&name| name.starts_with(KEYS) && Some(name) != keys_name.as_ref());
+        // They hold no document, so a store that allows no deletion at all still takes backups.
+        for name in old_keys {
+            self.copied.undeleted_keys +=
+                u64::from(self.archive.delete(self.collection, name).await.is_err());
+        }
         self.delete_unlisted(files.into_keys(), &manifest.runs).await?;
         Ok(BackupSummary { last_write: manifest.seal.last_write, ..self.copied })
     }
@@ -267,8 +302,7 @@ impl Backup<'_> {
     async fn delete_unlisted(&self, names: impl Iterator<Item = String>, runs: &[Run]) -> Result<()> {
         let listed: BTreeSet<String> = runs.iter().map(Run::file_name).collect();
         for name in names.filter(|name| !listed.contains(name)) {
-            let is_draft = drafted(&name)
-                .is_some_and(|name| [MANIFEST, KEYS].contains(&name) || name.ends_with(RUN_SUFFIX));
+            let is_draft = drafted(&name).is_some_and(|name| name == MANIFEST || name.ends_with(RUN_SUFFIX));
             if is_draft || name.ends_with(RUN_SUFFIX) {
                 self.archive.delete(self.collection, &name).await?;
             }
@@ -294,9 +328,9 @@ fn record_missing_from(seal: &Seal, old: &ArchiveManifest) -> Option<String> {
     {
         return Some(format!("the attribute {name}"));
     }
-    let (old_ends, ends) = (&old.key_ends.as_ref()?.ends, &seal.key_ends.as_ref()?.ends);
+    let (old_ends, ends) = (old.seal.ends_of_keys()?, seal.ends_of_keys()?);
     let mut retired = old_ends.iter().filter(|(_, end)| end.retired_at.is_some());
-    // Programs up to 0.4.0 restore no ends. A key is then unknown, and not in use again.
+    // After the restore of an archive without ends, a key is unknown, and not in use again.
     let is_in_use = |end: &KeyEndBody| end.retired_at.is_none() && end.in_use_through > Snapshot(0);
     let (key, _) = retired.find(|(key, _)| ends.get(*key).is_some_and(is_in_use))?;
     Some(format!("the retirement of the signing key {key}"))

@@ -1,14 +1,16 @@
-//! The files of an archive, version 1. Every later release must be able to read them.
+//! The files of an archive. Every later release must be able to read them.
 //!
 //! ```text
-//! <collection>/manifest.json                  a `ArchiveManifest`; replacing it is what ends a backup
+//! <collection>/manifest.json                  an `ArchiveManifest`; replacing it is what ends a backup
 //! <collection>/<write>-<digest>.jsonl.zst     a run of writes, one `ArchivedWrite` a line, in zstd
-//! <collection>/idempotency-keys               optional; see `keys.rs`
+//! <collection>/idempotency-keys-<digest>      optional; see `keys.rs`
 //! ```
 //!
-//! Nothing here depends on shards or on an index. The list of runs is not signed, and doesn't need
-//! to be: each run must lead from the previous run's hash chain to its own, and the last chain must
-//! be the one in the signed seal.
+//! Nothing here depends on shards or on an index. The manifest lists each file with its digest, and the
+//! seal signs a digest of that list. Each run must also lead from the previous run's hash chain to its
+//! own, and the last chain must be the seal's. So not even the maker of a backup can change its writes.
+//!
+//! In version 1 the list is not signed, and the keys are in a file `idempotency-keys` that it doesn't name.
 
 use std::io::Read;
 
@@ -17,7 +19,9 @@ use serde::{Deserialize, Serialize};
 use tideline_api::{ArchivedWrite, MAX_RESTORE_BYTES, Seal, SealedKeyEnds};
 use tideline_model::{Digest, Schema, Snapshot, Write};
 
-pub const VERSION: u32 = 1;
+const FIRST_VERSION: u32 = 1;
+/// From this version on, the seal's signature covers every file.
+const SIGNED_FILES: u32 = 2;
 pub const MANIFEST: &str = "manifest.json";
 pub const KEYS: &str = "idempotency-keys";
 pub const RUN_SUFFIX: &str = ".jsonl.zst";
@@ -31,21 +35,38 @@ const MAX_RUN_BYTES: usize = MAX_RESTORE_BYTES - 1024;
 
 /// The table of contents of an archive.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ArchiveManifest {
-    pub version: u32,
+    version: u32,
     pub seal: Seal,
-    /// The seal's `key_ends`. They lie beside it, because programs up to 0.4.0 skip them only here.
+    /// Version 1 stores these two fields of the seal beside it. In memory they are always within it.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub key_ends: Option<SealedKeyEnds>,
-    /// The seal's `cover`, which lies beside it for the same reason.
+    key_ends: Option<SealedKeyEnds>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub cover: Option<String>,
+    cover: Option<String>,
     /// The files of writes, oldest first.
     pub runs: Vec<Run>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub idempotency_keys: Option<ListedFile>,
+}
+
+/// A file's length, and its BLAKE3 hash.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListedFile {
+    bytes: u64,
+    digest: String,
+}
+
+impl ListedFile {
+    pub fn of(file: &[u8]) -> Self {
+        Self { bytes: file.len() as u64, digest: Digest::of(file).to_string() }
+    }
 }
 
 /// One file of consecutive writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Run {
     pub last_write: Snapshot,
     /// The collection's hash chain after `last_write`.
@@ -72,19 +93,64 @@ impl ChainHead {
 }
 
 impl ArchiveManifest {
+    /// The version follows the seal's, since a node of 0.6.0 can sign no files.
+    pub fn new(seal: Seal, runs: Vec<Run>) -> Self {
+        let version = if seal.version.is_some() { SIGNED_FILES } else { FIRST_VERSION };
+        Self { version, seal, key_ends: None, cover: None, runs, idempotency_keys: None }
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        let mut stored = self.clone();
+        (stored.key_ends, stored.cover) = (stored.seal.key_ends.take(), stored.seal.cover.take());
+        Ok(serde_json::to_vec_pretty(&stored)?)
+    }
+
+    /// Reads a manifest, and checks its signatures. The caller must decide whether to trust their key.
     pub fn decode(json: &[u8]) -> Result<Self> {
-        let manifest: Self = serde_json::from_slice(json)?;
-        ensure!(
-            manifest.version == VERSION,
-            "it is of version {}, which is later than this program",
-            manifest.version
-        );
-        manifest.seal.check()?;
-        manifest.key_ends.iter().try_for_each(SealedKeyEnds::check)?;
-        manifest.seal.check_cover(manifest.cover.as_deref(), manifest.key_ends.as_ref())?;
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let Versioned { version } = serde_json::from_slice(json)?;
+        let is_known = (FIRST_VERSION..=SIGNED_FILES).contains(&version);
+        ensure!(is_known, "it is of version {version}, which this program doesn't know");
+        let mut manifest: Self = serde_json::from_slice(json)?;
+        let Self { seal, key_ends, cover, .. } = &mut manifest;
+        ensure!(seal.key_ends.is_none() && seal.cover.is_none(), "its seal has been altered");
+        (seal.key_ends, seal.cover) = (key_ends.take(), cover.take());
+        seal.check()?;
+        if manifest.signs_files() {
+            let is_signed = manifest.seal.files == Some(manifest.files_digest().to_string());
+            ensure!(is_signed, "its list of files is not the one that its seal signs");
+        } else {
+            let is_older = manifest.seal.version.is_none() && manifest.idempotency_keys.is_none();
+            ensure!(is_older, "its version has been altered");
+            manifest.seal.check_cover()?;
+        }
         let chain = head_of(&manifest.runs)?.chain.to_string();
         ensure!(chain == manifest.seal.chain, "its runs do not end with the hash chain in its seal");
         Ok(manifest)
+    }
+
+    pub fn signs_files(&self) -> bool {
+        self.version >= SIGNED_FILES
+    }
+
+    /// The digest that the seal signs. A node knows nothing of its form, so a later version may define another.
+    pub fn files_digest(&self) -> Digest {
+        let runs: Vec<_> =
+            self.runs.iter().map(|it| (it.last_write, &it.chain, it.changes, it.bytes, &it.digest)).collect();
+        let keys = self.idempotency_keys.as_ref().map(|it| (it.bytes, &it.digest));
+        let values = serde_json::to_vec(&(self.version, runs, keys)).expect("plain data");
+        Digest::of_fields([&b"tideline files"[..], &values])
+    }
+
+    /// The name of the file of idempotency keys. In version 1 that file need not exist.
+    pub fn keys_file_name(&self) -> Option<String> {
+        if !self.signs_files() {
+            return Some(KEYS.to_owned());
+        }
+        self.idempotency_keys.as_ref().map(|file| format!("{KEYS}-{:.16}", file.digest))
     }
 
     pub fn schema(&self) -> Schema {

@@ -1,34 +1,28 @@
 //! Carries the idempotency keys of a collection's last day through its archive.
 //!
-//! Their file has one page on each line, in zstd. The manifest doesn't list it, so earlier programs
-//! pass it over. It is replaced just before the manifest, and may thus have keys of later writes,
-//! which a node skips.
+//! Their file has one page on each line, in zstd. A restored key answers a resend with "done", so it
+//! counts only if the archive's history holds its write. `journal/restored-idempotency-keys.md` has
+//! the reasoning.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Write as _};
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use tideline_api::{IdempotencyKeys, Seal};
-use tideline_client::{Client, Failure};
-use tideline_model::ErrorCode;
+use anyhow::{Result, ensure};
+use tideline_api::{ArchivedKey, IdempotencyKeys, Seal};
+use tideline_client::Client;
+use tideline_model::{Change, Digest, Snapshot, Write};
 
-use crate::format::KEYS;
-use crate::{Archive, with_retries};
+use crate::format::ChainHead;
+use crate::with_retries;
 
-/// Returns the file of the sealed collection's keys, or `None` if the cluster gives none.
+/// Returns the file of the sealed collection's keys, or `None` if it has none.
 pub async fn fetch(client: &Client, seal: &Seal) -> Result<Option<Vec<u8>>> {
     let collection = &seal.collection;
     let mut file = zstd::Encoder::new(Vec::new(), 1)?;
     file.include_checksum(true)?;
     let mut after = None;
     loop {
-        let page = match with_retries(|| client.idempotency_keys(collection, after.as_deref())).await {
-            Err(failure) if after.is_none() && lacks_the_route(&failure) => {
-                // A collection that has just been dropped is not found either.
-                with_retries(|| client.collection(collection)).await?;
-                return Ok(None);
-            }
-            page => page?,
-        };
+        let page = with_retries(|| client.idempotency_keys(collection, after.as_deref())).await?;
         // The first salt is the position at which the collection was made or restored.
         let is_later = page.salts.first().is_some_and(|&made| made > seal.through.0);
         ensure!(!is_later, "{collection} was replaced during the backup");
@@ -38,23 +32,118 @@ pub async fn fetch(client: &Client, seal: &Seal) -> Result<Option<Vec<u8>>> {
     }
 }
 
-/// Sends the archive's keys to the collection that is being restored.
-pub async fn send(client: &Client, collection: &str, archive: &Archive) -> Result<()> {
-    let Some(file) = archive.get(collection, KEYS).await? else { return Ok(()) };
-    let damaged = || format!("{collection}/{KEYS} is damaged: delete it to restore without those keys");
-    // The checksum is at the end, and no key may be sent before it has passed.
-    zstd::stream::copy_decode(&file[..], std::io::sink()).with_context(damaged)?;
-    for line in BufReader::new(zstd::Decoder::new(&file[..])?).lines() {
-        let page: IdempotencyKeys = serde_json::from_str(&line?).with_context(damaged)?;
-        match with_retries(|| client.restore_idempotency_keys(collection, &page)).await {
-            Err(failure) if lacks_the_route(&failure) => break,
-            sent => sent?,
-        }
-    }
-    Ok(())
+/// What a restore made of those of its archive's keys that had not ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct KeyCounts {
+    /// A resend gets its first answer.
+    pub confirmed: u64,
+    /// A resend is refused, since nothing shows whether the history holds its write.
+    pub in_doubt: u64,
+    /// A resend takes effect, since the history lacks its write.
+    pub dropped: u64,
 }
 
-/// Earlier programs don't have the routes of keys.
-fn lacks_the_route(failure: &Failure) -> bool {
-    failure.code() == Some(ErrorCode::NotFound)
+/// An archive's keys, and as much of its history as is needed to check them.
+pub struct KeyCheck {
+    file: Vec<u8>,
+    /// Whoever can change an unsigned file can also copy a chain into it, so its chains show nothing.
+    is_signed: bool,
+    now: u64,
+    /// The lowest number of any key's write.
+    first: Snapshot,
+    needs_digests: bool,
+    /// The writes from `first` on, and the one before them.
+    writes: Vec<SeenWrite>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SeenWrite {
+    head: ChainHead,
+    /// It is zero if all keys have their chains.
+    digest: Digest,
+    has_patches: bool,
+}
+
+impl KeyCheck {
+    /// Fails if any part of the file can't be read.
+    pub fn new(file: Vec<u8>, is_signed: bool) -> Result<Self> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let (first, writes) = (Snapshot(u64::MAX), vec![SeenWrite::default()]);
+        let check = Self { file, is_signed, now, first, needs_digests: false, writes };
+        let (mut first, mut needs_digests) = (first, false);
+        for page in check.pages()? {
+            for key in page?.keys {
+                first = first.min(key.number);
+                needs_digests |= key.chain.is_none();
+            }
+        }
+        Ok(Self { first, needs_digests, ..check })
+    }
+
+    /// Takes the archive's next write.
+    pub fn note(&mut self, head: ChainHead, write: &Write) {
+        let mut seen = SeenWrite { head, ..SeenWrite::default() };
+        if head.number < self.first {
+            self.writes.clear();
+        } else if self.needs_digests {
+            let is_patch = |change: &Change| matches!(change, Change::Patch(_) | Change::ErasedPatch { .. });
+            (seen.digest, seen.has_patches) = (write.digest(), write.changes.iter().any(is_patch));
+        }
+        self.writes.push(seen);
+    }
+
+    /// Sends the keys that count to the collection that is being restored. All writes must have been noted.
+    pub async fn send(&self, client: &Client, seal: &Seal) -> Result<KeyCounts> {
+        let mut counts = KeyCounts::default();
+        for page in self.pages()? {
+            let mut page = page?;
+            page.keys.retain_mut(|key| {
+                let holds = if key.number > seal.last_write { Some(false) } else { self.holds_write_of(key) };
+                match holds {
+                    Some(true) => counts.confirmed += 1,
+                    Some(false) => counts.dropped += 1,
+                    None => {
+                        counts.in_doubt += 1;
+                        key.digest = ArchivedKey::IN_DOUBT.to_owned();
+                    }
+                }
+                holds != Some(false)
+            });
+            if !page.keys.is_empty() {
+                with_retries(|| client.restore_idempotency_keys(&seal.collection, &page)).await?;
+            }
+        }
+        Ok(counts)
+    }
+
+    /// Whether the history holds the key's write, or `None` if that can't be told.
+    fn holds_write_of(&self, key: &ArchivedKey) -> Option<bool> {
+        // A write that changed nothing is in no archive, and has the chain of the one before it.
+        let last = &self.writes[self.writes.partition_point(|it| it.head.number <= key.number) - 1];
+        if let Some(chain) = &key.chain {
+            return Some(begins_with(last.head.chain, chain, ArchivedKey::CHAIN_DIGITS));
+        }
+        let is_digest = |digest| begins_with(digest, &key.digest, ArchivedKey::IN_DOUBT.len());
+        if last.head.number != key.number {
+            return Some(is_digest(Write::default().digest()));
+        }
+        // The key of a write with patches has a digest of the request, which no archive holds.
+        (!last.has_patches).then(|| is_digest(last.digest))
+    }
+
+    /// The pages, without the keys that have ended and the chains that show nothing.
+    fn pages(&self) -> Result<impl Iterator<Item = Result<IdempotencyKeys>>> {
+        Ok(BufReader::new(zstd::Decoder::new(&self.file[..])?).lines().map(|line| {
+            let mut page: IdempotencyKeys = serde_json::from_str(&line?)?;
+            page.keys.retain(|key| key.ends_at > self.now);
+            if !self.is_signed {
+                page.keys.iter_mut().for_each(|key| key.chain = None);
+            }
+            Ok(page)
+        }))
+    }
+}
+
+fn begins_with(digest: Digest, digits: &str, count: usize) -> bool {
+    digest.to_string()[..count] == *digits
 }

@@ -18,7 +18,8 @@ mod verdict;
 mod verify;
 
 pub use backup::{BackupSummary, backup};
-pub use restore::restore;
+pub use keys::KeyCounts;
+pub use restore::{RestoreOptions, RestoreSummary, restore};
 pub use saved::SavedAnswer;
 pub use store::Archive;
 pub use verdict::Verdict;

@@ -3,14 +3,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
-use tideline_api::{ArchivedWrite, BeginRestore, RestoreRequest, Seal};
+use tideline_api::{ArchivedWrite, BeginRestore, RestoreRequest};
 use tideline_client::{Client, CollectionBody, Failure};
 use tideline_model::{Change, DocId, ErrorCode, Write};
 
-use crate::format::ChainHead;
-use crate::{ATTEMPTS, Archive, keys, with_retries};
+use crate::format::{ArchiveManifest, ChainHead};
+use crate::keys::{KeyCheck, KeyCounts};
+use crate::store::BadKeys;
+use crate::{ATTEMPTS, Archive, with_retries};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    /// The default is that of a new collection, and so is that of `replicas`.
+    pub shards: Option<u32>,
+    pub replicas: Option<u32>,
+    /// Leaves out the archive's idempotency keys, so that a write which is sent again takes effect again.
+    pub without_idempotency_keys: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct RestoreSummary {
+    pub collection: CollectionBody,
+    pub keys: KeyCounts,
+    /// Whether the archive's signature covers its idempotency keys.
+    pub are_keys_signed: bool,
+}
 
 /// Restores the collection under its old name and with its old write numbers, on any number of
 /// shards. If it is interrupted, the collection stays closed, and calling this again resumes.
@@ -18,45 +37,69 @@ pub async fn restore(
     client: &Client,
     collection: &str,
     archive: &Archive,
-    shards: Option<u32>,
-    replicas: Option<u32>,
-) -> Result<CollectionBody> {
-    let manifest = archive.require_manifest(collection).await?;
-    let seal = Seal { key_ends: manifest.key_ends.clone(), ..manifest.seal.clone() };
-    let begun = begin(client, BeginRestore { seal, shards, replicas }).await?;
-    if begun.restoring {
-        keys::send(client, collection, archive).await?;
-    }
+    options: RestoreOptions,
+) -> Result<RestoreSummary> {
+    let (manifest, mut key_check) = match options.without_idempotency_keys {
+        true => (archive.require_manifest(collection).await?, None),
+        false => manifest_and_key_check(archive, collection).await?,
+    };
+    let begun = begin(client, &manifest, options).await?;
     let mut runs = pin!(archive.runs(&manifest, 0..manifest.runs.len()));
-    let mut unexplained = BTreeSet::new();
+    let (mut unexplained, mut keys) = (BTreeSet::new(), KeyCounts::default());
     while let Some(writes) = runs.try_next().await? {
-        writes.iter().for_each(|(_, write)| note_erasures(write, &mut unexplained));
+        for (head, write) in &writes {
+            note_erasures(write, &mut unexplained);
+            key_check.iter_mut().for_each(|check| check.note(*head, write));
+        }
         let Some(&(head, _)) = writes.last().filter(|(head, _)| head.number > begun.snapshot) else {
             continue;
         };
-        let chain = head.chain.to_string();
         // Sending the last run opens the collection, so every erasure must be explained before
-        // that.
-        if let Some(id) = unexplained.first().filter(|_| chain == manifest.seal.chain) {
-            bail!("the content of {id} is missing from the archive, and no purge explains it");
+        // that, and the keys must be in place.
+        if head.chain.to_string() == manifest.seal.chain {
+            if let Some(id) = unexplained.first() {
+                bail!("the content of {id} is missing from the archive, and no purge explains it");
+            }
+            if let Some(check) = key_check.take() {
+                keys = check.send(client, &manifest.seal).await?;
+            }
         }
         send(client, collection, writes).await?;
     }
     let restored = with_retries(|| client.collection(collection)).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
-    Ok(restored)
+    Ok(RestoreSummary { collection: restored, keys, are_keys_signed: manifest.signs_files() })
 }
 
-/// A node of 0.4.0 or earlier refuses `key_ends` as an unknown field, and then gets the seal without them.
-async fn begin(client: &Client, mut begin: BeginRestore) -> Result<CollectionBody, Failure> {
+async fn manifest_and_key_check(
+    archive: &Archive,
+    collection: &str,
+) -> Result<(ArchiveManifest, Option<KeyCheck>)> {
+    let read = async {
+        let (manifest, file) = archive.manifest_and_keys(collection).await?;
+        let check = file.map(|file| KeyCheck::new(file, manifest.signs_files())).transpose();
+        let damaged = || BadKeys(format!("the file of {collection}'s idempotency keys is damaged"));
+        anyhow::Ok((manifest, check.with_context(damaged)?))
+    };
+    read.await.map_err(|error| match error.is::<BadKeys>() {
+        true => error.context("only --without-idempotency-keys restores this archive"),
+        false => error,
+    })
+}
+
+async fn begin(
+    client: &Client,
+    manifest: &ArchiveManifest,
+    options: RestoreOptions,
+) -> Result<CollectionBody> {
+    let begin =
+        BeginRestore { seal: manifest.seal.clone(), shards: options.shards, replicas: options.replicas };
     match with_retries(|| client.begin_restore(&begin)).await {
-        Err(failure)
-            if failure.code() == Some(ErrorCode::InvalidRequest) && begin.seal.key_ends.is_some() =>
-        {
-            begin.seal.key_ends = None;
-            with_retries(|| client.begin_restore(&begin)).await
-        }
-        outcome => outcome,
+        Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && manifest.signs_files() => Err(
+            failure,
+        )
+        .context("the node refused to begin (one of 0.6.0 or earlier can't restore so new an archive)"),
+        outcome => Ok(outcome?),
     }
 }
 

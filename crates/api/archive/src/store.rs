@@ -14,7 +14,7 @@ use tideline_model::Write;
 use tokio::sync::OnceCell;
 
 use crate::folder;
-use crate::format::{ArchiveManifest, ChainHead, MANIFEST, Run, head_of};
+use crate::format::{ArchiveManifest, ChainHead, ListedFile, MANIFEST, Run, head_of};
 use crate::s3::{self, Prefix};
 
 /// How many runs are fetched and checked ahead of the one being used.
@@ -30,6 +30,16 @@ pub struct Archive {
     /// The archive's folder, unless it is in an object store.
     folder: Option<PathBuf>,
     pub(crate) location: String,
+}
+
+/// The error for a file of idempotency keys that is missing or damaged, in an archive that may be sound otherwise.
+#[derive(Debug)]
+pub(crate) struct BadKeys(pub String);
+
+impl std::fmt::Display for BadKeys {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
 }
 
 /// A backup's claim on one collection of an archive.
@@ -107,6 +117,26 @@ impl Archive {
             .with_context(|| format!("{} has no backup of {collection}", self.location))
     }
 
+    /// Reads a collection's manifest and its file of idempotency keys, which is checked if it is signed.
+    pub(crate) async fn manifest_and_keys(
+        &self,
+        collection: &str,
+    ) -> Result<(ArchiveManifest, Option<Vec<u8>>)> {
+        let mut manifest = self.require_manifest(collection).await?;
+        loop {
+            let Some(name) = manifest.keys_file_name() else { return Ok((manifest, None)) };
+            let file = self.get(collection, &name).await?;
+            if !manifest.signs_files() || file.as_deref().map(ListedFile::of) == manifest.idempotency_keys {
+                return Ok((manifest, file));
+            }
+            // A backup that has just ended has deleted the file, and its manifest names another.
+            let newer = self.require_manifest(collection).await?;
+            let fault = if file.is_some() { "is not the file that the seal signs" } else { "is missing" };
+            ensure!(newer != manifest, BadKeys(format!("{collection}/{name} {fault}")));
+            manifest = newer;
+        }
+    }
+
     /// Reads the runs with these indexes in the manifest. A run is verified every time that it is
     /// read.
     pub(crate) fn runs(
@@ -166,7 +196,7 @@ impl Archive {
     pub(crate) async fn put_manifest(&self, manifest: &ArchiveManifest, claim: &Claim) -> Result<()> {
         use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
         let collection = &manifest.seal.collection;
-        let json = serde_json::to_vec_pretty(manifest)?;
+        let json = manifest.encode()?;
         if self.folder.is_some() {
             return self.put(collection, MANIFEST, json).await;
         }

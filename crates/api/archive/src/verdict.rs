@@ -15,6 +15,8 @@ pub struct Verdict {
     pub(crate) keys: KeyTrust,
     /// Whether the receipt came with its hits, whose content was then compared with the archive.
     pub(crate) had_hits: bool,
+    /// Whether the archive is an older one, with idempotency keys that no signature covers.
+    pub(crate) has_unsigned_keys: bool,
 }
 
 /// What is known of the keys that signed the receipt and the archive.
@@ -190,6 +192,12 @@ What was checked
             f,
             "\nWhat is taken on trust\n  {keys}\n  Who asked and when is the word of the holder of the receipt's key."
         )?;
+        if self.has_unsigned_keys {
+            writeln!(
+                f,
+                "  The archive is of an older kind, whose idempotency keys are not signed. No search depends on them."
+            )?;
+        }
         if purged_elsewhere > 0 {
             writeln!(
                 f,

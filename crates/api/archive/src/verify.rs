@@ -40,7 +40,8 @@ pub async fn verify(
     ids_in_memory: NonZero<u64>,
 ) -> Result<Verdict> {
     receipt.check()?;
-    let manifest = archive.require_manifest(&receipt.collection).await?;
+    let (manifest, idempotency_keys) = archive.manifest_and_keys(&receipt.collection).await?;
+    let has_unsigned_keys = idempotency_keys.is_some_and(|_| !manifest.signs_files());
     let seal = &manifest.seal;
     ensure!(
         seal.signers.contains(&receipt.signer),
@@ -62,7 +63,16 @@ pub async fn verify(
     let receipt = receipt.clone();
     let seal = manifest.seal.clone();
     let location = archive.location.clone();
-    Ok(Verdict { receipt, seal, location, counts, outcome, keys, had_hits: hits.is_some() })
+    Ok(Verdict {
+        receipt,
+        seal,
+        location,
+        counts,
+        outcome,
+        keys,
+        had_hits: hits.is_some(),
+        has_unsigned_keys,
+    })
 }
 
 /// Fails if the list refutes a signature. The inner error says why the list can't decide, which counts only

@@ -4,8 +4,8 @@
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    BeginRestore, COVER_HEADER, CollectionBody, HistoryBody, IdempotencyKeys, KEY_ENDS_HEADER, PurgePreview,
-    PurgeRequest, Receipt, RerunRequest, RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList,
+    BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, PurgePreview, PurgeRequest, Receipt,
+    RerunRequest, RerunResponse, RestoreRequest, Seal, SealFiles, SearchResponse, SignerList,
     VersionsRequest, VersionsResponse, WriteResponse,
 };
 use tideline_model::{DocId, Snapshot};
@@ -59,13 +59,16 @@ impl Client {
     }
 
     pub async fn seal(&self, collection: &str) -> Result<Seal> {
-        read(self.request(Method::GET, &["v1", "collections", collection, "seal"])).await
+        let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
+        // During an upgrade from 0.6.0, a node of that release gives its whole seal only to these headers.
+        read(request.header("tideline-key-ends", "true").header("tideline-cover", "true")).await
     }
 
-    /// Like [`Self::seal`], with `key_ends` and `cover` unless the node is too old to give them.
-    pub async fn seal_for_archive(&self, collection: &str) -> Result<Seal> {
-        let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
-        read(request.header(KEY_ENDS_HEADER, "true").header(COVER_HEADER, "true")).await
+    /// Has a seal signed again, with the digest of its archive's files. This fails with `conflict` if the
+    /// cluster's keys have changed since the seal was made.
+    pub async fn seal_files(&self, body: &SealFiles) -> Result<Seal> {
+        let path = ["v1", "collections", &body.seal.collection, "seal", "files"];
+        read(self.request(Method::POST, &path).json(body)).await
     }
 
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {

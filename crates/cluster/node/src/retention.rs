@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Change, CollectionId, DocId, Error, Lineage, Result, Snapshot, Version, Write};
-use tideline_signature::PublicKey;
+use tideline_model::{Change, CollectionId, DocId, Error, Result, Snapshot, Write};
+use tideline_signature::SecretKey;
 use tideline_state::{
     ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
 };
@@ -24,14 +24,13 @@ impl Node {
         if ids.is_empty() {
             return Err(Error::invalid("ids: name at least one"));
         }
-        // Before version 4, only a command that was never sent is refused for sure.
+        // The log would refuse it too, but only after its parts had been stored.
         self.collection(collection).await?.require_no_hold()?;
         let write = Write { changes: ids.into_iter().map(Change::Purge).collect() };
         self.replication.write(collection, write, None).await
     }
 
-    /// Returns [`ClusterState::key_salts`], and the next page of the collection's idempotency keys. Below
-    /// version 4 the log doesn't know which keys are whose.
+    /// Returns [`ClusterState::key_salts`], and the next page of the collection's idempotency keys.
     pub async fn idempotency_keys(
         &self,
         collection: &str,
@@ -40,9 +39,6 @@ impl Node {
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(collection)?;
         collection.require_whole()?;
-        if cluster_state.version() < Version::V4 {
-            return Ok(Default::default());
-        }
         Ok((cluster_state.key_salts(collection), self.log.keys(collection.id, after).await?))
     }
 
@@ -58,7 +54,7 @@ impl Node {
         let is_archived =
             |key: &KeptKey| collection.origin.as_ref().is_some_and(|it| key.number <= it.last_write);
         keys.retain(|key| key.ticks_left > 0 && is_archived(key));
-        if keys.is_empty() || cluster_state.version() < Version::V4 {
+        if keys.is_empty() {
             return Ok(());
         }
         self.commit(Command::RestoreKeys { collection: collection.id, salts, keys }).await.map(drop)
@@ -88,15 +84,17 @@ impl Node {
         Ok(())
     }
 
-    /// Whether a restore may take the idempotency keys of the dropped collection that had the name at `through`.
-    ///
-    /// If the log has gone back, other writes have taken the archive's numbers, and their keys would swallow
-    /// those writes when they are sent again. So it may only if the archive can't have brought its own keys, and
-    /// never after a force. A program that writes `key_ends` also writes the keys, from version 4 on.
-    pub async fn may_inherit_keys(&self, through: Snapshot, has_key_ends: bool) -> Result<bool> {
-        let moment = self.log.read_index().await?.moment_at(through);
-        let was_below_4 = moment.is_some_and(|moment| moment.reign.is_none());
-        Ok(self.log.lineage() == Lineage::default() && (was_below_4 || !has_key_ends))
+    /// Returns this node's signing key, and a current cluster state in which it is not retired.
+    pub async fn key_in_use(&self) -> Result<(Arc<SecretKey>, Arc<ClusterState>)> {
+        self.log.read_index().await?;
+        // A rotation may come while the key is being registered.
+        loop {
+            let key = self.signer.key().await?;
+            let cluster_state = self.log.cluster_state();
+            if !cluster_state.signer(&key.public()).is_some_and(|signer| cluster_state.is_retired(signer)) {
+                return Ok((key, cluster_state));
+            }
+        }
     }
 
     /// Creates the collection that an archive is restored into. If a restore of the same archive was
@@ -105,7 +103,6 @@ impl Node {
         &self,
         spec: CollectionSpec,
         origin: Origin,
-        sealed_by: Option<PublicKey>,
         key_ends: Arc<KeyEnds>,
     ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
@@ -120,7 +117,7 @@ impl Node {
             spec,
             seen,
             origin: origin.clone(),
-            sealed_by,
+            sealed_by: None,
             key_ends: key_ends.clone(),
         })
         .await

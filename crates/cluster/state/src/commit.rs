@@ -129,6 +129,10 @@ pub struct KeptKey {
     pub digest: [u8; 16],
     pub number: Snapshot,
     pub ticks_left: u64,
+    /// The first 8 bytes of the collection's hash chain after the write, by which a restore knows whether its
+    /// archive holds that write. Keys have it from version 5 on, unless it is zero.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chain: Option<std::num::NonZero<u64>>,
 }
 
 /// The first half of a digest. Voters hold a whole day's keys in memory, and 128 bits are enough.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::once;
+use std::num::NonZero;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,9 +35,20 @@ pub struct IdempotencyTable {
     tickets: TicketTable,
 }
 
-/// For each key, the first half of the write's fingerprint or digest, and the write's number.
-type Keys = BTreeMap<IdempotencyHash, (ByteArray<16>, Snapshot)>;
+type Keys = BTreeMap<IdempotencyHash, KeyedWrite>;
 type KeysByCollection = BTreeMap<CollectionId, Keys>;
+
+/// The first half of a write's fingerprint or digest, its number, and [`KeptKey::chain`]. It is a tuple to
+/// save the bytes of tags. Before version 5 it has only the first two, as release 0.6.0 expects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct KeyedWrite(
+    ByteArray<16>,
+    Snapshot,
+    #[serde(default, skip_serializing_if = "Option::is_none")] Option<NonZero<u64>>,
+);
+
+/// The digest of a restored key whose write the history may or may not hold.
+const IN_DOUBT: [u8; 16] = [u8::MAX; 16];
 
 /// The keys that were first used within one hour.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,7 +84,7 @@ impl IdempotencyTable {
         match command {
             Command::Commit(commit) | Command::Purge(commit) => self.remember(state, commit, at),
             Command::RestoreKeys { collection, keys, .. } if effective == at => {
-                self.restore(*collection, keys, state.ticks())
+                self.restore(state, *collection, keys)
             }
             Command::Tick(_) => {
                 self.restored.retain(|&end, _| state.ticks() < end);
@@ -104,12 +116,12 @@ impl IdempotencyTable {
         let mut page = BTreeMap::new();
         for (end, keys, through) in self.keys_of(state, collection) {
             let later = keys.range((after.map_or(Unbounded, Excluded), Unbounded));
-            for (&hash, &(digest, number)) in later.filter(|(_, write)| write.1 <= through) {
+            for (&hash, &KeyedWrite(digest, number, chain)) in later.filter(|(_, write)| write.1 <= through) {
                 if page.len() == count && page.last_key_value().is_some_and(|(last, _)| *last < hash) {
                     break;
                 }
                 let ticks_left = end.saturating_sub(state.ticks());
-                page.insert(hash, KeptKey { hash, digest: *digest, number, ticks_left });
+                page.insert(hash, KeptKey { hash, digest: *digest, number, ticks_left, chain });
                 if page.len() > count {
                     page.pop_last();
                 }
@@ -138,7 +150,7 @@ impl IdempotencyTable {
         })
     }
 
-    fn find(&self, state: &ClusterState, commit: &Commit) -> Option<(ByteArray<16>, Snapshot)> {
+    fn find(&self, state: &ClusterState, commit: &Commit) -> Option<KeyedWrite> {
         let mut hashes = once((commit.key, Snapshot(u64::MAX))).chain(commit.inherited_keys.iter().copied());
         hashes.find_map(|(hash, through)| {
             let older = self.generations.iter().map(|generation| (&generation.writes, through));
@@ -149,24 +161,35 @@ impl IdempotencyTable {
         })
     }
 
-    fn restore(&mut self, collection: CollectionId, keys: &[KeptKey], ticks: u64) {
+    fn restore(&mut self, state: &ClusterState, collection: CollectionId, keys: &[KeptKey]) {
         for key in keys {
             // Rounding up to whole generations keeps the groups few.
             let ticks_left = key.ticks_left.min(TICKS_KEPT + TICKS_IN_GENERATION);
-            let end = (ticks + ticks_left).next_multiple_of(TICKS_IN_GENERATION);
+            let end = (state.ticks() + ticks_left).next_multiple_of(TICKS_IN_GENERATION);
             let group = Arc::make_mut(self.restored.entry(end).or_default());
-            group.entry(collection).or_default().insert(key.hash, (key.digest.into(), key.number));
+            let chain = key.chain.filter(|_| state.version() >= Version::V5);
+            group
+                .entry(collection)
+                .or_default()
+                .insert(key.hash, KeyedWrite(key.digest.into(), key.number, chain));
         }
     }
 
     /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different write.
     fn recall(&self, state: &ClusterState, commit: &Commit) -> Option<Outcome> {
-        let (digest, number) = self.find(state, commit)?;
-        if *digest != shorten(commit.fingerprint.unwrap_or(commit.digest)) {
-            let message = format!("write {number} had this idempotency key and another body");
-            return Some(Err(Error::new(ErrorCode::Conflict, message).into()));
+        let KeyedWrite(digest, number, _) = self.find(state, commit)?;
+        if *digest == shorten(commit.fingerprint.unwrap_or(commit.digest)) {
+            return Some(Ok(number));
         }
-        Some(Ok(number))
+        // Outcomes are kept with tickets, so all voters must word them alike.
+        let message = match *digest == IN_DOUBT && state.version() >= Version::V5 {
+            true => format!(
+                "the restored archive has this idempotency key, but can't show that its write {number} is that \
+                 key's: see whether the documents have the change, and if not, send it with a new key"
+            ),
+            false => format!("write {number} had this idempotency key and another body"),
+        };
+        Some(Err(Error::new(ErrorCode::Conflict, message).into()))
     }
 
     fn remember(&mut self, state: &ClusterState, commit: &Commit, number: Snapshot) {
@@ -181,6 +204,9 @@ impl IdempotencyTable {
             true => newest.by_collection.entry(commit.collection).or_default(),
             false => &mut newest.writes,
         };
-        keys.insert(commit.key, (shorten(commit.fingerprint.unwrap_or(commit.digest)).into(), number));
+        let collection = state.collections.get(&commit.collection).filter(|_| state.version() >= Version::V5);
+        let chain = collection.and_then(|it| NonZero::new(u64::from_be_bytes(*it.chain.0.first_chunk()?)));
+        let digest = shorten(commit.fingerprint.unwrap_or(commit.digest));
+        keys.insert(commit.key, KeyedWrite(digest.into(), number, chain));
     }
 }

@@ -1,5 +1,8 @@
 //! What a restored collection has in common with those that had its name before: which of their
 //! snapshots it still has, and which of their idempotency keys still count.
+//!
+//! A restore now takes keys only from its archive, whose history confirms them. Up to release 0.6.0 it could
+//! also inherit those of a dropped collection, its *ancestor*. Those rules stay, so that such logs replay.
 
 use std::collections::BTreeSet;
 use std::iter::once;

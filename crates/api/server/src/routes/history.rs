@@ -7,13 +7,12 @@ use std::time::SystemTime;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use serde::Deserialize;
 use tideline_api::{
-    ArchivedWrite, BeginRestore, COVER_HEADER, CollectionBody, CollectionSettings, Done, HistoryBody,
-    KEY_ENDS_HEADER, KeyEndBody, MAX_RESTORE_BYTES, RestoreRequest, Seal, SealedKeyEnds, parse,
+    ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, KeyEndBody,
+    MAX_RESTORE_BYTES, RestoreRequest, Seal, SealFiles, parse,
 };
-use tideline_model::{Error, HistoryPage, Result, Snapshot};
+use tideline_model::{Digest, Error, ErrorCode, HistoryPage, Result, Snapshot};
 use tideline_scheduler::Demand;
 use tideline_state::{CollectionSpec, KeyEnd, KeyEnds, Origin};
 use utoipa::IntoParams;
@@ -28,27 +27,20 @@ use crate::responses::document_bytes;
 /// Seal a collection
 ///
 /// Returns a signed statement of the collection's current settings and hash chain. Every backup
-/// begins with one. With the header `Tideline-Key-Ends`, it also says how long each key was in use.
-/// With `Tideline-Cover`, a second signature covers that and the numbers of shards and replicas.
+/// begins with one.
 #[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
     responses((status = 200, body = Seal)))]
-pub async fn seal(State(app): Shared, Path(name): Path<String>, headers: HeaderMap) -> HandlerResult {
-    app.node.log.read_index().await?;
-    // A rotation may come while the key is being registered, and a retired key seals nothing.
-    let (key, cluster_state) = loop {
-        let key = app.node.signer.key().await?;
-        let cluster_state = app.node.log.cluster_state();
-        if !cluster_state.signer(&key.public()).is_some_and(|signer| cluster_state.is_retired(signer)) {
-            break (key, cluster_state);
-        }
-    };
+pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
+    let (key, cluster_state) = app.node.key_in_use().await?;
     let collection = cluster_state.collection(&name)?;
     collection.require_whole()?;
     let Origin { created, last_write, through, chain, signers, holds, lost } =
         cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
     let replicas = Some(collection.replicas);
+    let ends = cluster_state.key_ends_for(collection).into_iter();
     let seal = Seal {
+        version: Some(Seal::VERSION),
         collection: name,
         settings: CollectionSettings::new((*collection.schema).clone(), shards, replicas),
         created,
@@ -59,15 +51,40 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>, headers: HeaderM
         holds: holds.into_iter().collect(),
         signers: signers.iter().map(ToString::to_string).collect(),
         sealed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
+        ends: Some(ends.map(|(key, end)| (key.to_string(), end_body(end))).collect()),
         ..Seal::default()
     };
-    let seal = if headers.contains_key(COVER_HEADER) { seal.demanding_cover() } else { seal }.signed(&key);
-    let key_ends = headers.contains_key(KEY_ENDS_HEADER).then(|| {
-        let ends = cluster_state.key_ends_for(collection).into_iter();
-        let ends = ends.map(|(key, end)| (key.to_string(), end_body(end))).collect();
-        SealedKeyEnds::signed(ends, &seal.signature, &key)
-    });
-    Ok(json(&Seal { key_ends, ..seal }.covered(&key)))
+    Ok(json(&seal.signed(&key)))
+}
+
+/// Seal an archive's files
+///
+/// Signs a seal of this cluster again, together with the digest of the files that a backup has written
+/// for it. Every backup ends with this. If the signing keys have changed since the seal was made, the
+/// answer is `conflict`, and the backup needs a newer seal.
+#[utoipa::path(post, path = "/v1/collections/{name}/seal/files", params(("name" = String, Path)),
+    request_body = SealFiles, responses((status = 200, body = Seal)))]
+pub async fn seal_files(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
+    let (SealFiles { seal, files }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    let files: Digest = files.parse().map_err(|error: Error| error.within("files"))?;
+    let sealed_by = seal.check()?;
+    if seal.collection != name || seal.version.is_none() {
+        return Err(Error::invalid(format!("seal: it must be of {name:?}, and have a version")).into());
+    }
+    // A retired key may have been stolen, and what it has signed must not gain a better signature.
+    let (key, cluster_state) = app.node.key_in_use().await?;
+    let is_trusted = cluster_state.signer(&sealed_by).is_some_and(|it| !cluster_state.is_retired(it));
+    if !is_trusted || !seal.signers.contains(&key.public().to_string()) {
+        let message = "seal: it is not of the keys that this cluster now uses: take a new one";
+        return Err(Error::new(ErrorCode::Conflict, message).into());
+    }
+    Ok(json(&Seal { files: Some(files.to_string()), ..seal }.signed(&key)))
 }
 
 fn end_body(KeyEnd { last_write, chain, in_use_through, retired_at }: KeyEnd) -> KeyEndBody {
@@ -127,13 +144,11 @@ pub async fn begin_restore(
         ))
         .into());
     }
-    let sealed_by = seal.check()?;
+    seal.check()?;
     let origin = origin_of(&seal)?;
     let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
-    let may_inherit_keys = app.node.may_inherit_keys(origin.through, seal.own_key_ends().is_some()).await?;
-    let sealed_by = may_inherit_keys.then_some(sealed_by);
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, sealed_by, key_ends).await?)))
+    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, key_ends).await?)))
 }
 
 /// Restore writes
@@ -184,14 +199,13 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
 
 /// The ends of the seal's keys. An older archive shows only that the key which sealed it was in use.
 fn key_ends_of(seal: &Seal, origin: &Origin) -> Result<KeyEnds> {
-    let Some(sealed) = seal.own_key_ends() else {
+    let Some(sealed) = seal.ends_of_keys() else {
         let end = KeyEnd { in_use_through: origin.through, ..origin.unknown_end() };
         return Ok([(seal.signer.parse()?, end)].into());
     };
-    sealed.check()?;
     let mut ends = KeyEnds::new();
     for key in &origin.signers {
-        let Some(body) = sealed.ends.get(&key.to_string()) else { continue };
+        let Some(body) = sealed.get(&key.to_string()) else { continue };
         let &KeyEndBody { last_write, in_use_through, retired_at, .. } = body;
         if last_write > origin.last_write || in_use_through > origin.through {
             return Err(Error::invalid("key_ends: a key ends after the archive"));

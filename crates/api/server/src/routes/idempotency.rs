@@ -1,6 +1,7 @@
 //! The routes by which idempotency keys go into an archive and come back, so that a write which is
 //! sent again after a restore takes effect only once, on any cluster.
 
+use std::num::NonZero;
 use std::time::SystemTime;
 
 use axum::Extension;
@@ -48,8 +49,8 @@ pub async fn read(
 
 /// Restore idempotency keys
 ///
-/// Takes one page of them, before the archive's writes. Keys that have ended, or whose writes come
-/// after the seal, are skipped.
+/// Takes one page of them, before the archive's last writes. Keys that have ended, or whose writes come
+/// after the seal, are skipped. The caller must leave out any other whose write the archive lacks.
 #[utoipa::path(post, path = "/v1/collections/{name}/idempotency", operation_id = "restore_idempotency_keys",
     params(("name" = String, Path)), request_body = IdempotencyKeys, responses((status = 200, body = Done)))]
 pub async fn restore(
@@ -74,17 +75,21 @@ pub async fn restore(
     Ok(json(&Done {}))
 }
 
-fn archived(KeptKey { hash, digest, number, ticks_left }: KeptKey) -> ArchivedKey {
+fn archived(KeptKey { hash, digest, number, ticks_left, chain }: KeptKey) -> ArchivedKey {
     let ends_at = now() + ticks_left * TICK_INTERVAL.as_secs();
-    ArchivedKey { hash: to_hex(hash.0), digest: to_hex(digest), number, ends_at }
+    let chain = chain.map(|chain| format!("{chain:016x}"));
+    ArchivedKey { hash: to_hex(hash.0), digest: to_hex(digest), number, ends_at, chain }
 }
 
 fn kept(key: &ArchivedKey) -> Result<KeptKey> {
+    let chain = key.chain.as_ref().map(|digits| u64::from_str_radix(digits, 16)).transpose();
+    let chain = chain.map_err(|_| Error::invalid("the chain of a key is 16 hex digits"))?;
     Ok(KeptKey {
         hash: IdempotencyHash(from_hex(&key.hash)?),
         digest: from_hex(&key.digest)?,
         number: key.number,
         ticks_left: key.ends_at.saturating_sub(now()).div_ceil(TICK_INTERVAL.as_secs()),
+        chain: chain.and_then(NonZero::new),
     })
 }
 

@@ -78,6 +78,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(retention::preview_purge))
         .routes(routes!(retention::place_hold, retention::release_hold))
         .routes(routes!(history::seal))
+        .routes(routes!(history::seal_files))
         .routes(routes!(history::read))
         .routes(routes!(history::begin_restore, history::restore))
         .routes(routes!(idempotency::read, idempotency::restore))

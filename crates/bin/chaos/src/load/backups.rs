@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tideline_api::Receipt;
-use tideline_archive::{backup, restore, verify, with_retries};
+use tideline_archive::{RestoreOptions, backup, restore, verify, with_retries};
 use tideline_client::Failure;
 use tideline_corpus::SeededRng;
 use tideline_model::Snapshot;
@@ -56,7 +56,9 @@ impl Load {
             let nodes = with_retries(|| client.cluster()).await?.nodes;
             let free = nodes.iter().filter(|node| !node.draining).count() as u32;
             let asked = (free < DEFAULT_REPLICAS).then_some(free);
-            let restored = restore(client, collection, &self.archive, Some(RESTORED_SHARDS), asked).await?;
+            let options =
+                RestoreOptions { shards: Some(RESTORED_SHARDS), replicas: asked, ..Default::default() };
+            let restored = restore(client, collection, &self.archive, options).await?.collection;
             ensure!(restored.replicas == free.min(DEFAULT_REPLICAS), "it has {} replicas", restored.replicas);
             Ok(restored.snapshot)
         };

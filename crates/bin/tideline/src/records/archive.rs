@@ -1,7 +1,7 @@
 //! `tideline backup` and `tideline restore`.
 
 use anyhow::{Context, Result, ensure};
-use tideline_archive::{Archive, BackupSummary};
+use tideline_archive::{Archive, BackupSummary, KeyCounts, RestoreOptions, RestoreSummary};
 use tideline_client::Failure;
 use tideline_model::ErrorCode;
 
@@ -31,6 +31,10 @@ pub struct Restore {
     /// The number of replicas of each shard [default: as for a new collection]
     #[arg(long)]
     replicas: Option<u32>,
+    /// Leave out the archive's idempotency keys, as you must if their file is damaged. A write of the
+    /// last day that is sent again then takes effect again
+    #[arg(long)]
+    without_idempotency_keys: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -45,10 +49,13 @@ pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> 
     }
     for name in collections {
         match tideline_archive::backup(&client, &name, &archive).await {
-            Ok(BackupSummary { last_write, files, bytes, replaced }) => {
+            Ok(BackupSummary { last_write, files, bytes, replaced, undeleted_keys }) => {
                 println!(
                     "{name}: up to write {last_write}; wrote {files} files of {bytes} bytes, replacing {replaced}"
-                )
+                );
+                if undeleted_keys > 0 {
+                    eprintln!("{name}: could not delete {undeleted_keys} files of earlier idempotency keys");
+                }
             }
             Err(error) => {
                 eprintln!("{name}: {error:#}");
@@ -62,9 +69,16 @@ pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> 
 
 /// Restores each collection in turn. It goes on past one whose name is taken, since that may be one which an
 /// earlier run has restored and a backup has saved again.
-pub async fn restore(
-    Restore { mut collections, archive: location, shards, replicas, connection }: Restore,
-) -> Result<()> {
+pub async fn restore(arguments: Restore) -> Result<()> {
+    let Restore {
+        mut collections,
+        archive: location,
+        shards,
+        replicas,
+        without_idempotency_keys,
+        connection,
+    } = arguments;
+    let options = RestoreOptions { shards, replicas, without_idempotency_keys };
     let client = connection.client()?;
     let archive = Archive::open(&location)?;
     if collections.is_empty() {
@@ -73,10 +87,8 @@ pub async fn restore(
     }
     let mut refused = Vec::new();
     for name in collections {
-        match tideline_archive::restore(&client, &name, &archive, shards, replicas).await {
-            Ok(restored) => {
-                println!("{name}: up to write {}, on {} shards", restored.snapshot, restored.shards)
-            }
+        match tideline_archive::restore(&client, &name, &archive, options).await {
+            Ok(summary) => print_restored(&name, summary),
             Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Conflict) => {
                 eprintln!("{name}: {error:#}");
                 refused.push(name);
@@ -86,4 +98,21 @@ pub async fn restore(
     }
     ensure!(refused.is_empty(), "not restored: {}", refused.join(", "));
     Ok(())
+}
+
+fn print_restored(name: &str, RestoreSummary { collection, keys, are_keys_signed }: RestoreSummary) {
+    println!("{name}: up to write {}, on {} shards", collection.snapshot, collection.shards);
+    let KeyCounts { confirmed, in_doubt, dropped } = keys;
+    if !are_keys_signed && keys != KeyCounts::default() {
+        eprintln!(
+            "{name}: the archive's idempotency keys are not signed, so they were compared with its writes: \
+             {confirmed} fit, and {dropped} were left out"
+        );
+    }
+    if in_doubt > 0 {
+        eprintln!(
+            "{name}: {in_doubt} idempotency keys of patches can't be confirmed, so for the rest of their day a \
+             write with one of them is refused as a conflict"
+        );
+    }
 }

@@ -39,7 +39,6 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
             holds: Default::default(),
             lost: Default::default(),
         },
-        None,
         Default::default(),
     );
     assert_eq!(restore.await.err().map(|error| error.code), Some(ErrorCode::NoQuorum));

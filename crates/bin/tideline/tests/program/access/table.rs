@@ -70,6 +70,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}/holds/{label}"),
     ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}/holds/{label}"),
     ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/seal"),
+    ("111 3y 33y 33y 33 3 3", "POST /v1/collections/{name}/seal/files"),
     ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/history"),
     ("111 3y 33y 333 33 3 3", "PUT /v1/collections/{name}/restore"),
     ("111 3y 33y 333 33 3 3", "POST /v1/collections/{name}/restore"),

@@ -33,7 +33,9 @@ async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold()
         .during(while_a_node_dies)
         .await;
 
-    let first_files = files_under(&archive);
+    // Each backup replaces the idempotency keys, whose file is named by its digest.
+    let mut first_files = files_under(&archive);
+    first_files.retain(|file| !file.to_string_lossy().contains("idempotency-keys"));
     replies.extend(work(&mut record, &mut adversary, &clients[..2], 5).await);
     record.write(&clients[0], &Write::default()).await;
     assert!(operate("backup", &url).await.contains("wrote 1 files"));

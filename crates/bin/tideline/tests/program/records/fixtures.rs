@@ -87,5 +87,12 @@ async fn old_archives_verify_restore_and_rerun() {
         tideline(&format!("verify {folder}/replies.jsonl --archive {folder}/archive")).await.unwrap();
         tideline(&format!("restore --shards 5 --archive {folder}/archive --url {url}")).await.unwrap();
         require_answers(&serve, &fixture).await;
+
+        // A further backup signs the old files too.
+        serve.ok("POST /v1/collections/cases/write", serde_json::json!({"delete": ["absent"]})).await;
+        let backup = tideline(&format!("backup --archive {folder}/archive --url {url}")).await.unwrap();
+        assert!(backup.contains("wrote 1 files"), "{backup}");
+        assert!(!copy.path().join("archive/cases/idempotency-keys").exists());
+        tideline(&format!("verify {folder}/replies.jsonl --archive {folder}/archive")).await.unwrap();
     }
 }

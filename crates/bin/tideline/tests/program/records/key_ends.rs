@@ -10,7 +10,7 @@ use tideline_api::Receipt;
 use tideline_signature::SecretKey;
 
 use super::signers::{back_up, fill, receipt_of, reseal, signers, signing_key, verify};
-use super::{save, tideline};
+use super::{edit_manifest, make_old, save, tideline};
 use crate::support::{Serve, with_retries};
 
 async fn restore(serve: &Serve, archive: &Path) {
@@ -31,24 +31,10 @@ fn assert_says(verdict: String, words: &str) {
     assert!(verdict.contains(words), "{verdict}");
 }
 
-fn edit_manifest(archive: &Path, edit: impl FnOnce(&mut Value)) {
-    let path = archive.join("cases/manifest.json");
-    let mut manifest = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    edit(&mut manifest);
-    std::fs::write(path, manifest.to_string()).unwrap();
-}
-
-fn strip_ends(archive: &Path) {
-    edit_manifest(archive, |manifest| _ = manifest.as_object_mut().unwrap().remove("key_ends"));
-}
-
-/// Makes an archive as 0.4.0 and earlier wrote them.
-async fn back_up_without_ends(serve: &Serve, archive: &Path) {
+/// Makes an archive as 0.4.0 and earlier wrote them. `data` is the node's folder.
+async fn back_up_without_ends(serve: &Serve, data: &Path, archive: &Path) {
     back_up(serve, archive).await;
-    let seal = serve.client.seal("cases").await.unwrap();
-    edit_manifest(archive, |manifest| {
-        *manifest = json!({"version": 1, "seal": seal, "runs": manifest["runs"]})
-    });
+    make_old(archive, &signing_key(data));
 }
 
 /// Returns an answer from before a rotation, the key that signed it, and an answer from after.
@@ -88,10 +74,10 @@ async fn a_thief_who_seals_the_archive_again_gains_no_snapshot() {
     back_up(&firm, &archive).await;
     restore(&other, &archive).await;
     edit_manifest(&archive, |manifest| {
-        manifest["key_ends"]["ends"][stolen.public().to_string()]["retired_at"] = Value::Null
+        manifest["seal"]["ends"][stolen.public().to_string()]["retired_at"] = Value::Null
     });
     assert_says(verdict(&after, &archive, &other).await, "has been altered");
-    strip_ends(&archive);
+    make_old(&archive, &stolen);
     reseal(&archive, &stolen, |_| ());
     assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "was retired");
 }
@@ -101,7 +87,7 @@ async fn an_archive_without_ends_shows_only_its_sealer_to_have_been_in_use() {
     let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
     let archive = folder.path().join("archive");
     let (before, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
-    back_up_without_ends(&firm, &archive).await;
+    back_up_without_ends(&firm, folder.path(), &archive).await;
     restore(&other, &archive).await;
     assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "VERIFIED ONLY IF");
     assert_says(verdict(&after, &archive, &other).await, "VERIFIED: this");
@@ -115,7 +101,7 @@ async fn a_cluster_that_has_restored_no_ends_may_go_on_with_an_archive_that_has_
     let (archive, without_ends) = (folder.path().join("archive"), folder.path().join("without"));
     rotate_between_answers(&firm, folder.path()).await;
     back_up(&firm, &archive).await;
-    back_up_without_ends(&firm, &without_ends).await;
+    back_up_without_ends(&firm, folder.path(), &without_ends).await;
     restore(&other, &without_ends).await;
     back_up(&other, &archive).await;
 }
@@ -127,7 +113,7 @@ async fn a_retired_key_s_forgery_is_left_open_after_the_restore_of_an_archive_wi
     let ((folder, firm), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
     let archive = folder.path().join("archive");
     let (_, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
-    back_up_without_ends(&firm, &archive).await;
+    back_up_without_ends(&firm, folder.path(), &archive).await;
     restore(&other, &archive).await;
     let file = folder.path().join("receipts.jsonl");
     std::fs::write(&file, format!("{after}\n{}\n", forged(&after, &stolen))).unwrap();
@@ -270,7 +256,7 @@ async fn a_second_restore_refuses_no_receipt_from_a_lost_log_whose_archive_has_n
     let honest = lost.ok("POST /v1/collections/cases/search", search).await;
     let (_kept, firm) = with_key_of(folder.path()).await;
     lost.client.rotate_signers().await.unwrap();
-    back_up_without_ends(&lost, &archive).await;
+    back_up_without_ends(&lost, folder.path(), &archive).await;
     firm.client.rotate_signers().await.unwrap();
     for place in 0..3 {
         restore(&firm, &archive).await;
@@ -289,7 +275,7 @@ async fn a_verdict_on_a_condition_still_says_that_documents_have_been_purged() {
     firm.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": "b", "text": "tea"}]})).await;
     let (before, ..) = rotate_between_answers(&firm, folder.path()).await;
     firm.ok("POST /v1/collections/cases/purge", json!({"ids": ["b"]})).await;
-    back_up_without_ends(&firm, &archive).await;
+    back_up_without_ends(&firm, folder.path(), &archive).await;
     restore(&other, &archive).await;
     let verdict = verdict(&before, &archive, &other).await;
     assert_says(verdict.clone(), "VERIFIED ONLY IF");

@@ -8,6 +8,7 @@ mod lookalikes;
 mod patches;
 mod purges;
 mod reruns;
+mod resends;
 mod restores;
 mod signers;
 mod tampering;
@@ -104,9 +105,29 @@ async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result
     tideline(&format!("verify {reply} --archive {} --signers {signers}", archive.display())).await
 }
 
-/// Signs a seal as a forger would, who makes it one that needs no cover.
 fn forged_seal(seal: Seal, key: &SecretKey) -> serde_json::Value {
-    json!(Seal { sealed_at: seal.sealed_at.replace("+00:00", "Z"), ..seal }.signed(key))
+    json!(seal.signed(key))
+}
+
+fn edit_manifest(archive: &Path, edit: impl FnOnce(&mut serde_json::Value)) {
+    let path = archive.join("cases/manifest.json");
+    let mut manifest = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    edit(&mut manifest);
+    std::fs::write(path, manifest.to_string()).unwrap();
+}
+
+/// Turns an archive into one that 0.4.0 could have written, and `key` have sealed: it has no ends of
+/// signing keys, and nothing signs its files.
+fn make_old(archive: &Path, key: &SecretKey) {
+    edit_manifest(archive, |manifest| {
+        if let Some(digest) = manifest["idempotency_keys"]["digest"].as_str() {
+            let file = archive.join(format!("cases/idempotency-keys-{digest:.16}"));
+            std::fs::rename(file, archive.join("cases/idempotency-keys")).unwrap();
+        }
+        let seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+        let seal = Seal { version: None, ends: None, files: None, ..seal }.signed(key);
+        *manifest = json!({"version": 1, "seal": seal, "runs": manifest["runs"]});
+    });
 }
 
 /// All files below a folder, sorted. It tolerates files that appear or disappear meanwhile.

@@ -7,6 +7,7 @@ use tideline_api::{ArchivedWrite, Seal, SearchResponse};
 use tideline_model::{Digest, Document, Ranking, Search, TextQuery};
 use tideline_signature::SecretKey;
 
+use super::signers::signing_key;
 use super::{ask, copy_folder, files_under, forged_seal, save, tideline, verify};
 use crate::support::Serve;
 
@@ -21,8 +22,19 @@ enum Care {
     NewSeal,
 }
 
-/// Applies an edit to an archive, which must have exactly one run.
-fn forge(archive: &Path, edit: Edit, care: Care) {
+/// Signs the manifest's files, as `docs/reference/receipts.md` defines their digest.
+fn sign_files(manifest: &mut Value, key: &SecretKey) {
+    let (run, keys) = (&manifest["runs"][0], &manifest["idempotency_keys"]);
+    let run = ["last_write", "chain", "changes", "bytes", "digest"].map(|field| &run[field]);
+    let list = json!([2, [run], [keys["bytes"], keys["digest"]]]).to_string();
+    let files = Some(Digest::of_fields([b"tideline files", list.as_bytes()]).to_string());
+    let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+    manifest["seal"] = forged_seal(Seal { files, ..seal }, key);
+}
+
+/// Applies an edit to an archive, which must have exactly one run. The forger may make backups, and so
+/// can have any files signed with the node's key, though no other hash chain.
+fn forge(archive: &Path, edit: Edit, care: Care, node_key: &SecretKey) {
     let [run_path, _keys, manifest_path] = &files_under(archive)[..] else { panic!("three files") };
     let lines = zstd::decode_all(&*std::fs::read(run_path).unwrap()).unwrap();
     let mut writes: Vec<Value> = serde_json::Deserializer::from_slice(&lines).into_iter().flatten().collect();
@@ -46,14 +58,14 @@ fn forge(archive: &Path, edit: Edit, care: Care) {
         run["digest"] = json!(digest);
         run["bytes"] = json!(file.len());
         run["changes"] = json!(changes);
+        sign_files(&mut manifest, node_key);
     }
     if care >= Care::Chains {
-        run["chain"] = json!(chain.to_string());
+        manifest["runs"][0]["chain"] = json!(chain.to_string());
         manifest["seal"]["chain"] = json!(chain.to_string());
     }
     if care >= Care::NewSeal {
-        let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
-        manifest["seal"] = forged_seal(seal, &SecretKey::from_seed(&[7; 32]));
+        sign_files(&mut manifest, &SecretKey::from_seed(&[7; 32]));
     }
     std::fs::write(manifest_path, manifest.to_string()).unwrap();
 }
@@ -104,7 +116,7 @@ async fn an_archive_with_anything_changed_added_or_missing_fails() {
     let forged = |edit, care| {
         let copy = tempfile::tempdir().unwrap();
         copy_folder(&folder.join("archive"), copy.path());
-        forge(copy.path(), edit, care);
+        forge(copy.path(), edit, care, &signing_key(folder));
         copy
     };
     verify(folder, &reply, forged(|_| {}, Care::Chains).path()).await.expect("the forger's tools are sound");
