@@ -59,6 +59,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/explain"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/terms"),
     ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/write"),
+    ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/load"),
     ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/patch"),
     ("111 yy yyy yyy yy y y", "DELETE /v1/searches/{request_id}"),
     // `access_filter.rs` tests which receipts a key may rerun.
