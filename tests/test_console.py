@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 
 from browsing import downloaded, search, settled, shown
 from support import TIMEOUT_S, corpus, demo
+from test_export_safety import MARKS, column
 
 MARKUP = '<img src=x onerror="window.ran = true"><script>window.ran = true</script>'
 
@@ -663,3 +664,29 @@ def test_a_saved_answer_is_not_confirmed_if_it_hides_something(visit, cluster, m
     page = visit(cluster, mail)
     page.set_input_files("#rerun", "altered.json")
     expect(page.locator("#search-error")).to_contain_text(reason)
+
+
+@pytest.mark.parametrize("name, kind, clear, marked, _", MARKS)
+def test_an_export_warns_of_any_mark_of_privilege(visit, cluster, name, kind, clear, marked, _):
+    page = visit(cluster, column(cluster, name, kind, clear, marked, clear))
+    page.click("#export")
+    expect(page.locator(".warning")).to_contain_text(f"1 document marked {name}")
+    page.get_by_role("button", name="Withhold them").click()
+    expect(page.locator("#export-dialog h2").first).to_have_text("Export 2 documents")
+    page.wait_for_selector("#export-formats:not([inert])")
+    assert name not in Path(downloaded(page, "#export-dat", ".dat")).read_text()
+
+
+def test_a_typed_value_that_no_document_has_is_pointed_out(visit, cluster):
+    page = visit(cluster, column(cluster, "custodian", "keyword", "lay", "Lay", "skilling"))
+    search(page, custodian="lay; skiling")
+    expect(page.locator("#chips .warning")).to_contain_text(["in another case", "No document has “skiling”"])
+
+
+def test_a_term_list_can_be_pasted_from_a_letter(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.click("a[href='#terms']")
+    page.fill("#term-lines", '1.\trigged\v2.\t"""rigged"" or zebra"\n\t\n')
+    page.click("#term-list button")
+    hits = str(len(ids(mail, filter={"match": "rigged"})))
+    expect(page.locator("#report-table tr td:nth-child(2)")).to_have_text([hits] * 3)

@@ -33,7 +33,10 @@ def rows(name):
         ([], {}),
         (["price"], {"text": "price"}),
         (["--like=D00007"], {"vector": True}),
-        (["price", "--like=D00007"], {"text": "price", "vector": True}),
+        (
+            ["price", "--like=D00007", '--fusion={"rrf": {}}'],
+            {"text": "price", "vector": True, "fusion": {"rrf": {}}},
+        ),
         (
             ["bid", "--like=D00007", "--fusion", json.dumps(SUM)],
             {"text": "bid", "vector": True, "fusion": SUM},
@@ -48,16 +51,20 @@ def rows(name):
 def test_an_export_is_the_whole_ranking(cluster, cases, name, flags, query):
     query = query | {"vector": cases.document("D00007").vector if "vector" in query else None}
     expected = [(hit.id, hit.score) for hit in cases.ranking(**query)]
-    summary = json.loads(cluster.run("export", "cases", *flags, "-o", name, "--page-size=1100", "--json"))
+    flags = [*flags, "--include-privileged", "--page-size=1100", "--json"]
+    summary = json.loads(cluster.run("export", "cases", *flags, "-o", name))
     assert [(row["id"], float(row["score"])) for row in rows(name)] == expected
-    assert summary["hits"] == summary["count"] == len(expected)
+    assert summary["hits"] == len(expected)
+    assert summary["count"] == (3000 if "rrf" in query.get("fusion", {}) else len(expected))
     pages = [cluster.client().rerun(receipt) for receipt in lines(summary["receipts"])]
     assert [(hit.id, hit.score) for page in pages for hit in page] == expected
     assert [Path(file).stat().st_mode & 0o077 for file in (name, summary["receipts"])] == [0, 0]
 
 
 def test_parquet_keeps_types_and_gaps_and_can_be_imported(cluster, cases, empty):
-    cluster.run("export", "cases", "-o", "out.parquet", "--limit=25", "--page-size=10")
+    cluster.run(
+        "export", "cases", "-o", "out.parquet", "--limit=25", "--include-privileged", "--page-size=10"
+    )
     records = enumerate(corpus(3000)[0][:25], 1)
     assert rows("out.parquet") == [{"rank": rank, "score": 0, "date": None} | it for rank, it in records]
     cluster.run("import", empty.name, "out.parquet", "--ignore=rank,score")
@@ -79,7 +86,8 @@ def test_an_export_keeps_its_snapshot_through_writes_lost_answers_and_large_page
         return answer
 
     with Proxy(cluster, meddle) as proxy:
-        cluster.run("export", empty.name, "-o", "out.jsonl", "--url", f"http://127.0.0.1:1,{proxy.url}")
+        urls = f"http://127.0.0.1:1,{proxy.url}"
+        cluster.run("export", empty.name, "--include-privileged", "-o", "out.jsonl", "--url", urls)
     assert [row["id"] for row in rows("out.jsonl")] == [record["id"] for record in records]
 
 
@@ -90,7 +98,9 @@ def test_an_export_that_fails_or_comes_short_leaves_no_file(cluster, cases, faul
     with Proxy(
         cluster, lambda _, request, answer: fault(answer) if request.get("after") else answer
     ) as proxy:
-        cluster.refuse("export", "cases", "-o", "out.csv", "--page-size=1000", "--url", proxy.url)
+        cluster.refuse(
+            "export", "cases", "-o", "out.csv", "--page-size=1000", "--include-privileged", "--url", proxy.url
+        )
     assert not list(Path().iterdir())
 
 
@@ -101,7 +111,7 @@ def test_no_cell_of_a_csv_is_a_formula(cluster):
     cluster.client().create_collection("hostile", attributes=attributes).write(
         [{"id": it, "text": it, "attributes": {"=cmd": it, "id": -5}} for it in hostile + ['a",=1\n=2']]
     )
-    cluster.run("export", "hostile", "-o", "out.csv")
+    cluster.run("export", "hostile", "--all-attributes", "-o", "out.csv")
     for row, text in zip(rows("out.csv"), sorted(hostile + ['a",=1\n=2']), strict=True):
         safe = "'" + text if text in hostile else text
         assert [row["id"], row["text"], row["'=cmd"], row["attributes.id"]] == [safe, safe, safe, "-5"]
@@ -153,7 +163,7 @@ def test_completions_know_the_commands(cluster, shell):
 def test_a_key_with_a_forced_filter_exports_its_part_and_can_rerun_it(cluster, cases):
     access_filter = json.dumps({"eq": {"custodian": "c1"}})
     key = cluster.run("key", "create", "outside-counsel", "--role=read", "--filter", access_filter).strip()
-    cluster.run("export", "cases", "-o", "out.jsonl", "--page-size=400", "--key", key)
+    cluster.run("export", "cases", "-o", "out.jsonl", "--page-size=400", "--include-privileged", "--key", key)
     assert [row["attributes"]["custodian"] for row in rows("out.jsonl")] == ["c1"] * 1000
     cluster.run("rerun", "out.jsonl.receipts.jsonl", "--key", key)
     with pytest.raises(tideline.Forbidden):

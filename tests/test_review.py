@@ -146,7 +146,7 @@ def exported(cluster, collection, *flags):
 def test_a_privileged_relative_is_exported_only_on_purpose(cluster, coded):
     flags = ["--match=bid", "--families=family"]
     refusal = cluster.refuse("export", coded.name, *flags, "-o", "out.dat")
-    assert "--families would add documents with privileged=true (1 in all)" in refusal
+    assert "marked as privileged (1 in all, such as b)" in refusal
     assert not list(Path().glob("out*"))
     assert exported(cluster, coded, *flags, "--withhold=privileged=true") == "acd"
     assert exported(cluster, coded, *flags, "--withhold-families=privileged=true") == "cd"
@@ -163,7 +163,7 @@ def test_a_relative_that_a_condition_excludes_stops_the_export(cluster, coded):
 @pytest.mark.parametrize("name", ["out.jsonl", "out.csv", "out.dat", "out.parquet"])
 @pytest.mark.parametrize("flag", ["--omit=tags,privileged", "--attributes=family"])
 def test_an_export_can_leave_attributes_out(cluster, coded, name, flag):
-    cluster.run("export", coded.name, flag, "-o", name)
+    cluster.run("export", coded.name, flag, "--include-privileged", "-o", name)
     content = str(pq.read_table(name)) if name.endswith(".parquet") else Path(name).read_text()
     assert "family" in content
     assert not any(word in content for word in ("secret", "tags", "privileged"))
@@ -240,7 +240,7 @@ def test_an_export_stops_at_a_document_that_was_marked_between_two_deletions(clu
 
 def test_the_receipts_of_an_export_hold_no_value_of_an_omitted_attribute(cluster, coded):
     coded.write(patch=[{"id": id, "set": {"family": "unmentionable"}} for id in "abcde"])
-    flags = ["--sort=family", "--omit=family"]
+    flags = ["--sort=family", "--omit=family", "--include-privileged"]
     assert "--page-size" in cluster.refuse("export", coded.name, *flags, "--page-size=2", "-o", "out.jsonl")
     assert not list(Path().glob("out*"))
     exported(cluster, coded, *flags)
@@ -254,13 +254,14 @@ def test_a_condition_that_could_be_misread_is_refused_unless_its_value_is_quoted
             refusal = cluster.refuse("export", coded.name, flag, condition, "-o", "out.jsonl")
             assert "To mean these very characters" in refusal
     coded.write(patch=[{"id": "a", "set": {"tags": ["=a;*"]}}, {"id": "b", "set": {"tags": ['"q"']}}])
+    coded.write(patch=[{"id": "b", "unset": ["privileged"]}])
     assert exported(cluster, coded, '--withhold=tags="=a;*"') == "bcde"
     assert exported(cluster, coded, "--withhold=tags='secret'") == "ab"
     assert exported(cluster, coded, '--where=tags=""q""') == "b"
 
 
 def test_an_export_that_is_sorted_by_an_omitted_attribute_does_not_hold_its_values(cluster, coded):
-    flags = ["--sort=family", "--descending"]
+    flags = ["--sort=family", "--descending", "--include-privileged"]
     assert exported(cluster, coded, *flags, "--page-size=2") == "ecdab"
     assert '"sort"' in Path("out.jsonl").read_text()
     for omission in ["--omit=family", "--attributes=tags"]:
@@ -278,7 +279,7 @@ def test_an_export_stops_at_a_text_that_was_marked_and_then_replaced(cluster, co
 
 
 def test_an_export_stops_at_a_marked_document_that_is_deleted_during_its_check(cluster, coded):
-    flags = ["--no-text", f"--snapshot={coded.describe()['snapshot']}"]
+    flags = ["--no-text", "--withhold=family=a", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
 
     def delete(_, request, answer):
@@ -292,12 +293,12 @@ def test_an_export_stops_at_a_marked_document_that_is_deleted_during_its_check(c
 
 
 def test_an_export_says_so_if_a_purge_hides_how_a_document_was_marked(cluster, coded):
-    flags = [f"--snapshot={coded.describe()['snapshot']}"]
+    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write([{"id": "stray"}])
     coded.write(delete=["d"])
     cluster.run("purge", coded.name, "stray", "--yes")
     assert "--ignore-later-marks" in cluster.refuse("export", coded.name, *flags, "-o", "late.jsonl")
-    assert exported(cluster, coded, *flags, "--ignore-later-marks") == "abcde"
+    assert exported(cluster, coded, *flags, "--ignore-later-marks") == "acde"
 
 
 def test_an_export_of_a_scope_stops_at_a_document_that_was_marked_and_moved_out_of_it(cluster):
@@ -321,7 +322,7 @@ def test_a_relative_that_is_excluded_by_its_id_stops_the_export(cluster, coded):
 
 
 def test_only_their_owner_can_read_the_texts_of_a_load_file(cluster, coded):
-    assert cluster.spawn("export", coded.name, "-o", "out.dat", umask=0).wait() == 0
+    assert cluster.spawn("export", coded.name, "--include-privileged", "-o", "out.dat", umask=0).wait() == 0
     paths = [Path("out_TEXT"), *Path("out_TEXT").rglob("*")]
     assert len(paths) > 2 and not any(path.stat().st_mode & 0o077 for path in paths)
 

@@ -1,5 +1,7 @@
 //! The JSON requests of `explain` and the term report. Their answers are in `findings.rs`.
 
+mod term_list;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -51,7 +53,8 @@ object!(ExplainRequest);
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct TermsRequest {
-    /// The search terms. Each is an expression, as a `match` filter takes it.
+    /// The search terms. Each is an expression, as a `match` filter takes it. If they all begin with
+    /// a list's number or bullet, that is taken off.
     pub terms: Vec<String>,
     /// The syntax that the terms are written in. Defaults to `tideline`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -111,6 +114,11 @@ impl From<SyntaxBody> for Syntax {
 }
 
 impl TermsRequest {
+    /// The term on each of a list's lines, or why it can't be told. There must be no blank lines or comments.
+    pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
+        term_list::terms_in(lines)
+    }
+
     fn is_too_long(&self) -> bool {
         self.terms.len() > Filter::MAX_CLAUSES
             || self.terms.iter().map(String::len).sum::<usize>() > TermReport::MAX_BYTES
@@ -151,6 +159,20 @@ impl ReportRequest {
             ReceiptKind::Explain => parse(json).map(Self::Explain),
             ReceiptKind::Terms => parse(json).map(Self::Terms),
         }
+    }
+
+    /// Takes a list's numbers and bullets off the terms of a new request. Those of a receipt stay as they were run.
+    pub fn with_plain_terms(mut self) -> Result<Self> {
+        if let Self::Terms(asked) = &mut self
+            && !asked.is_too_long()
+        {
+            let syntax = asked.syntax.map_or(Syntax::Tideline, Syntax::from);
+            // The terms are parsed here too, so that one error names every bad one.
+            let parsed =
+                |term: &Result<String>| term.clone().and_then(|it| Match::parse_as(&it, syntax).map(|_| it));
+            asked.terms = TermReport::each_term(&TermsRequest::terms_in(&asked.terms), parsed)?;
+        }
+        Ok(self)
     }
 
     pub fn kind(&self) -> ReceiptKind {

@@ -222,6 +222,15 @@ impl SearchRequest {
         Self { vector, timeout_ms: None, profile: false, watch: false, request_id: None, ..copy }
     }
 
+    /// The window of rank fusion, if the search uses that.
+    pub fn fusion_window(&self) -> Option<u32> {
+        let has_both = self.text.is_some() && (self.vector.is_some() || self.sentence.is_some());
+        match self.fusion.unwrap_or(Fusion::Rrf(RrfBody::default())) {
+            Fusion::Rrf(rrf) if has_both => Some(rrf.window),
+            _ => None,
+        }
+    }
+
     /// Removes the sentence and returns it. The caller embeds it, and stores the result in
     /// `vector`.
     pub fn take_sentence(&mut self) -> Result<Option<String>> {

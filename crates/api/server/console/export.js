@@ -4,9 +4,11 @@
 import { call, collectionPath, pageAfter, post, toJson } from "./api.js";
 import { button, byId, download, element, number, plural } from "./dom.js";
 import { caption, layoutOf, valueOf } from "./layout.js";
+import { isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
 
 const PAGE = 1000;
 const PAGE_OF_IDS = 50_000;
+const PAGE_OF_MARKS = 5000;
 // The file is built in the tab's memory.
 const MAX_HITS = 200_000;
 const FORMATS = { dat: loadFile, csv: (hits, content) => csv(rowsOf(hits, content)), jsonl: hitLines };
@@ -33,10 +35,10 @@ export function askToExport(result, { run, onWithhold }) {
   dialog.showModal();
 }
 
-// The reviewers' own coding is work product, so it is exported only if the user ticks it.
+// The reviewers' own coding is work product, so an attribute that may hold it is exported only if the user ticks it.
 function offerFields(layout) {
   const choice = (name) => {
-    const checked = !layout.tags.includes(name) && !layout.flags.includes(name);
+    const checked = isMetadata(name, layout.scope);
     return element("label", { className: "inline" }, element("input", { type: "checkbox", value: name, checked }), caption(name));
   };
   byId("export-fields").replaceChildren(...Object.keys(layout.kinds).map(choice));
@@ -49,12 +51,17 @@ function offerFields(layout) {
 async function warnOfPrivilege(result, onWithhold) {
   const box = element("div");
   byId("export-warnings").replaceChildren(box);
+  if (result.window) box.append(warning(`Rank fusion saw only its window, the best ${number(result.window)} by words and by meaning. Other matches are not exported.`, []));
   byId("export-formats").inert = true;
   const warned = new Map();
   try {
-    for (const [name, ids] of await presentMarks(result)) {
-      const count = await countMarked(result, name, [...ids]);
-      if (count > 0) box.append(warning(`This search finds ${plural(count, "document")} marked ${name}.`, result.isRerun ? [] : remedies(name, result.layout, onWithhold)));
+    const [now, then] = await Promise.all([marksAt(result), marksAt(result, result.request.snapshot)]);
+    for (const [name, { field, ids, values }] of now) {
+      const all = [...new Set([...values, ...(then.get(name)?.values ?? [])])];
+      const key = keyOfMarks(field, all);
+      const { filter, label } = readMarks(key);
+      const count = all.length > 0 ? await countMarked(result, filter, [...ids]) : 0;
+      if (count > 0) box.append(warning(`This search finds ${plural(count, "document")} marked ${label}.`, result.isRerun ? [] : remedies(key, result.layout, onWithhold)));
       warned.set(name, ids);
     }
   } catch (error) {
@@ -64,31 +71,35 @@ async function warnOfPrivilege(result, onWithhold) {
   return warned;
 }
 
-// For each field of privilege, the ids that are marked in it now. The schema is read again, because a colleague may have
-// added such a field since the page was opened.
-async function presentMarks({ collection, request: { scope } }, signal) {
+// For each attribute that can hold a mark, the marked ids and their marks, at `snapshot` or now. The schema is read again,
+// because a colleague may have added such an attribute since the page was opened.
+async function marksAt({ collection, request: { scope } }, snapshot, signal) {
   const marks = new Map();
-  for (const name of layoutOf(await call(collectionPath(collection), undefined, signal)).privilegeFlags) {
-    const request = { filter: { eq: { [name]: true } }, scope, k: PAGE_OF_IDS };
-    const ids = new Set();
+  for (const field of layoutOf(await call(collectionPath(collection), undefined, signal)).privilegeFields) {
+    const request = { filter: field.candidates, scope, k: PAGE_OF_MARKS, include: ["attributes"] };
+    const [ids, values] = [new Set(), new Set()];
     let page;
     do {
-      page = await pageAfter(collection, { ...request, snapshot: page?.snapshot }, page?.hits.at(-1), signal);
-      page.hits.forEach(({ id }) => ids.add(id));
-    } while (page.hits.length === PAGE_OF_IDS);
-    marks.set(name, ids);
+      page = await pageAfter(collection, { ...request, snapshot: page?.snapshot ?? snapshot }, page?.hits.at(-1), signal);
+      for (const hit of page.hits) {
+        for (const value of marksOn(hit, field)) {
+          ids.add(hit.id);
+          values.add(value);
+        }
+      }
+    } while (page.hits.length === PAGE_OF_MARKS);
+    marks.set(field.name, { field, ids, values });
   }
   return marks;
 }
 
 // How many of the result's documents were marked at its snapshot, or are among `ids`. The search is not simply run again
 // at the newest snapshot, because a document that has been marked since may no longer pass it.
-async function countMarked({ collection, request: { text, vector, filter, scope, snapshot } }, name, ids) {
+async function countMarked({ collection, request: { text, vector, filter, scope, snapshot } }, marked, ids) {
   const count = async (...conditions) => {
     const narrowed = { and: [...(filter ? [filter] : []), ...conditions] };
     return (await post(collection, "search", { text, vector, filter: narrowed, scope, snapshot, k: 1, count: true })).count;
   };
-  const marked = { eq: { [name]: true } };
   let sum = await count(marked);
   for (let at = 0; at < ids.length; at += PAGE_OF_IDS) sum += await count({ not: marked }, { in: { _id: ids.slice(at, at + PAGE_OF_IDS) } });
   return sum;
@@ -96,9 +107,9 @@ async function countMarked({ collection, request: { text, vector, filter, scope,
 
 // The dialog may have stood open for long, and an export takes time too.
 async function refuseNewMarks(result, hits, warned, signal) {
-  const marks = await presentMarks(result, signal);
+  const marks = await marksAt(result, undefined, signal);
   if (marks.size > 0) await refuseDeleted(result, hits, signal);
-  for (const [name, ids] of marks) {
+  for (const [name, { ids }] of marks) {
     const hit = hits.find(({ id }) => ids.has(id) && !warned.get(name)?.has(id));
     if (hit) throw new Error(`Nothing was exported, because ${hit.id} is now marked ${name}. Export again to choose what to do with it.`);
   }
@@ -132,11 +143,11 @@ async function refuseDeleted({ collection, request: { scope, snapshot } }, hits,
 
 const warning = (text, buttons) => element("div", { className: "warning", role: "alert" }, text, element("div", { className: "row" }, ...buttons));
 
-function remedies(name, { family }, onWithhold) {
+function remedies(key, { family }, onWithhold) {
   const remedy = (label, field) =>
     button(label, () => {
       byId("export-dialog").close();
-      onWithhold(field, name);
+      onWithhold(field, key);
     });
   return [remedy("Withhold them", "withhold"), ...(family ? [remedy("Withhold their whole families", "withhold_families")] : [])];
 }

@@ -3,6 +3,7 @@
 import { fromJson, toJson } from "./api.js";
 import { element } from "./dom.js";
 import { caption, display } from "./layout.js";
+import { readMarks } from "./privilege.js";
 
 // A text attribute has no control, since it is searched with `match`.
 const KINDS = {
@@ -41,16 +42,13 @@ function pickCondition(pick, { kinds }) {
 
 // These conditions apply after families have been added, so they keep relatives out too.
 export function withholdingsOf(query, { family }) {
-  const documents = query.getAll("withhold").map((name) => ({
-    filter: { not: equals(name, true) },
-    label: `Withheld: documents marked ${name}`,
-    fields: [["withhold", name]],
-  }));
-  const families = query.getAll("withhold_families").map((name) => ({
-    filter: { not: { related: { by: family, to: equals(name, true) } } },
-    label: `Withheld: families with a document marked ${name}`,
-    fields: [["withhold_families", name]],
-    familiesOf: name,
+  const marks = (field) => query.getAll(field).map((key) => ({ ...readMarks(key), fields: [[field, key]] }));
+  const documents = marks("withhold").map(({ filter, label, fields }) => ({ filter: { not: filter }, label: `Withheld: documents marked ${label}`, fields }));
+  const families = marks("withhold_families").map(({ filter, label, fields }) => ({
+    filter: { not: { related: { by: family, to: filter } } },
+    label: `Withheld: families with a document marked ${label}`,
+    fields,
+    familiesOf: label,
   }));
   return [...documents, ...families];
 }
@@ -95,7 +93,7 @@ function keywordCondition(name, query) {
   const { exact = [], patterns = [] } = Object.groupBy(values, (value) => (value.includes("*") ? "patterns" : "exact"));
   const among = { in: { [name]: exact } };
   const filter = patterns.length > 0 ? { or: [among, ...patterns.map((pattern) => ({ like: { [name]: pattern } }))] } : among;
-  return { filter, label: `${caption(name)}: ${values.join(" or ")}`, fields: [[`is.${name}`]] };
+  return { filter, label: `${caption(name)}: ${values.join(" or ")}`, fields: [[`is.${name}`]], typed: exact.map((value) => ({ name, value })) };
 }
 
 function rangeControl(name, properties) {

@@ -1,6 +1,8 @@
 // Works out what a collection's attributes are for. A schema gives only their kinds, so the rest is guessed from the names that
 // mail and load files use. A guess only chooses what is shown first: every attribute can be shown and filtered on.
 
+import { privilegeFieldsOf } from "./privilege.js";
+
 const MAX_OPEN_FACETS = 4;
 const MAX_PLAIN_COLUMNS = 3;
 const RECIPIENTS = /^(e?mail_?)?(to|cc|bcc|recipients?|participants?)$/i;
@@ -25,8 +27,7 @@ export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) 
   const openFacets = distinct([tags[0], scope, custodian, sender, recipients[0]]).slice(0, MAX_OPEN_FACETS);
   return {
     name, kinds, scope, model, date, title, family, tags, flags, columns, ofKind,
-    // The command line has the same rule, in `is_privilege`.
-    privilegeFlags: ofKind("boolean").filter((it) => /privileg/i.test(it)),
+    privilegeFields: privilegeFieldsOf(kinds, scope),
     heading: distinct([sender, ...recipients, date, custodian]),
     openFacets,
     filters: distinct([...openFacets, ...flags, ...recipients, ...ofKind("keyword", "keywords", "integer", "date", "boolean")]),

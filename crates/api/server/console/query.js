@@ -49,6 +49,20 @@ export async function plan(query, layout, signal) {
   return { collection, ...reading, sampleSize, relatedBy: by, withholdings, request: { ...request, sort, ...page } };
 }
 
+// What is wrong with the values that were typed into filters. One that is misspelt finds nothing, which a result that
+// other values fill would hide.
+export async function doubtsAboutValues({ collection, request: { scope, snapshot } }, conditions, signal) {
+  const has = async (filter) => (await post(collection, "search", { filter, scope, snapshot, k: 1 }, signal)).hits.length > 0;
+  const doubts = [];
+  for (const { name, value } of conditions.flatMap(({ typed = [] }) => typed)) {
+    const exact = { eq: { [name]: value } };
+    const inOtherCase = !value.includes("?") && (await has({ and: [{ like: { [name]: value } }, { not: exact }] }));
+    if (inOtherCase) doubts.push(`Some documents have “${value}” as their ${name} in another case, and this filter misses them. A value with a * ignores case.`);
+    else if (!(await has(exact))) doubts.push(`No document has “${value}” as its ${name}.`);
+  }
+  return doubts;
+}
+
 function sortOf(query) {
   if (query.has("seed")) return { sample: query.get("seed") };
   return query.has("sort") ? { by: query.get("sort"), descending: query.has("descending") } : undefined;

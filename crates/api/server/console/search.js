@@ -7,7 +7,7 @@ import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
 import { conditionsOf, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
-import { plan } from "./query.js";
+import { doubtsAboutValues, plan } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
 import { askForField, askToTagAll, beginTypingTag, pressTagKey } from "./tagging.js";
@@ -156,9 +156,12 @@ async function search(signal) {
   show(planned, answer, `Exact, in ${number(Math.round(performance.now() - began))} ms`);
   showReading(planned.said, planned.expression);
   showExpansions(shown, counting.signal);
+  doubtsAboutValues(shown, conditionsOf(query, layout), counting.signal).then((doubts) => byId("chips").append(...doubts.map(doubt)), () => {});
   const onPick = (pick) => revise((fields) => fields.has("pick", pick) || fields.append("pick", pick));
   if (answer.count > 0) showFacets({ ...shown, onPick, signal: counting.signal }, layout);
 }
+
+const doubt = (text) => element("div", { className: "warning", role: "alert" }, text);
 
 export async function showRerun(receipt, answer, receiptCount, signal) {
   if (layouts.length === 0) await loadCollections(signal);
@@ -175,11 +178,11 @@ export async function showRerun(receipt, answer, receiptCount, signal) {
   showReading(`The receipt asked for ${asked.filter(Boolean).join(", ") || "every document"}${syntax}`);
 }
 
-function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
+function show(planned, { snapshot, count, cut_by_window: window, receipt, hits, profile }, basis) {
   const { collection, request, sampleSize, isRerun } = planned;
   const total = sampleSize === undefined ? count : Math.min(count, sampleSize);
   const own = layouts.find(({ name }) => name === collection) ?? layoutOf({ name: collection, attributes: {} });
-  shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, receipt, hits, selected: 0 };
+  shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, window, receipt, hits, selected: 0 };
   byId("count").textContent = headline(shown);
   byId("basis").textContent = `${basis} · ${collection}${request.scope === undefined ? "" : `, scope ${request.scope},`} at snapshot ${snapshot}`;
   byId("tag-all").disabled = byId("sample").disabled = Boolean(isRerun || request.vector || total === 0);
@@ -200,10 +203,11 @@ function adviceForNoHits({ text, filter }) {
   return "Check how the search was read, in the line under the box. If there are conditions above, click one to remove it.";
 }
 
-function headline({ request, count, total, sampleSize, hits, relatedBy }) {
+function headline({ request, count, total, window, sampleSize, hits, relatedBy }) {
   if (count === undefined) return plural(hits.length, "hit");
   if (count === 0) return "No document matches";
   if (sampleSize !== undefined) return `A sample of ${number(total)} from ${plural(count, "document")}`;
+  if (window) return `${plural(count, "document")} in rank fusion's window of ${number(window)}, and more may match`;
   // A vector ranks every document, so calling them matches would mislead.
   if (request.vector) return `${plural(count, "document")}, the most alike first`;
   const by = relatedBy ?? request.filter?.related?.by;

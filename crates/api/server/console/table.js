@@ -2,6 +2,7 @@
 
 import { button, byId, element } from "./dom.js";
 import { caption, display, isAttachment, titleOf, valueOf } from "./layout.js";
+import { marksOn } from "./privilege.js";
 import { excerptOf } from "./text.js";
 
 const SORTABLE = ["keyword", "integer", "date", "boolean"];
@@ -77,9 +78,9 @@ function cell(hit, name, layout) {
   return element("td", { title }, kind === "date" ? title.slice(0, 10) : title);
 }
 
-function privilegeBadges(hit, { privilegeFlags }) {
-  const marked = privilegeFlags.filter((name) => valueOf(hit, name) === true);
-  return marked.map((name) => element("span", { className: "tag privileged" }, caption(name)));
+function privilegeBadges(hit, { privilegeFields }) {
+  const marked = privilegeFields.filter((field) => marksOn(hit, field).length > 0);
+  return marked.map(({ name, kind }) => element("span", { className: "tag privileged" }, kind === "boolean" ? caption(name) : "Privileged"));
 }
 
 // Only the selected row is a stop for the Tab key.

@@ -7,6 +7,10 @@ import { scopeOf } from "./filters.js";
 import { layout, loadCollections } from "./search.js";
 
 const FIGURES = { hits: "Hits", hits_with_families: "With families", unique_hits: "Unique hits" };
+// Word ends a line within a paragraph with a vertical tab. The node takes a list's numbers and bullets off.
+const LINE_END = /[\n\v\f\u0085\u2028\u2029]/;
+// An empty line, an empty row of a spreadsheet, or a comment.
+const NO_TERM = /^[\s,;]*(#([\s,;].*)?)?$/;
 
 const attempt = oneAtATime(byId("terms"), byId("terms-error"));
 // The report that is on the page.
@@ -23,8 +27,8 @@ function offerAttributes() {
 
 async function run(signal) {
   byId("report").hidden = true;
-  const lines = byId("term-lines").value.split("\n").map((text, at) => ({ text: text.trim(), line: at + 1 }));
-  const terms = lines.filter(({ text }) => text && !text.startsWith("# "));
+  const lines = byId("term-lines").value.split(LINE_END).map((text, at) => ({ text, line: at + 1 }));
+  const terms = lines.filter(({ text }) => !NO_TERM.test(text));
   const collection = layout.name;
   const by = byId("term-split").value;
   const request = {

@@ -38,6 +38,9 @@ pub use crate::models::{EmbeddingModels, ModelEndpoint};
 use crate::observe::SlowLog;
 use crate::responses::ResponseMemory;
 
+/// What the names and values of attributes mean in a review, as JSON. The console and the command line both read it.
+pub const VOCABULARY: &str = include_str!("../console/vocabulary.json");
+
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 
 /// The state that all handlers share.

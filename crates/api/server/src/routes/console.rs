@@ -11,7 +11,7 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; f
                       require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 21] = [
+const FILES: [(&str, &str, &str); 23] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/icon.svg", "image/svg+xml", include_str!("../../console/icon.svg")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/style.css")),
@@ -24,6 +24,7 @@ const FILES: [(&str, &str, &str); 21] = [
     ("/console/filters.js", SCRIPT, include_str!("../../console/filters.js")),
     ("/console/layout.js", SCRIPT, include_str!("../../console/layout.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
+    ("/console/privilege.js", SCRIPT, include_str!("../../console/privilege.js")),
     ("/console/query.js", SCRIPT, include_str!("../../console/query.js")),
     ("/console/reading.js", SCRIPT, include_str!("../../console/reading.js")),
     ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
@@ -33,6 +34,11 @@ const FILES: [(&str, &str, &str); 21] = [
     ("/console/text.js", SCRIPT, include_str!("../../console/text.js")),
     ("/console/usage.js", SCRIPT, include_str!("../../console/usage.js")),
     ("/console/viewer.js", SCRIPT, include_str!("../../console/viewer.js")),
+    (
+        "/console/vocabulary.js",
+        SCRIPT,
+        concat!("export default ", include_str!("../../console/vocabulary.json")),
+    ),
 ];
 
 /// A route for each of the console's files.

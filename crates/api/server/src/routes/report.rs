@@ -60,8 +60,8 @@ async fn report(
     let asked_at = SystemTime::now();
     let access_filter = caller.forced_filter().cloned();
     let read = move |json: &[u8]| {
-        let mut request =
-            access_filter.iter().try_fold(ReportRequest::parse(kind, json)?, ReportRequest::within)?;
+        let asked = ReportRequest::parse(kind, json)?.with_plain_terms()?;
+        let mut request = access_filter.iter().try_fold(asked, ReportRequest::within)?;
         Ok((request.take_timeout()?, request.report()?, request))
     };
     let body = app.shed_search(body).await?;

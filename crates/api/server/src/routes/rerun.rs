@@ -10,7 +10,7 @@ use tideline_api::{
     Done, Findings, HistoryEnd, MAX_RERUN_BYTES, Receipt, ReportRequest, RerunRequest, RerunResponse,
     SearchResponse, SignerBody, SignerList, check_timeout, name_digest, parse,
 };
-use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search, Snapshot};
+use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Query, Report, Result, Search, Snapshot};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
 use tideline_state::{ClusterState, Collection, KeyEnd};
@@ -95,6 +95,7 @@ fn check_confinement(caller: &Caller, asked: &OriginalRequest) -> Result<()> {
 
 async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Options) -> HandlerResult {
     let include = search.include;
+    let window = if let Query::Rrf(rrf) = &search.query { Some(rrf.window) } else { None };
     let candidates = app.responses.reserve(&search)?;
     let answer = answer_again(&app.node, &receipt, search, options).await?;
     let name = receipt.collection.clone();
@@ -106,7 +107,9 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
     Ok(with_audited_snapshot(
         name,
         snapshot,
-        app.responses.send(bytes, move || SearchResponse::write(answer, receipt, include, false)).await?,
+        app.responses
+            .send(bytes, move || SearchResponse::write(answer, receipt, include, window, false))
+            .await?,
     ))
 }
 

@@ -101,7 +101,7 @@ pub async fn search(
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);
-        SearchResponse::write(answer, receipt.signed(&key), include, asked.profile)
+        SearchResponse::write(answer, receipt.signed(&key), include, request.fusion_window(), asked.profile)
     };
     Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
 }

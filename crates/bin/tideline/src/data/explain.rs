@@ -8,6 +8,7 @@ use tideline_api::{ExplainRequest, Receipt};
 
 use super::Remote;
 use super::query::FilterArguments;
+use super::values::Absent;
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
 
@@ -58,7 +59,8 @@ pub async fn run(
 ) -> Result<()> {
     let remote = Remote::open(&connection, &collection).await?;
     let syntax = scope.syntax();
-    let narrowed = scope.request(&remote.schema)?;
+    let values = scope.values(&remote, Absent::Refuse)?;
+    let narrowed = scope.request(&values).await?;
     let request = &ExplainRequest {
         expression: explained,
         syntax: Some(syntax),

@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use tideline_api::{FilterBody, RelatedBody};
 use tideline_model::Schema;
 
-use super::condition::{all_of, condition};
+use super::condition::{Condition, all_of};
+use super::values::Values;
 
 #[derive(clap::Args)]
 pub struct Families {
@@ -34,16 +35,31 @@ impl Families {
 
     /// Each flag that withholds, as it was written, and the filter for the documents that it leaves out.
     pub fn withheld(&self, schema: &Schema) -> Result<Vec<(String, FilterBody)>> {
-        let mut withheld = Vec::new();
-        for text in &self.withhold {
-            let flag = format!("--withhold {text}");
-            withheld.push((flag.clone(), condition(text, schema).context(flag)?));
+        let with_filter = |(flag, condition, takes_family): (String, Condition, bool)| {
+            let filter = condition.filter()?;
+            Ok((flag, if takes_family { self.with_relatives(filter) } else { filter }))
+        };
+        self.conditions(schema)?.into_iter().map(with_filter).collect()
+    }
+
+    /// Fails if a flag would withhold nothing, or less than it seems to, because of how its value is spelt.
+    pub async fn check(&self, values: &Values<'_>) -> Result<()> {
+        for (flag, condition, _) in self.conditions(&values.remote.schema)? {
+            values.check(&condition).await.context(flag)?;
         }
-        for text in &self.withhold_families {
-            let flag = format!("--withhold-families {text}");
-            withheld.push((flag.clone(), self.with_relatives(condition(text, schema).context(flag)?)));
+        Ok(())
+    }
+
+    /// Each flag as it was written, its condition, and whether it withholds whole families.
+    fn conditions(&self, schema: &Schema) -> Result<Vec<(String, Condition, bool)>> {
+        let flags =
+            [("--withhold", &self.withhold, false), ("--withhold-families", &self.withhold_families, true)];
+        let mut all = Vec::new();
+        for (flag, texts, takes_family) in flags {
+            let conditions = Condition::parse_each(flag, texts, schema)?.into_iter();
+            all.extend(conditions.map(|condition| (format!("{flag} {condition}"), condition, takes_family)));
         }
-        Ok(withheld)
+        Ok(all)
     }
 
     pub fn is_used(&self) -> bool {

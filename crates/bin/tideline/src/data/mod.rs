@@ -11,6 +11,9 @@ mod query;
 mod search;
 mod term_list;
 mod terms;
+mod values;
+mod vocabulary;
+mod window;
 
 use std::collections::BTreeMap;
 

@@ -10,6 +10,7 @@ use super::Remote;
 use super::condition::attribute;
 use super::families::Families;
 use super::query::FilterArguments;
+use super::values::Absent;
 use crate::connection::ConnectionArguments;
 use crate::table::counted;
 
@@ -50,7 +51,9 @@ struct EditArguments {
 pub async fn run(Arguments { collection, ids, edit, scope, families, connection }: Arguments) -> Result<()> {
     let remote = Remote::open(&connection, &collection).await?;
     let edit = edit.into_edit(&remote.schema)?;
-    let listing = scope.request(&remote.schema)?;
+    let values = scope.values(&remote, Absent::Refuse)?;
+    let listing = scope.request(&values).await?;
+    families.check(&values).await?;
     // With an idempotency key, the patch takes effect only once however often it is retried.
     let key = &Secret::generate().hash().to_string();
     let name = &remote.name;

@@ -7,8 +7,9 @@ use serde::de::DeserializeOwned;
 use tideline_api::{FilterBody, Fusion, SearchRequest, SortBody, SyntaxBody, TextRole, Vector};
 use tideline_model::{DocId, Match, Schema, Snapshot, Syntax, looks_like_expression};
 
-use super::condition::{all_of, attribute, condition};
+use super::condition::{Condition, all_of, attribute, refuse_contradiction};
 use super::families::Families;
+use super::values::{Absent, Values};
 use super::{Remote, term_list};
 
 /// The flags that choose documents. A document must meet all of them.
@@ -20,13 +21,22 @@ pub struct FilterArguments {
     /// A file with one Boolean search on each line. A document must match at least one
     #[arg(long, value_name = "FILE")]
     term_list: Option<PathBuf>,
+    /// The encoding of a term list that is neither Unicode nor Windows-1252, such as shift_jis
+    #[arg(long, value_name = "NAME")]
+    pub encoding: Option<String>,
     /// The syntax of all Boolean searches in this command
     #[arg(long, value_parser = ["tideline", "dtsearch"], default_value = "tideline")]
     syntax: String,
     /// A condition on an attribute, such as custodian=lay, 'sent>=2001-12-01' or 'to~*@firm.com'.
     /// The operators are = != < <= > >= ~
     #[arg(long = "where", value_name = "CONDITION")]
-    pub conditions: Vec<String>,
+    conditions: Vec<String>,
+    // Gains: a standing condition runs before any document has its value; there is nothing to measure. Off because
+    // a misspelt value then passes unnoticed. Turn it on in a script whose values are known to be right. See
+    // journal/safe-exports.md.
+    /// Go on although no document has the value of a condition, or no term of --term-list has a hit
+    #[arg(long)]
+    allow_absent_values: bool,
     /// Any filter, in the API's JSON
     #[arg(long, value_name = "JSON", value_parser = json::<FilterBody>)]
     filter: Option<FilterBody>,
@@ -84,42 +94,59 @@ impl FilterArguments {
         if self.syntax == "dtsearch" { SyntaxBody::DtSearch } else { SyntaxBody::Tideline }
     }
 
+    pub fn conditions(&self, schema: &Schema) -> Result<Vec<Condition>> {
+        Condition::parse_each("--where", &self.conditions, schema)
+    }
+
+    /// The documents that this command's conditions are compared with.
+    pub(super) fn values<'a>(&self, remote: &'a Remote, absent: Absent) -> Result<Values<'a>> {
+        let scope = |value: &String| {
+            let name = remote.schema.cluster_by.as_deref().context("the collection has no cluster_by")?;
+            attribute(name, value, &remote.schema)
+        };
+        Ok(Values {
+            remote,
+            scope: self.scope.as_ref().map(scope).transpose().context("--scope")?,
+            snapshot: self.snapshot.map(Snapshot),
+            absent: if self.allow_absent_values { Absent::Allow } else { absent },
+        })
+    }
+
     /// A request that lists and counts the documents that these flags choose.
-    pub fn request(self, schema: &Schema) -> Result<SearchRequest> {
+    pub(super) async fn request(self, values: &Values<'_>) -> Result<SearchRequest> {
         let syntax = self.syntax().into();
-        let parse = |text: &String| condition(text, schema).with_context(|| format!("--where {text}"));
-        let mut parts = self.conditions.iter().map(parse).collect::<Result<Vec<_>>>()?;
+        let conditions = self.conditions(&values.remote.schema)?;
+        refuse_contradiction(&conditions)?;
+        values.check_scope().await.context("--scope")?;
+        let mut parts = Vec::new();
+        for condition in &conditions {
+            values.check_choice(condition).await.with_context(|| format!("--where {condition}"))?;
+            parts.push(condition.filter()?);
+        }
         parts.extend(self.filter);
         match self.expression {
             Some(text) if syntax == Syntax::DtSearch => parts.push(translated(&text).context("--match")?),
             text => parts.extend(text.map(FilterBody::Match)),
         }
         if let Some(path) = &self.term_list {
-            let terms = term_list::read(path, syntax, schema)?.into_iter();
-            let terms = terms.map(|term| FilterBody::Match(term.expression.to_string()));
-            parts.push(FilterBody::Or(terms.collect()));
+            let terms = term_list::read(path, self.encoding.as_deref(), syntax, &values.remote.schema)?;
+            term_list::check_hits(path, &terms, values).await?;
+            parts.push(FilterBody::Or(
+                terms.iter().map(|it| FilterBody::Match(it.expression.to_string())).collect(),
+            ));
         }
-        let filter = all_of(parts);
-        let scope = |value: String| {
-            let name = schema.cluster_by.as_deref().context("the collection has no cluster_by")?;
-            attribute(name, &value, schema)
-        };
-        let scope = self.scope.map(scope).transpose().context("--scope")?;
-        Ok(SearchRequest {
-            filter,
-            scope,
-            snapshot: self.snapshot.map(Snapshot),
-            count: true,
-            ..Default::default()
-        })
+        let (scope, snapshot) = (values.scope.clone(), values.snapshot);
+        Ok(SearchRequest { filter: all_of(parts), scope, snapshot, count: true, ..Default::default() })
     }
 }
 
 impl QueryArguments {
-    pub(super) async fn prepare(mut self, remote: &Remote) -> Result<PreparedSearch> {
+    pub(super) async fn prepare(mut self, remote: &Remote, absent: Absent) -> Result<PreparedSearch> {
         let expression = self.take_expression()?;
         self.check_ranking()?;
-        let mut request = self.scope.request(&remote.schema)?;
+        let values = self.scope.values(remote, absent)?;
+        let mut request = self.scope.request(&values).await?;
+        self.families.check(&values).await?;
         let found = all_of(request.filter.take().into_iter().chain(expression).collect());
         let before_families = found.clone().filter(|_| self.families.by.is_some());
         request.filter = self.families.apply(found, &remote.schema)?;

@@ -8,7 +8,10 @@ use tideline_model::{AttributeKind, Period, Schema};
 
 use super::Remote;
 use super::collection::spelled;
+use super::condition::shown;
 use super::query::QueryArguments;
+use super::values::Absent;
+use super::window::Cut;
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
 
@@ -44,9 +47,9 @@ pub async fn run(
     let remote = Remote::open(&connection, &collection).await?;
     let include = vec![Included::Text, Included::Attributes, Included::Highlights];
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
-    let answer = remote
-        .search(&SearchRequest { k: Some(k), include, facets, ..query.prepare(&remote).await?.request })
-        .await?;
+    let mut request = query.prepare(&remote, Absent::Tell).await?.request;
+    let cut = if json { None } else { Cut::of(&remote, &mut request).await? };
+    let answer = remote.search(&SearchRequest { k: Some(k), include, facets, ..request }).await?;
     if let Some(path) = receipt {
         let saved = std::fs::write(&path, serde_json::to_vec(&answer.receipt)?);
         saved.with_context(|| format!("can't write {}", path.display()))?;
@@ -69,7 +72,9 @@ pub async fn run(
         print_table([&name.to_uppercase(), "COUNT"], buckets.iter().map(row))?;
     }
     let count = answer.count.context("the answer has no count")?;
-    eprintln!("{} of {count} matches at snapshot {}", answer.hits.len(), answer.snapshot);
+    let matches = cut.as_ref().map_or(count, |cut| cut.matches);
+    eprintln!("{} of {matches} matches at snapshot {}", answer.hits.len(), answer.snapshot);
+    cut.inspect(|cut| eprintln!("note: {cut}"));
     Ok(())
 }
 
@@ -86,13 +91,6 @@ fn facet(text: &str, schema: &Schema) -> Result<(String, FacetBody)> {
         }
     };
     Ok((split.map_or(text, |(name, _)| name).to_owned(), facet))
-}
-
-fn shown(value: &Attribute) -> String {
-    match value {
-        Attribute::Keyword(word) => word.clone(),
-        other => serde_json::json!(other).to_string(),
-    }
 }
 
 /// One line of a hit's text, from around its first match. If no word matched, as in a search by

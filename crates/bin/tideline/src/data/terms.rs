@@ -4,13 +4,13 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tideline_api::{
-    Attribute, CountsBody, SplitBody, SyntaxBody, TermBody, TermsRequest, TermsResponse, parse,
-};
+use tideline_api::{CountsBody, SplitBody, SyntaxBody, TermBody, TermsRequest, TermsResponse, parse};
 use tideline_files::SafeCsv;
 
+use super::condition::shown;
 use super::explain::ReportOptions;
 use super::query::FilterArguments;
+use super::values::Absent;
 use super::{Remote, term_list};
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_rows};
@@ -19,8 +19,8 @@ use crate::table::{print_json, print_rows};
 pub struct Arguments {
     /// The collection's name
     collection: String,
-    /// A file with one Boolean expression on each line. Blank lines are skipped, and so are lines
-    /// that start with # and a space
+    /// A file with one Boolean expression on each line, which may be numbered. Blank lines are
+    /// skipped, and so are lines that start with # and a space
     terms: PathBuf,
     /// Also count each term's hits together with their families, which are the documents that have
     /// the same value of this keyword
@@ -48,8 +48,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         arguments;
     let remote = Remote::open(&connection, &collection).await?;
     let syntax = scope.syntax();
-    let terms = term_list::read(&path, syntax.into(), &remote.schema)?;
-    let narrowed = scope.request(&remote.schema)?;
+    let terms = term_list::read(&path, scope.encoding.as_deref(), syntax.into(), &remote.schema)?;
+    let values = scope.values(&remote, Absent::Refuse)?;
+    let narrowed = scope.request(&values).await?;
     let per = per.map(|period| parse(format!("{period:?}").as_bytes())).transpose()?;
     let request = &TermsRequest {
         terms: terms.into_iter().map(|term| term.written).collect(),
@@ -96,11 +97,7 @@ impl Table<'_> {
         let whole = figures.terms.iter().map(|term| term.counts);
         let mut rows = self.rows_of("(all)", figures.documents, whole, figures.total);
         for group in figures.split.iter().flatten() {
-            let value = match &group.value {
-                None => "(no value)".to_owned(),
-                Some(Attribute::Keyword(word)) => word.clone(),
-                Some(other) => serde_json::json!(other).to_string(),
-            };
+            let value = group.value.as_ref().map_or("(no value)".to_owned(), shown);
             rows.extend(self.rows_of(&value, group.documents, group.terms.iter().copied(), group.total));
         }
         rows

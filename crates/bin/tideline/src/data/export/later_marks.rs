@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tideline_api::{Attribute, FilterBody, SearchRequest};
+use tideline_api::{Attribute, FilterBody, Included, SearchRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
-use super::relatives::unwanted;
+use super::privilege::Marks;
 use crate::data::Remote;
-use crate::data::condition::condition;
 
 const PAGE_SIZE: u32 = 10_000;
 const CANT_TELL: &str = "nothing was exported, because it can't be told whether documents were marked before they were \
@@ -32,39 +31,48 @@ struct Sighting {
     snapshot: Snapshot,
 }
 
+/// Something that a document can come under.
+struct Test<'a> {
+    label: String,
+    filter: FilterBody,
+    /// With these, only the marked documents among those that pass the filter count.
+    marks: Option<&'a Marks>,
+}
+
 /// Fails if an exported document meets one of the `withheld` conditions or is marked as privileged, now or just
-/// before it was deleted or replaced, and didn't at the export's snapshot. `remote` must have a fresh schema,
-/// since the field may be new too.
+/// before it was deleted or replaced, and didn't at the export's snapshot. `marks` must be those of a fresh
+/// schema, since the field may be new too.
 pub async fn check(
     remote: &Remote,
     exported: &Exported,
-    mut withheld: Vec<(String, FilterBody)>,
+    withheld: Vec<(String, FilterBody)>,
+    marks: &Marks,
 ) -> Result<()> {
-    for text in unwanted(&[], &remote.schema) {
-        let filter = condition(&text, &remote.schema)?;
-        withheld.push((text, filter));
-    }
-    if withheld.is_empty() {
+    let label = "a mark of privilege".to_owned();
+    let privilege = marks.candidates().map(|filter| Test { label, filter, marks: Some(marks) });
+    let withheld = withheld.into_iter().map(|(label, filter)| Test { label, filter, marks: None });
+    let tests: Vec<_> = withheld.chain(privilege).collect();
+    if tests.is_empty() {
         return Ok(());
     }
     let listing = SearchRequest { k: Some(1), scope: exported.scope.clone(), ..Default::default() };
     let newest = remote.search(&listing).await?.snapshot;
     let sightings = last_sightings(remote, exported, newest).await.context(CANT_TELL)?;
-    for (text, filter) in withheld {
-        let mut now = meeting(remote, &filter, &exported.scope, None).await?;
+    for Test { label, filter, marks } in tests {
+        let mut now = meeting(remote, &filter, marks, &exported.scope, None).await?;
         // A marked document may have been deleted while the others were looked for.
-        now.extend(meeting(remote, &filter, &exported.scope, Some(newest)).await?);
+        now.extend(meeting(remote, &filter, marks, &exported.scope, Some(newest)).await?);
         now.retain(|id| exported.documents.contains(id));
         for sighting in &sightings {
-            now.extend(among(remote, sighting, Some(&filter)).await.context(CANT_TELL)?);
+            now.extend(among(remote, sighting, Some(&filter), marks).await.context(CANT_TELL)?);
         }
         if now.is_empty() {
             continue;
         }
-        let then = meeting(remote, &filter, &exported.scope, Some(exported.snapshot)).await?;
+        let then = meeting(remote, &filter, marks, &exported.scope, Some(exported.snapshot)).await?;
         if let Some(id) = now.difference(&then).next() {
             bail!(
-                "nothing was exported, because {id} has come under {text} since snapshot {} ({} in all).\n\
+                "nothing was exported, because {id} has come under {label} since snapshot {} ({} in all).\n\
                  Export the newest snapshot, or add --ignore-later-marks to export this one as it was",
                 exported.snapshot,
                 now.difference(&then).count()
@@ -121,7 +129,7 @@ async fn locate(
     let mut sightings = Vec::new();
     for scope in scopes {
         let sought = Sighting { ids, scope: scope.clone(), snapshot };
-        let found = among(remote, &sought, None).await?;
+        let found = among(remote, &sought, None, None).await?;
         ids = &sought.ids - &found;
         sightings.push(Sighting { ids: found, ..sought });
     }
@@ -131,13 +139,36 @@ async fn locate(
     }
 }
 
+impl Exported {
+    /// Those of `ids` that pass `filter` at the export's snapshot.
+    pub async fn passing(
+        &self,
+        remote: &Remote,
+        ids: BTreeSet<DocId>,
+        filter: &FilterBody,
+    ) -> Result<BTreeSet<DocId>> {
+        among(
+            remote,
+            &Sighting { ids, scope: self.scope.clone(), snapshot: self.snapshot },
+            Some(filter),
+            None,
+        )
+        .await
+    }
+}
+
 /// Those documents of a sighting that are there, and pass `filter` if there is one.
-async fn among(remote: &Remote, sighting: &Sighting, filter: Option<&FilterBody>) -> Result<BTreeSet<DocId>> {
+async fn among(
+    remote: &Remote,
+    sighting: &Sighting,
+    filter: Option<&FilterBody>,
+    marks: Option<&Marks>,
+) -> Result<BTreeSet<DocId>> {
     let mut found = BTreeSet::new();
     for ids in Vec::from_iter(&sighting.ids).chunks(PAGE_SIZE as usize) {
         let named = serde_json::from_value(json!({"in": {"_id": ids}}))?;
         let both = FilterBody::And([named].into_iter().chain(filter.cloned()).collect());
-        found.extend(meeting(remote, &both, &sighting.scope, Some(sighting.snapshot)).await?);
+        found.extend(meeting(remote, &both, marks, &sighting.scope, Some(sighting.snapshot)).await?);
     }
     Ok(found)
 }
@@ -147,6 +178,7 @@ async fn among(remote: &Remote, sighting: &Sighting, filter: Option<&FilterBody>
 async fn meeting(
     remote: &Remote,
     filter: &FilterBody,
+    marks: Option<&Marks>,
     scope: &Option<Attribute>,
     snapshot: Option<Snapshot>,
 ) -> Result<BTreeSet<DocId>> {
@@ -155,6 +187,7 @@ async fn meeting(
         scope: scope.clone(),
         snapshot,
         k: Some(PAGE_SIZE),
+        include: Vec::from_iter(marks.map(|_| Included::Attributes)),
         ..Default::default()
     };
     let mut ids = BTreeSet::new();
@@ -169,6 +202,7 @@ async fn meeting(
         let Some(last) = page.hits.last() else { return Ok(ids) };
         request.snapshot = Some(page.snapshot);
         request.after = Some(last.after());
-        ids.extend(page.hits.into_iter().map(|hit| hit.id));
+        let hits = page.hits.into_iter().filter(|hit| marks.is_none_or(|marks| !marks.on(hit).is_empty()));
+        ids.extend(hits.map(|hit| hit.id));
     }
 }

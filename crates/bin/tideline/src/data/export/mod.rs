@@ -1,24 +1,29 @@
 //! `tideline export`, which reads all hits of a search page by page and writes them to a file. The
 //! file gets its final name only once it holds as many hits as the search counted.
 
+mod content;
 mod later_marks;
+mod privilege;
 mod relatives;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
-use tideline_api::{Fusion, Included, RrfBody, SearchRequest, SearchResponse};
+use tideline_api::{Included, SearchRequest, SearchResponse};
 use tideline_files::{Columns, Writer};
-use tideline_model::{AttributeKind, ErrorCode, Schema, Snapshot};
+use tideline_model::{ErrorCode, Snapshot};
 
+use self::content::{Chosen, Content};
 use self::later_marks::Exported;
+use self::privilege::PrivilegeArguments;
 use super::Remote;
-use super::condition::unknown_attribute;
 use super::query::{PreparedSearch, QueryArguments};
+use super::values::Absent;
+use super::window::Cut;
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, progress_bar};
 
@@ -34,6 +39,16 @@ pub struct Arguments {
     output: PathBuf,
     #[command(flatten)]
     content: Content,
+    #[command(flatten)]
+    options: Options,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+struct Options {
+    #[command(flatten)]
+    privilege: PrivilegeArguments,
     // Gains: whole families, whatever their marks; there is nothing to measure. Off because it can hand over
     // a privileged relative. Turn it on if you have decided to produce those too. See journal/productions.md.
     /// With --families: also export relatives that are marked as privileged, or that a --where excludes
@@ -55,122 +70,142 @@ pub struct Arguments {
     /// Print the summary as JSON
     #[arg(long)]
     json: bool,
-    #[command(flatten)]
-    connection: ConnectionArguments,
-}
-
-/// What the file says about each document.
-#[derive(clap::Args)]
-struct Content {
-    /// Export only these attributes, in this order
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-    attributes: Option<Vec<String>>,
-    /// Export all attributes but these, such as the reviewers' tags
-    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "attributes")]
-    omit: Vec<String>,
-    /// Leave out the documents' text
-    #[arg(long)]
-    no_text: bool,
-}
-
-impl Content {
-    /// The attributes to export. A misspelt name is an error, because ignoring one in `--omit`
-    /// would export the attribute that was meant.
-    fn attributes(&self, schema: &Schema) -> Result<Vec<(String, AttributeKind)>> {
-        let with_kind = |name: &String| match schema.attributes.get(name) {
-            Some(&kind) => Ok((name.clone(), kind)),
-            None => Err(unknown_attribute(name, schema)),
-        };
-        self.omit.iter().try_for_each(|name| with_kind(name).map(drop)).context("--omit")?;
-        let Some(names) = &self.attributes else {
-            return schema
-                .attributes
-                .keys()
-                .filter(|name| !self.omit.contains(name))
-                .map(with_kind)
-                .collect();
-        };
-        let is_repeated = names.iter().enumerate().any(|(at, name)| names[..at].contains(name));
-        ensure!(!is_repeated, "--attributes names an attribute twice");
-        names.iter().map(with_kind).collect::<Result<_>>().context("--attributes")
-    }
 }
 
 const SORT_IN_RECEIPTS: &str = "nothing was exported, because the receipt of each later page would hold a value of the \
     omitted attribute. Sort by another, or give a --page-size that takes all matches at once";
 
-pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments {
-        collection,
-        query,
-        output,
-        content,
-        all_relatives,
-        ignore_later_marks,
-        limit,
-        page_size,
-        json,
-        connection,
-    } = arguments;
+pub async fn run(
+    Arguments { collection, query, output, content, options, connection }: Arguments,
+) -> Result<()> {
     let remote = Remote::open(&connection, &collection).await?;
-    let attributes = content.attributes(&remote.schema)?;
-    let unwanted =
-        if all_relatives { Vec::new() } else { relatives::unwanted(&query.scope.conditions, &remote.schema) };
+    let Chosen { attributes, unnamed } = content.choose(&remote.schema, &output)?;
+    let conditions = query.scope.conditions(&remote.schema)?;
+    let marks = options.privilege.marks(&remote.schema, &conditions)?;
     let withheld = query.families.withheld(&remote.schema)?;
-    let PreparedSearch { mut request, before_families } = query.prepare(&remote).await?;
-    let relatives = match before_families {
-        Some(found) => relatives::check(&remote, &mut request, found, &unwanted).await?,
+    let has_families = query.families.by.is_some();
+    let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
+    let excluding = if options.all_relatives { &[][..] } else { &conditions };
+    let relatives = match before_families.clone() {
+        Some(found) => relatives::check(&remote, &mut request, found, excluding).await?,
         None => 0,
     };
-    let is_ranked = request.text.is_some() || request.vector.is_some();
-    let columns = Columns { attributes, text: !content.no_text, is_ranked };
-    request.include =
-        [Included::Attributes].into_iter().chain(columns.text.then_some(Included::Text)).collect();
-    let sorted_by = request.sort.as_ref().and_then(|sort| sort.by.as_ref());
-    let hides_sort = sorted_by.is_some_and(|by| columns.attributes.iter().all(|(name, _)| name != by));
-    let scope = request.scope.clone();
-    let pages = Pages { page_size: page_size.min(largest_k(&request)), remote, request };
+    let cut = Cut::of(&remote, &mut request).await?;
+    cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
 
-    let receipts_path = output.with_added_extension("receipts.jsonl");
-    let draft = draft_of(&output)?;
-    let mut receipts = draft_of(&receipts_path)?;
-    let mut writer = Writer::new(draft.reopen()?, &output, columns)?;
-    let mut documents = BTreeSet::new();
+    let is_ranked = request.text.is_some() || request.vector.is_some();
+    let mut draft = Draft::new(&output, Columns { attributes, text: !content.no_text, is_ranked }, &request)?;
+    request.include =
+        [Included::Attributes].into_iter().chain((!content.no_text).then_some(Included::Text)).collect();
+    let scope = request.scope.clone();
+    // Under rank fusion `k` may not exceed the window, and widening the window would change the ranking.
+    let page_size = options.page_size.min(request.fusion_window().unwrap_or(u32::MAX));
+    let (mut documents, mut marked) = (BTreeSet::new(), BTreeMap::new());
     let keep = |page: &mut SearchResponse| {
-        // A hit's `sort` is the value of an attribute, so it is left out if that is.
-        if hides_sort {
-            ensure!(documents.is_empty(), SORT_IN_RECEIPTS);
-            page.hits.iter_mut().for_each(|hit| hit.sort = None);
-        }
         documents.extend(page.hits.iter().map(|hit| hit.id.clone()));
-        writer.append(&page.hits)?;
-        Ok(writeln!(receipts, "{}", serde_json::to_string(&page.receipt)?)?)
+        marked.extend(
+            page.hits.iter().map(|hit| (hit.id.clone(), marks.on(hit))).filter(|it| !it.1.is_empty()),
+        );
+        draft.append(page)
     };
-    let Summary { snapshot, count, hits } =
-        unless_stopped(pages.read(limit.unwrap_or(u64::MAX), keep)).await?;
-    if !ignore_later_marks {
-        let exported = Exported { documents, scope, snapshot: Snapshot(snapshot) };
+    let pages = Pages { page_size, remote: &remote, request };
+    let totals = unless_stopped(pages.read(options.limit.unwrap_or(u64::MAX), keep)).await?;
+
+    let exported = Exported { documents, scope, snapshot: totals.snapshot };
+    if let Some(found) = before_families.filter(|_| options.all_relatives) {
+        let hits = exported.passing(&remote, marked.keys().cloned().collect(), &found).await?;
+        marked.retain(|id, _| hits.contains(id));
+    }
+    privilege::refuse(&marked, has_families)?;
+    if !options.ignore_later_marks {
         let check = async {
-            later_marks::check(&Remote::open(&connection, &collection).await?, &exported, withheld).await
+            let remote = Remote::open(&connection, &collection).await?;
+            let marks = options.privilege.marks(&remote.schema, &conditions)?;
+            later_marks::check(&remote, &exported, withheld, &marks).await
         };
         unless_stopped(check).await?;
     }
-    writer.finish()?;
-    receipts.as_file().sync_all()?;
-    receipts.persist(&receipts_path)?;
-    draft.persist(&output)?;
-    tideline_launcher::sync_name(&output)?;
+    let receipts = draft.persist()?;
+    Summary { totals, cut, relatives, unnamed, output, receipts }.print(options.json)
+}
 
-    if json {
-        let summary = json!({"snapshot": snapshot, "count": count, "hits": hits, "relatives": relatives, "receipts": receipts_path});
-        return Ok(print_json(&summary)?);
+/// An export's two files, under temporary names.
+struct Draft<'a> {
+    output: &'a Path,
+    file: NamedTempFile,
+    writer: Writer,
+    receipts: NamedTempFile,
+    /// Whether the hits are sorted by an attribute that is left out.
+    hides_sort: bool,
+    has_page: bool,
+}
+
+impl<'a> Draft<'a> {
+    fn new(output: &'a Path, columns: Columns, request: &SearchRequest) -> Result<Self> {
+        let sorted_by = request.sort.as_ref().and_then(|sort| sort.by.as_ref());
+        let hides_sort = sorted_by.is_some_and(|by| columns.attributes.iter().all(|(name, _)| name != by));
+        let (file, receipts) = (draft_of(output)?, draft_of(output)?);
+        let writer = Writer::new(file.reopen()?, output, columns)?;
+        Ok(Self { output, file, writer, receipts, hides_sort, has_page: false })
     }
-    println!("Exported {hits} of {count} matches at snapshot {snapshot} to {}", output.display());
-    if relatives > 0 {
-        println!("Matches that only --families brought in: {relatives}");
+
+    fn append(&mut self, page: &mut SearchResponse) -> Result<()> {
+        // A hit's `sort` is the value of an attribute, so it is left out if that is.
+        if self.hides_sort {
+            ensure!(!self.has_page, SORT_IN_RECEIPTS);
+            page.hits.iter_mut().for_each(|hit| hit.sort = None);
+        }
+        self.has_page = true;
+        self.writer.append(&page.hits)?;
+        Ok(writeln!(self.receipts, "{}", serde_json::to_string(&page.receipt)?)?)
     }
-    println!("The receipts are in {}", receipts_path.display());
-    Ok(())
+
+    /// Gives both files their names, and returns that of the receipts.
+    fn persist(self) -> Result<PathBuf> {
+        let receipts_path = self.output.with_added_extension("receipts.jsonl");
+        self.writer.finish()?;
+        self.receipts.as_file().sync_all()?;
+        self.receipts.persist(&receipts_path)?;
+        self.file.persist(self.output)?;
+        tideline_launcher::sync_name(self.output)?;
+        Ok(receipts_path)
+    }
+}
+
+struct Summary {
+    totals: Totals,
+    cut: Option<Cut>,
+    relatives: u64,
+    unnamed: Vec<String>,
+    output: PathBuf,
+    receipts: PathBuf,
+}
+
+impl Summary {
+    fn print(self, as_json: bool) -> Result<()> {
+        let Self { totals: Totals { snapshot, count, hits }, cut, relatives, unnamed, output, receipts } =
+            self;
+        let count = cut.as_ref().map_or(count, |cut| cut.matches);
+        if as_json {
+            return Ok(print_json(&json!({
+                "snapshot": snapshot, "count": count, "hits": hits, "relatives": relatives, "receipts": receipts,
+                "attributes_left_out": unnamed, "cut_by_window": cut.map(|cut| cut.window),
+            }))?);
+        }
+        println!("Exported {hits} of {count} matches at snapshot {snapshot} to {}", output.display());
+        cut.inspect(|cut| println!("Note that {cut}"));
+        if !unnamed.is_empty() {
+            println!(
+                "Left out, since they may be the reviewers' work: {}. See --attributes",
+                unnamed.join(", ")
+            );
+        }
+        if relatives > 0 {
+            println!("Matches that only --families brought in: {relatives}");
+        }
+        println!("The receipts are in {}", receipts.display());
+        Ok(())
+    }
 }
 
 async fn unless_stopped<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -188,33 +223,39 @@ fn draft_of(path: &Path) -> Result<NamedTempFile> {
     draft.with_context(|| format!("can't write {}", path.display()))
 }
 
-/// The largest page that can be requested. Under rank fusion `k` may not exceed the window, and
-/// widening the window would change the ranking.
-fn largest_k(request: &SearchRequest) -> u32 {
-    match request.fusion.unwrap_or(Fusion::Rrf(RrfBody::default())) {
-        Fusion::Rrf(rrf) if request.text.is_some() && request.vector.is_some() => rrf.window,
-        _ => u32::MAX,
-    }
+/// Fails if rank fusion would leave out matches that the user has asked for. Naming the fusion asks for its window.
+fn check_window(cut: &Cut, request: &SearchRequest, limit: Option<u64>) -> Result<()> {
+    ensure!(
+        request.fusion.is_some() || limit.is_some_and(|limit| limit <= cut.fused),
+        "nothing was exported, because {cut}.\n\
+         Choose one:\n  \
+         --fusion '{{\"sum\": {{\"text\": 1, \"vector\": 5}}}}' ranks and exports all {}\n  \
+         --match with the words, in place of the ranking by them, exports the documents that have them\n  \
+         --limit {} exports those in the window",
+        cut.matches,
+        cut.fused
+    );
+    Ok(())
 }
 
-struct Pages {
-    remote: Remote,
+struct Pages<'a> {
+    remote: &'a Remote,
     request: SearchRequest,
     page_size: u32,
 }
 
-struct Summary {
-    snapshot: u64,
+struct Totals {
+    snapshot: Snapshot,
     count: u64,
     hits: u64,
 }
 
-impl Pages {
+impl Pages<'_> {
     async fn read(
         mut self,
         limit: u64,
         mut keep: impl FnMut(&mut SearchResponse) -> Result<()>,
-    ) -> Result<Summary> {
+    ) -> Result<Totals> {
         let mut page = self.next(limit).await?;
         let snapshot = page.snapshot;
         let count = page.count.context("the answer has no count")?;
@@ -235,7 +276,7 @@ impl Pages {
         }
         bar.finish_and_clear();
         ensure!(hits == wanted, "the pages hold {hits} hits, but snapshot {snapshot} has {wanted}");
-        Ok(Summary { snapshot: snapshot.0, count, hits })
+        Ok(Totals { snapshot, count, hits })
     }
 
     async fn next(&mut self, most: u64) -> Result<SearchResponse> {

@@ -2,44 +2,24 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{FilterBody, SearchRequest};
-use tideline_model::{AttributeKind, Filter, Schema};
 
 use crate::data::Remote;
-use crate::data::condition::{all_of, condition};
+use crate::data::condition::{Condition, Operator, all_of, written};
 
-/// The conditions that no relative should meet unless the user says so: whatever a `--where` excludes with `!=`,
-/// and being marked as privileged.
-pub fn unwanted(conditions: &[String], schema: &Schema) -> Vec<String> {
-    let excluded = conditions.iter().filter_map(|text| text.split_once("!="));
-    let is_name = |name: &str| name == Filter::ID_SPELLING || schema.attributes.contains_key(name);
-    let excluded = excluded.filter(|(name, _)| is_name(name.trim()));
-    let excluded = excluded.map(|(name, value)| format!("{}={}", name.trim(), value.trim()));
-    let booleans = schema.attributes.iter().filter(|(_, kind)| **kind == AttributeKind::Boolean);
-    let privilege_flags = booleans.map(|(name, _)| name).filter(|name| is_privilege(name));
-    let mut unwanted: Vec<_> = excluded.chain(privilege_flags.map(|name| format!("{name}=true"))).collect();
-    unwanted.sort();
-    unwanted.dedup();
-    unwanted
-}
-
-/// The console has the same rule, in `layout.js`.
-fn is_privilege(name: &str) -> bool {
-    name.to_lowercase().contains("privileg")
-}
-
-/// Counts the documents of `request` that `found` doesn't pass, and fails if any meets an unwanted
-/// condition. It fixes the request's snapshot, so that the export reads what was checked.
+/// Counts the documents of `request` that `found` doesn't pass, and fails if any has a value that
+/// one of the `conditions` excludes with `!=`. It fixes the request's snapshot, so that the export reads what was checked.
 pub async fn check(
     remote: &Remote,
     request: &mut SearchRequest,
     found: FilterBody,
-    unwanted: &[String],
+    conditions: &[Condition],
 ) -> Result<u64> {
     let mut relatives = Vec::from_iter(request.filter.clone());
     relatives.push(FilterBody::Not(Box::new(found)));
     let added = count(remote, request, relatives.clone()).await?;
-    for text in unwanted {
-        let filters = relatives.iter().cloned().chain([condition(text, &remote.schema)?]);
+    for excluded in conditions.iter().filter(|condition| condition.operator == Operator::Unequal) {
+        let text = format!("{}={}", excluded.name, written(&excluded.value));
+        let filters = relatives.iter().cloned().chain([excluded.positive_filter()?]);
         let meeting = count(remote, request, filters.collect()).await?;
         ensure!(
             meeting == 0,

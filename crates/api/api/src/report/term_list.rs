@@ -1,0 +1,221 @@
+//! Finds the search terms in the lines of a list that was written in a letter or a spreadsheet.
+//!
+//! In dtSearch's syntax adjacent words are a phrase, so a list's number or a second column would silently become
+//! part of its term, which then finds nothing. What can only be the list's layout is taken off. What may be either
+//! is refused.
+
+use std::sync::LazyLock;
+
+use regex_lite::Regex;
+use tideline_model::{Error, Result};
+
+/// A number or a letter that counts the items of a list.
+const COUNTER: &str = r"(?:\d{1,4}(?:\.\d{1,3})*[a-z]?|[a-z]|[ivx]{2,6})";
+/// The bullets of word processors. Those in the private area are from the fonts Symbol and Wingdings.
+const BULLET: &str = r"[•◦▪▫■□●○‣⁃∙·➢➤►▸→✓✔❖◆♦\x{f020}-\x{f0ff}]";
+const BLANK: &str = r"[\s\x{a0}\x{2000}-\x{200a}\x{202f}\x{3000}]";
+
+/// What can begin a line only as a list's number or bullet.
+static LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    let spaced = format!(
+        r"\d{{1,3}}(?:\.\d{{1,3}})*\.|\d{{1,3}} ?[-–—:]|[(\[]?{COUNTER}[)\]]|#\d{{1,3}}[.:]?|[-–—*+>]"
+    );
+    let in_column = format!(r"(?:{COUNTER}\.?|§) *\t");
+    pattern(&format!(r"^(?:(?:{spaced})(?:{BLANK}+|$)|(?:{in_column}|{BULLET}){BLANK}*)"))
+});
+/// A row's number in the first column of a CSV file.
+static FIRST_CELL: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r#"^(?:"\d{1,4}\.?"|\d{1,4}\.?)[,;] *([^\d ].*)$"#));
+/// What may be a list's number, or as well the beginning of a term such as `10 Downing Street` or `J. Smith`.
+static DOUBTFUL_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(&format!(
+        r"^(?:(?:(?:no|term|item|request|search)\.? ?)?((?:\d+\.)*\d{{1,3}})(?:\.?{BLANK}|\.\D)|([a-z]|[ivx]+)\.{BLANK}|(o){BLANK})"
+    ))
+});
+static OPERATOR_FIRST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(?:and|or|not|w/\d+|pre/\d+)\s"));
+static HEADING: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r"^(?:(?:proposed|agreed) )?(?:(?:search )?(?:terms?|key ?words?)|search strings?)(?: list)?$")
+});
+
+fn pattern(source: &str) -> Regex {
+    Regex::new(&format!("(?i){source}")).expect("the pattern is well formed")
+}
+
+pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
+    let lines: Vec<String> = lines.iter().map(|line| cell(line.as_ref())).collect();
+    let unlabelled: Vec<Option<&str>> = lines.iter().map(|line| without_label(line)).collect();
+    let labels = unlabelled.iter().flatten().count();
+    let is_labelled = 2 * labels >= lines.len();
+    let term = |at: usize| match unlabelled[at] {
+        Some("") => Err("it has a number or a bullet, but no term; take the line out"),
+        Some(rest) if is_labelled => checked(cell(rest)),
+        Some(_) => {
+            Err("it begins with a number or a bullet, unlike most lines. Take that off, or put it in quotes")
+        }
+        None if is_labelled => {
+            Err("it lacks the number or bullet that other lines have. If it is a heading, take it \
+            out; if it continues a term, put that on one line; and if it is a term, give it a number")
+        }
+        None if is_counted(&lines, at) => {
+            Err("it seems to begin with its number in the list. Take that off, or put the words in quotes")
+        }
+        None if at == 0 && lines.len() > 1 && HEADING.is_match(&lines[at]) => {
+            Err("it seems to be a heading. Take it out, or put it in quotes to search for it")
+        }
+        None => checked(lines[at].clone()),
+    };
+    (0..lines.len()).map(|at| term(at).map_err(Error::invalid)).collect()
+}
+
+/// Takes off the empty cells around a line, and the quotes that a spreadsheet puts around a cell with quotes in it.
+fn cell(line: &str) -> String {
+    let line = line.trim_matches(|c: char| c.is_whitespace() || c == ',' || c == ';');
+    match line.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(inside) if inside.contains("\"\"") && !inside.replace("\"\"", "").contains('"') => {
+            inside.replace("\"\"", "\"")
+        }
+        _ => line.to_owned(),
+    }
+}
+
+fn without_label(line: &str) -> Option<&str> {
+    match LABEL.find(line) {
+        // In `(a) OR (b)` the parentheses are the term's own.
+        Some(label) if line.starts_with('(') && OPERATOR_FIRST.is_match(&line[label.end()..]) => None,
+        Some(label) => Some(&line[label.end()..]),
+        None => Some(FIRST_CELL.captures(line)?.get(1)?.as_str()),
+    }
+}
+
+/// Whether a line and its neighbour begin like two successive items of a list.
+fn is_counted(lines: &[String], at: usize) -> bool {
+    let label = |at: usize| {
+        let found = DOUBTFUL_LABEL.captures(lines.get(at)?)?;
+        let is_term = OPERATOR_FIRST.is_match(lines[at][found.get(0)?.end()..].trim_start());
+        Some(found.iter().skip(1).flatten().next()?.as_str().to_ascii_lowercase()).filter(|_| !is_term)
+    };
+    let are_successive = |at: usize| label(at).zip(label(at + 1)).is_some_and(|(a, b)| follows(&a, &b));
+    are_successive(at) || at > 0 && are_successive(at - 1)
+}
+
+fn follows(first: &str, second: &str) -> bool {
+    let number = |label: &str| label.rsplit('.').next()?.parse::<u32>().ok();
+    match number(first).zip(number(second)) {
+        Some((first, second)) => first + 1 == second,
+        // Only the start of a count is taken for one, since initials follow each other in any sorted list of names.
+        None => matches!((first, second), ("a", "b") | ("i", "ii") | ("o", "o")),
+    }
+}
+
+/// Refuses a term that has the marks of several cells, or of a cell's own quotes.
+fn checked(term: String) -> Result<String, &'static str> {
+    let pieces: Vec<&str> = term.split(['"', '“', '”']).collect();
+    let has_separator = |piece: &&str| {
+        let is_in_number = |at: usize| {
+            let is_digit = |c: char| c.is_numeric() || "=?*".contains(c);
+            piece[..at].ends_with(is_digit) && piece[at + 1..].starts_with(is_digit)
+        };
+        piece.match_indices(',').any(|(at, _)| !is_in_number(at))
+    };
+    if term.contains('\t') || pieces.iter().step_by(2).any(has_separator) {
+        return Err(
+            "it has several columns or terms. Keep one term on each line, or put the words in quotes",
+        );
+    }
+    match pieces[..] {
+        ["", inside, ""]
+            if inside.contains(char::is_lowercase) && inside.split_whitespace().any(is_capital_operator) =>
+        {
+            Err(
+                "its operator is inside quotes, where it is only a word. Take the quotes off, or write it in lower case",
+            )
+        }
+        _ => Ok(term),
+    }
+}
+
+fn is_capital_operator(word: &str) -> bool {
+    ["AND", "OR", "NOT"].contains(&word)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(list: &str) -> Vec<Result<String>> {
+        terms_in(&list.lines().collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn numbers_and_bullets_are_taken_off() {
+        let labels = [
+            ["1. ", "2. "],
+            ["1.\t", "a.\t"],
+            ["1) ", "2)\u{a0}"],
+            ["(a) ", "(iv) "],
+            ["[1] ", "#2 "],
+            ["1.1. ", "1.2\t"],
+            ["1\t", "2\t"],
+            ["1,", "\"2\";"],
+            ["1 - ", "2: "],
+            ["• ", "o\t"],
+            ["- ", "* "],
+            ["\u{f0b7}\t", "•"],
+        ];
+        for [first, second] in labels {
+            let terms = read(&format!("{first}price fixing\n  {second}“bid” w/5 rig*;"));
+            assert_eq!(terms, [Ok("price fixing".into()), Ok("“bid” w/5 rig*".into())], "{first}");
+        }
+    }
+
+    #[test]
+    fn the_quotes_and_empty_cells_of_a_spreadsheet_are_taken_off() {
+        let terms = read("\"\"\"price fixing\"\" and bid\",,\n\tlunch\t\t");
+        assert_eq!(terms, [Ok("\"price fixing\" and bid".into()), Ok("lunch".into())]);
+        assert_eq!(read("1,\"\"\"a b\"\" OR c\""), [Ok("\"a b\" OR c".into())]);
+    }
+
+    #[test]
+    fn terms_that_only_look_like_items_stay() {
+        let terms = [
+            "10 Downing Street",
+            "401 k",
+            "J. Smith",
+            "K. Lay",
+            "(a) OR (b)",
+            "1 w/5 million",
+            "2 w/5 million",
+            "1,000 dollars",
+            "3.5 percent",
+            "\"1. price\"",
+            "\"TERMS AND CONDITIONS\"",
+            "\"Smith, John\" OR \"Lay, Ken\"",
+            "terms",
+            "*@firm.com",
+        ];
+        assert_eq!(terms_in(&terms), terms.map(|term| Ok(term.to_owned())));
+    }
+
+    #[test]
+    fn a_line_that_could_be_read_in_two_ways_is_refused() {
+        for (list, line) in [
+            ("1 price\n2 bid", 0),
+            ("1.price\n2.bid", 0),
+            ("1.1 price\n1.2 bid", 0),
+            ("No. 1 price\nNo. 2 bid", 0),
+            ("a. price\nb. bid", 0),
+            ("i. price\nii. bid", 0),
+            ("Exhibit A\n1. price\n2. bid", 0),
+            ("1. price\nfixing\n2. bid", 1),
+            ("1. price\n2.", 1),
+            ("price\nbid\n3. Quartal", 2),
+            ("Search Terms\nprice", 0),
+            ("price\t12", 0),
+            ("price or bid\tagreed", 0),
+            ("price,bid", 0),
+            ("\"price AND bid\"", 0),
+        ] {
+            assert_eq!(read(list).iter().position(Result::is_err), Some(line), "{list}");
+        }
+    }
+}
