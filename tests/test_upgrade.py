@@ -31,6 +31,12 @@ def status(cluster, index=0):
     return cluster.http.get(cluster.urls[index] + "/v1/cluster").json()
 
 
+def fill(collection, size):
+    """Like `upload`, but with the one kind of write that every program has."""
+    records, vectors = corpus(size)
+    collection.write([record | {"vector": vector} for record, vector in zip(records, vectors, strict=True)])
+
+
 def install(cluster, index, program):
     cluster.install(index, program)
     cluster.wait_until_ready()
@@ -51,10 +57,10 @@ def searches(cases):
 def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, tmp_path):
     with Cluster(tmp_path / "cluster", program=previous) as cluster:
         cases = cluster.client().create_collection("cases", **SCHEMA)
-        cases.upload(*corpus(100))
+        fill(cases, 100)
         # No node has all of its shards, so its searches need nodes of both programs.
         spread = cluster.client().create_collection("spread", replicas=1, **SCHEMA)
-        spread.upload(*corpus(300))
+        fill(spread, 300)
         answers = searches(spread)
 
         def check_answers():
@@ -69,20 +75,16 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             for index, waiting in [(0, "n2, n3"), (1, "n3")]:
                 install(cluster, index, PROGRAM)
                 check_answers()
-                assert f"Still to be upgraded to version 4: {waiting}\n" in cluster.run(
+                assert f"Still to be upgraded to version 5: {waiting}\n" in cluster.run(
                     "status", "--url", cluster.urls[index]
                 )
-                upgraded = cluster.client(cluster.urls[index]).collection("cases")
-                refusal = f"needs cluster version 4: first upgrade or remove {waiting}"
-                with pytest.raises(tideline.Conflict, match=refusal):
-                    upgraded.search(filter={"like": {"custodian": "c＊"}})
 
             # Until the last node is upgraded, nothing that the others do closes the way back.
             cases.patch(filter={"eq": {"custodian": "c0"}}, set={"privileged": True})
             spread.raise_replicas(1)
             with pytest.raises(tideline.InvalidRequest):
                 spread.raise_replicas(4)
-            assert status(cluster)["version"] == 2
+            assert status(cluster)["version"] == 4
             for program in [previous, PROGRAM]:
                 for index in range(2):
                     install(cluster, index, program)
@@ -92,9 +94,9 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             eventually(
                 "the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"])
             )
-            assert status(cluster)["version"] == 3
+            assert status(cluster)["version"] == 4
             install(cluster, 2, PROGRAM)
-            assert status(cluster, 2)["version"] == 4
+            assert status(cluster, 2)["version"] == 5
             check_answers()
 
         cluster.stop(0)
@@ -108,15 +110,15 @@ def test_the_archive_from_before_an_upgrade_is_a_way_back_for_a_collection_that_
         subprocess.run([previous, *words], env=os.environ | cluster.env, check=True, timeout=TIMEOUT_S)
 
     with Cluster(tmp_path / "upgraded", program=previous) as cluster:
-        cluster.client().create_collection("cases", **SCHEMA).upload(*corpus(10))
+        fill(cluster.client().create_collection("cases", **SCHEMA), 10)
         cluster.run("collection", "drop", "cases", "--yes")
         cases = cluster.client().create_collection("cases", **SCHEMA)
-        cases.upload(*corpus(100))
+        fill(cases, 100)
         before = cases.search(text="price")
         run_previous(cluster, "backup", "--archive=before-the-upgrade")
         for index in range(3):
             install(cluster, index, PROGRAM)
-        eventually("the new version", lambda: status(cluster)["version"] >= 4)
+        eventually("the new version", lambda: status(cluster)["version"] == 5)
         cases.write([{"id": "late"}])
         Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
         cluster.run("backup", "--archive=archive")
@@ -139,11 +141,11 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
     monkeypatch.setenv("TIDELINE_SMALL_THRESHOLDS", json.dumps(disk == "compacted"))
     with Cluster(tmp_path / "cluster") as cluster:
         cases = cluster.client().create_collection("cases", replicas=2, **SCHEMA)
-        cases.upload(*corpus(100))
+        fill(cases, 100)
         answer = cases.search(text="price")
         cases.raise_replicas(3)
         eventually("the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"]))
-        assert status(cluster)["version"] == 4
+        assert status(cluster)["version"] == 5
         # With small thresholds, these push the new commands out of the log and into its snapshot.
         for number in range(200):
             cases.write([{"id": f"later-{number}"}])
@@ -157,7 +159,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         node["command"][0] = previous
         cluster.start(2)
         log = Path(node["log"])
-        refusal = "the caller supports versions 2-3, and the node it called 4-4"
+        refusal = "the caller supports versions 2-4, and the node it called 5-5"
         eventually("the refusal", lambda: refusal in log.read_text())
         if disk == "kept":
             eventually("the log's refusal", lambda: "a later version of Tideline wrote it" in log.read_text())
@@ -188,12 +190,12 @@ def test_an_upgrade_amid_faults_keeps_the_promises(previous):
 
 def test_upgraded_voters_take_no_foreign_log_from_a_node_of_the_previous_version(previous, tmp_path):
     with Cluster(tmp_path / "foreign", program=previous) as foreign:
-        foreign.client().create_collection("foreign", **SCHEMA).upload(*corpus(10))
+        fill(foreign.client().create_collection("foreign", **SCHEMA), 10)
         for _ in range(8):
             install(foreign, 2, previous)
     with Cluster(tmp_path / "own", program=previous) as cluster:
         cases = cluster.client(cluster.urls[:2]).create_collection("cases", **SCHEMA)
-        cases.upload(*corpus(10))
+        fill(cases, 10)
         before = cases.search(text="price").hits
         for index in range(2):
             install(cluster, index, PROGRAM)
@@ -201,8 +203,8 @@ def test_upgraded_voters_take_no_foreign_log_from_a_node_of_the_previous_version
         cluster.wipe(2)
         shutil.copytree(foreign.nodes[2]["data"], cluster.nodes[2]["data"])
         cluster.start(2)
-        log = Path(cluster.nodes[0]["log"])
-        eventually("a word of the foreign log", lambda: "may be of another" in log.read_text())
+        log = Path(cluster.nodes[2]["log"])
+        eventually("a word of the foreign log", lambda: "another cluster" in log.read_text())
         assert cases.search(text="price").hits == before
         assert not list(Path(cluster.nodes[0]["data"]).glob("log/*.abandoned"))
 

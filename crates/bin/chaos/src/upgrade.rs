@@ -22,6 +22,9 @@ const SHARE_OF_RUN: f64 = 0.7;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the steps that are left may take, once the faults have ended.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(180);
+/// A new cluster of release 0.6 begins below version 4, and its nodes record its id only after a second or two.
+/// A folder without the id would need the migration.
+const NAMING_TIME: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The progress of a rolling upgrade that is carried out during a run.
@@ -50,6 +53,7 @@ impl Upgrade {
         collections: Vec<String>,
         duration: Duration,
     ) -> Result<Self> {
+        sleep(NAMING_TIME).await;
         let status = cluster.client(0).cluster().await.context("asking the old program for its version")?;
         let old_version =
             status.nodes.iter().map(|node| node.supports_version).max().unwrap_or(status.version);
