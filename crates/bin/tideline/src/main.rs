@@ -7,6 +7,7 @@ mod data;
 mod demo;
 mod http;
 mod key;
+mod migrate;
 mod models;
 mod node;
 mod process;
@@ -52,6 +53,8 @@ enum Command {
     /// Start, set up, change or inspect a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Bring the folders of a stopped cluster from before version 4 up to that version
+    Migrate(migrate::Arguments),
     /// Create, list and revoke API keys
     #[command(subcommand)]
     Key(key::Command),
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Data(command) => block_on(None, data::run(*command)),
         Command::Status(arguments) => block_on(None, cluster::status::run(arguments)),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
+        Command::Migrate(arguments) => migrate::run(arguments),
         Command::Key(command) => block_on(None, key::run(command)),
         Command::Records(command) => block_on(None, records::run(command)),
         Command::Bench(_) | Command::Chaos(_) => run_in_lab(),

@@ -7,16 +7,17 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
 use tideline_launcher::{Access, MAY_FOUND, Member, NodeFile, read_peers, sync_name};
+use tideline_migration::NodeFolders;
 use tideline_node::{Config, Node};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
 use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
 
-use crate::http;
 use crate::models::ModelFlags;
 use crate::process::block_on_within;
 use crate::tuning::Tuning;
+use crate::{http, migrate};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,7 +49,9 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     let models = models.open(file.embeddings.clone())?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
     let env = tuning.env(&file.data)?;
-    let bootstrap_disk = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
+    let marks = Arc::new(RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?);
+    let (id, name) = (file.node.id, file.node.name.clone());
+    migrate::require_done(&NodeFolders { id, name, data: env.disk.clone(), marks: marks.clone() })?;
     let mut http = http::open(&file.listen, file.access.clone(), home, &[&file.data, &file.marks]).await?;
     http.allowed_hosts.own.push(file.node.url.clone());
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
@@ -63,7 +66,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
         peers: read_peers(home)?.into_iter().map(|peer| (peer.id, peer.peer_address)).collect(),
         may_found: permission.exists(),
-        bootstrap_disk: Arc::new(bootstrap_disk),
+        bootstrap_disk: marks,
         engine: Engine::new(tuning.threads()),
         settings: tuning.settings(),
     };

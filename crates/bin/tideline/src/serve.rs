@@ -6,16 +6,17 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tideline_cli::stop_signal;
 use tideline_launcher::Access;
+use tideline_migration::NodeFolders;
 use tideline_model::NodeId;
 use tideline_node::{Config, Node};
 use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tideline_transport::LocalHub;
 
-use crate::http;
 use crate::models::ModelFlags;
 use crate::process::block_on_within;
 use crate::tuning::Tuning;
+use crate::{http, migrate};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,6 +43,8 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
         let name = "n1".to_owned();
         let url = http.listener.url()?;
         let env = tuning.env(&data)?;
+        let folders = NodeFolders { id, name: name.clone(), data: env.disk.clone(), marks: env.disk.clone() };
+        env.blocking(move || migrate::all_at_once(&[folders])).await?;
         let config = Config {
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
             seeds: [(id, String::new())].into(),

@@ -27,6 +27,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
     let security = if secure { Security::KeysAndTls } else { Security::Loopback };
+    crate::migrate::local_cluster(&data)?;
     let mut stop = pin!(stop_signal()?);
     let program = std::env::current_exe()?;
     let cluster = tokio::select! {

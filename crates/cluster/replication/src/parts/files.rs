@@ -623,6 +623,10 @@ impl Record {
         self.entry.shard
     }
 
+    pub fn name(&self) -> Digest {
+        self.name
+    }
+
     pub fn is_kept(&self) -> bool {
         self.path.ends_with(KEPT)
     }

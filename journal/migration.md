@@ -1,0 +1,68 @@
+# The migration to version 4
+
+A cluster below version 4 is migrated once, while it is stopped: every voter's log is replaced by a snapshot of the best one, whose state has version 4 and an id.
+The migration adds no entry and draws no number, so the same folders always give the same result, and the cure for a crash is to run it again.
+It compares whole logs, marks and replicas before it changes anything, which is what running nodes tried to do with samples and votes.
+
+## The problem
+
+Until `c7f73982` every cluster began nameless, and nodes of 0.1 and 0.2 could be upgraded in place. So a running voter had to decide whether another
+nameless log was its own cluster's. That took about 650 lines in `consensus`, which sampled 48 entries of each log and counted verdicts, and four of the
+README's 22 known issues came from it. The question is hard only because the nodes are running: logs move, answers are missing, and older programs
+can't be asked. With the cluster stopped it is a comparison of files.
+
+## What a migrated log is
+
+| option | outcome |
+|---|---|
+| Append a naming entry in a new term, on every voter. | Rejected. Old entries and their gates would stay live on followers, and a second attempt would have to recognise the first one's entry as one that it may discard. |
+| One snapshot at a new position, under another file name, with a drawn id. A digest of each folder guards the plan. | This was the first design. It needs a saved plan in every folder, a state for "applied but never started", and a way to undo a plan. |
+| **A snapshot at the best log's last entry, with the id and the version set in place.** | Chosen. It is an ordinary compacted log, so `consensus` needs no code to open it, and a folder that was migrated before a crash is just another log that fits. |
+
+The price is that two states exist for one position, one with the id and one without. They never meet, since a node refuses to start on the old one.
+That is also why the entries behind the snapshot must go: a follower that replayed them would arrive at the old state. The file `migrating` keeps a node
+from starting between those two writes.
+
+The last entries of the best log may never have been committed. Committing them is what Raft would have done had that node been elected, and their parts
+were on a majority before they were proposed. If the best log has an id already, and only some folders lack it, the others keep their logs. The snapshot
+then stops at the entry that gave the id, because a later one might still be overwritten.
+
+The state gets version 4 and not 5. It then rises by the same command as in a rolling upgrade, so the rules of version 5 have one beginning and not two.
+
+## Where the id comes from
+
+I first meant to draw it. But then a second plan must find the first one's id in some folder, and a foreign folder of a named cluster looks just like that.
+
+Every program since 0.1 registers a random signing key in a cluster's first moments, and keeps all such keys in the state for good. So the first of them has
+been the cluster's name all along, and the id is its hash. The same fact tells two logs apart, even if they have been compacted until they share no entry.
+
+Two copies of one cluster get the same id, as copies of a named cluster have. Their first reigns differ.
+
+## What is checked
+
+| check | what it catches |
+|---|---|
+| All logs have the same first signer. | Another cluster's log, whether it is ahead or behind. |
+| Every voter of the best log is there, in both sets if they were being changed. Fewer than a majority have lost their logs. | A committed entry that the best log lacks. |
+| Entries with the same term and index are the same, and whatever a snapshot or a mark knows to be committed is in the best log. Most voters have reached its snapshot. | A copy of the cluster that went its own way, and voters that have all gone back. |
+| A checkpoint that ends at a write which the log still lists has that write's hash chain. | Foreign replicas, and a log that has gone back. |
+| A data folder with content has something that the log names. A node that the log has left behind needs only its signing key. | Foreign data that contradicts nothing. |
+| Every committed write is in some checkpoint or part, if all of its shard's nodes are there. | Folders that were left out or emptied. |
+
+`apply` runs the checks of one folder again, in place of comparing a digest. That needs no second rule for a node that was absent from the plan, and a
+folder that has only caught up meanwhile is not refused.
+
+The fifth check was not in the design. Without it a non-voter's foreign folder passes whenever its checkpoints are older than the last trimmed write, because
+the fixtures are made by one script and so number their collections alike.
+
+One case still passes: a node that the log has left behind, with its own marks and with another cluster's data that ends before the trimmed writes. That
+can't be told from its own old data. The node replaces it with copies from its peers, as it would have done with its own, and serves none of it.
+
+There is no flag to force a migration. Each refusal has a cure that loses nothing, or else is a loss that the old program's own recovery must accept.
+
+## Tests
+
+`scripts/make-cluster-fixture` made eleven clusters of four nodes with the real programs of `005fbfd`, `bcd56c1` and `c7f73982`, 810 KB in all. Eight need the migration.
+To catch a change of voters halfway, it pauses two nodes between the leader's two steps, and a test asserts that those logs really end with two sets of voters.
+
+The logs record the nodes' addresses, so each fixture has its own ports on a loopback address of its own.
