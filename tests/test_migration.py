@@ -1,4 +1,4 @@
-"""Stopped clusters of earlier programs, which `scripts/make-cluster-fixture` has packed, under today's program."""
+"""Stopped clusters of earlier programs under today's. `scripts/make-cluster-fixture` has packed them."""
 
 import json
 import shutil
@@ -38,7 +38,7 @@ def unpack(name, folder):
 
 @contextmanager
 def old_cluster(name):
-    """The log records the addresses, so tests of one fixture take turns, by holding a port that no node uses."""
+    """The log records the addresses, so tests of one fixture take turns by holding a UDP port."""
     host, port = unpack(name, "cluster")[0].split(":")
     with socket.socket(type=socket.SOCK_DGRAM) as turn:
 
@@ -59,18 +59,22 @@ def contents(folder):
 
 
 def check_archive(cluster, replies):
-    """Below version 4 a rotation didn't record when the older keys' use ended, so their verdict says ONLY IF."""
+    """Below version 4 a rotation didn't record where older keys ended, so their verdict says ONLY IF."""
     Path("signers.json").write_text(cluster.run("signers"))
     for reply in replies:
         Path("receipt.json").write_text(json.dumps(reply["receipt"]))
-        verify = cluster.spawn("verify", "receipt.json", f"--archive={cluster.folder}/archive", "--signers=signers.json")
+        verify = cluster.spawn(
+            "verify", "receipt.json", f"--archive={cluster.folder}/archive", "--signers=signers.json"
+        )
         verdict = "".join(verify.communicate(timeout=TIMEOUT_S))
         is_retired = reply["receipt"]["snapshot"] == replies[0]["receipt"]["snapshot"]
-        assert verify.returncode == 0 or (is_retired and "ONLY IF the receipt's key was still" in verdict), verdict
+        assert verify.returncode == 0 or (is_retired and "ONLY IF the receipt's key was still" in verdict), (
+            verdict
+        )
 
 
 def check_everything(cluster):
-    """Every receipt reruns and verifies, every acknowledged write is there, and no write is made twice or in part."""
+    """Receipts rerun and verify, acknowledged writes are there, and none is made twice or in part."""
     writes, replies = lines(cluster.folder / "writes.jsonl"), lines(cluster.folder / "replies.jsonl")
     cases = cluster.client().collection("cases")
     found = {hit.id for hit in cases.ranking()}
