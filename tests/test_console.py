@@ -50,7 +50,7 @@ def test_lists_and_dates_can_be_filtered_on_and_exported(visit, cluster):
     search(page, to="=lay", **{"to.sent": "2001-12-07"})
     assert shown(page) == ["late"]
     with open(downloaded(page, "#export-csv", ".csv"), encoding="utf-8-sig", newline="") as file:
-        assert [row["to"] for row in csv.DictReader(file)] == [r"'=lay;a\;b"]
+        assert [row["to"] for row in csv.DictReader(file)] == ['\'=lay;"a;b"']
 
 
 def test_boolean_search_with_filters_gives_the_apis_hits_count_and_highlights(visit, cluster, cases):

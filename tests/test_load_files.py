@@ -96,7 +96,7 @@ def test_bad_records_are_set_aside_and_the_totals_add_up(cluster, name):
         ["B-1", *blank, r"TEXT\9.txt"],
         ["B-2", *blank, r"..\secret.txt"],
         ["B-3", "short"],
-        ["", *blank, ""],
+        ["", "A-1", *blank],
     ]
     arguments = production("utf-8", *bad, ["A-2", *blank, ""])
     assert "v.dat, line 5: " in cluster.refuse("import", name, *arguments)
@@ -122,7 +122,7 @@ def test_a_text_path_that_names_a_pipe_is_a_bad_record(cluster, name):
 def test_the_order_of_day_and_month_is_never_guessed(cluster, name):
     Path("in.csv").write_text("id,sent\n1,03/04/2001\n")
     assert "--dates month-first" in cluster.refuse("import", name, "in.csv", "--create", "--no-text")
-    cluster.run("import", name, "in.csv", "--dates=day-first", "--no-text")
+    cluster.run("import", name, "in.csv", "--create", "--dates=day-first", "--no-text")
     assert documents(cluster, name)["1"]["sent"] == "2001-04-03T00:00:00.000Z"
 
 

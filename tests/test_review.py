@@ -92,7 +92,7 @@ def test_an_export_has_families_and_is_sorted(cluster, mail):
     cluster.run("export", mail.name, *flags)
     with open("out.csv", encoding="utf-8-sig", newline="") as file:
         rows = [(row["id"], row["to"]) for row in csv.DictReader(file)]
-    assert rows == [("b", ""), ("a", r"'=x\;y;lay@enron.com"), ("d", "lay@enron.com;lay@enron.com")]
+    assert rows == [("b", ""), ("a", '"=x;y";lay@enron.com'), ("d", "lay@enron.com;lay@enron.com")]
     assert len(Path("out.csv.receipts.jsonl").read_text().splitlines()) == 3
     cluster.run("rerun", "out.csv.receipts.jsonl")
 
@@ -122,7 +122,7 @@ def test_pandas_times_are_read_from_a_frame_and_from_parquet(cluster, unit):
 
 
 def test_parquet_with_an_unsupported_compression_is_refused_with_advice(cluster, mail):
-    pd.DataFrame({"id": ["a"]}).to_parquet("in.parquet", compression="gzip")
+    pd.DataFrame({"id": ["a"]}).to_parquet("in.parquet", compression="brotli")
     assert "write it again with snappy" in cluster.refuse("import", mail.name, "in.parquet")
 
 

@@ -9,9 +9,11 @@ mod write;
 use std::path::Path;
 
 use anyhow::{Result, bail};
+pub use jiff::tz::TimeZone;
 pub use read::{
-    BadRecord, DateOrder, Fields, LOCK_EXTENSION, MAIL_ID_PREFIX, MailOrigin, Options, ProposedSchema,
-    Reader, Source, parse_boolean, read_text,
+    AS_WRITTEN, Backslashes, BadRecord, DateNumbers, DateOrder, Fields, Form, LOCK_EXTENSION, MAIL_ID_PREFIX,
+    MailOrigin, Options, ProposedSchema, Reader, Source, Spelling, Texts, Thousands, parse_boolean,
+    parse_integer, parse_time_zone, read_text, survey,
 };
 pub use write::{Columns, SafeCsv, Writer};
 
@@ -26,6 +28,24 @@ enum Format {
 }
 
 impl Format {
+    /// Other programs give their files more names than we do.
+    fn of_input(path: &Path) -> Result<Self> {
+        match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+            _ if path.is_dir() => Ok(Self::Mail),
+            Some("tsv" | "tab" | "psv" | "txt") => Ok(Self::Csv),
+            Some("json") => Ok(Self::Jsonl),
+            Some("pq" | "parq") => Ok(Self::Parquet),
+            Some("xlsx" | "xls" | "ods") => bail!("a workbook can't be read; save its sheet as CSV UTF-8"),
+            Some("gz" | "zip" | "zst" | "bz2") => bail!("it is compressed; unpack it first"),
+            _ => Self::of(path),
+        }
+    }
+
+    /// Whether every cell is text, with no type of its own.
+    fn is_table(self) -> bool {
+        matches!(self, Self::Csv | Self::Dat)
+    }
+
     fn of(path: &Path) -> Result<Self> {
         Ok(match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
             _ if path.is_dir() => Self::Mail,

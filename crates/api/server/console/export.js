@@ -222,7 +222,8 @@ function loadFile(hits, content) {
   return ["\ufeff", ...documentRows(hits, content).map((cells) => `${cells.map(field).join("\x14")}\r\n`)];
 }
 
-const joined = (words) => words.map((word) => word.replace(/[\\;]/g, "\\$&")).join(";");
+// Review tools know no escapes, so only a keyword that would be misread gets quotes. The command does the same.
+const joined = (words) => words.map((word) => (/^"|;/.test(word) ? `"${word.replaceAll('"', '""')}"` : word)).join(";");
 
 export function csv(rows) {
   // Without the byte order mark, spreadsheets don't read UTF-8.

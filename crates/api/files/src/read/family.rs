@@ -5,6 +5,7 @@ use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
 use tideline_model::AttributeKind;
 
+use super::cells::addresses::in_entry;
 use super::mime::{self, Content, Part};
 use super::{Record, calendar, charset, html, mail_date, transfer};
 
@@ -270,7 +271,7 @@ fn message_record(message: &Message, body: &Body) -> Record {
     let heading = heading(message, &body.attachment_names);
     fields(json!({
         "text": format!("{heading}{}", body.text),
-        "from": addresses(message.from()).first(),
+        "from": sender(message),
         "to": addresses(message.all_to()),
         "cc": addresses(message.all_cc()),
         "bcc": addresses(message.all_bcc()),
@@ -314,10 +315,32 @@ fn heading(message: &Message, attachments: &[String]) -> String {
     present.map(|(name, value)| format!("{name}: {value}\n")).collect()
 }
 
+/// The first address of `From`, or else the name.
+fn sender(message: &Message) -> Option<String> {
+    let all = addresses(message.from());
+    all.iter().find(|it| it.contains('@')).or(all.first()).cloned()
+}
+
 /// In lower case. A name stands in for an address that is missing.
 fn addresses<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> Vec<String> {
-    let all = headers.into_iter().flat_map(Address::iter);
-    all.filter_map(|it| it.address().or(it.name())).map(str::to_lowercase).collect()
+    let (mut all, mut names) = (Vec::new(), Vec::new());
+    for entry in headers.into_iter().flat_map(Address::iter) {
+        let Some(written) = entry.address().or(entry.name()) else { continue };
+        // The library leaves forms such as `Bob [mailto:bob@firm.com]` as they are.
+        let found = in_entry(written);
+        if found.is_empty() && entry.address().is_none() {
+            names.push(written.to_lowercase());
+            continue;
+        }
+        // In `Roe, Bob <bob@firm.com>` the comma has cut one name in two.
+        if entry.address().is_some() && entry.name().is_some() {
+            names.clear();
+        }
+        all.append(&mut names);
+        all.extend(if found.is_empty() { vec![written.to_lowercase()] } else { found });
+    }
+    all.append(&mut names);
+    all
 }
 
 fn spelled<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> String {

@@ -1,3 +1,5 @@
+//! Turns a record's fields into a document: first its id, text and vector, then its typed attributes.
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -5,7 +7,11 @@ use serde_json::{Value, from_value};
 use tideline_api::{Attribute, Vector, nearest};
 use tideline_model::{AttributeKind, DocId, Document, Schema};
 
-use super::{DateOrder, Record, cells};
+use super::Record;
+use super::cells::addresses::{self, AS_WRITTEN};
+use super::cells::dates::Beside;
+use super::cells::names::squashed;
+use super::cells::{self, Ambiguous, Spelling, trimmed};
 
 /// The largest integer up to which a 64-bit float holds every integer.
 const MAX_EXACT_FLOAT: f64 = (1u64 << 53) as f64;
@@ -22,6 +28,8 @@ pub struct Fields {
     pub renamed: BTreeMap<String, String>,
     /// Attributes that every document gets, such as the custodian of a mailbox.
     pub constants: BTreeMap<String, String>,
+    /// For some attributes, what to read in the place of some of their cells.
+    pub read_as: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 /// A record whose attributes have yet to be given their types.
@@ -29,68 +37,124 @@ pub(super) struct Untyped {
     pub id: String,
     pub text: String,
     pub vector: Option<Vec<f32>>,
-    pub attributes: Vec<(String, Raw)>,
+    pub attributes: Vec<Given>,
+    /// The cell that names the zone of the record's times.
+    pub zone: Option<String>,
+    /// Whether it is mail or has the form of the API, whose strings are taken as they stand.
+    pub is_exact: bool,
+}
+
+pub(super) struct Given {
+    pub name: String,
+    pub raw: Raw,
+    /// The time of day from another column, as `Time Sent` has it for `Date Sent`.
+    time: Option<String>,
 }
 
 pub(super) enum Raw {
-    /// From a format that has types of its own.
-    Json(Value),
-    /// A cell of a DAT or CSV file, which is parsed according to the kind of its attribute.
+    /// A string, trimmed and not empty. It is parsed according to the kind of its attribute.
     Cell(String),
+    /// A list of such strings.
+    List(Vec<String>),
+    /// A number, a boolean, or any value that is to be taken as it stands.
+    Json(Value),
 }
 
 impl Fields {
     /// Separates the id, the text and the vector from the attributes.
-    pub(super) fn split_record(&self, mut record: Record, has_cells: bool) -> Result<Untyped> {
+    pub(super) fn split_record(&self, mut record: Record, is_mail: bool) -> Result<Untyped> {
         record.retain(|name, value| !value.is_null() && !self.ignored.contains(name));
+        let nested = record.get_mut("attributes").and_then(Value::as_object_mut).map(std::mem::take);
+        record.retain(|name, value| !(name == "attributes" && value.is_object()));
+        let is_exact = is_mail || nested.is_some();
         let id = match record.remove(&self.id) {
-            Some(Value::String(id)) => id,
+            Some(Value::String(id)) if is_exact => id,
+            Some(Value::String(id)) => trimmed(&id).to_owned(),
             Some(Value::Number(id)) if !id.is_f64() => id.to_string(),
-            Some(_) => bail!("{}: an id is a string or an integer", self.id),
+            Some(id) => whole_number(&id)
+                .with_context(|| format!("{}: an id is a string or an integer", self.id))?
+                .to_string(),
             None => bail!("it has no `{}`; --id-field names the field that holds the id", self.id),
         };
         let text = record.remove(&self.text).map(from_value::<String>).transpose();
         let text = text.with_context(|| self.text.clone())?.unwrap_or_default();
         let vector = record.remove(&self.vector).map(|value| match value {
-            Value::String(cell) if has_cells && cell.starts_with('[') => {
-                serde_json::from_str::<Vector>(&cell)
-            }
+            Value::String(cell) if cell.starts_with('[') => serde_json::from_str::<Vector>(&cell),
             value => from_value::<Vector>(value),
         });
         let vector = vector.transpose().with_context(|| self.vector.clone())?.map(Vec::from);
-        let nested = match record.get_mut("attributes") {
-            Some(Value::Object(nested)) => std::mem::take(nested),
-            _ => Default::default(),
-        };
-        record.retain(|name, value| !(name == "attributes" && value.is_object()));
-        let given = record.into_iter().chain(nested);
-        let given = given.filter(|(name, value)| !value.is_null() && !self.ignored.contains(name));
-        let given = given.map(|(name, value)| {
-            let raw = match value {
-                Value::String(cell) if has_cells => Raw::Cell(cell),
-                value => Raw::Json(value),
-            };
-            (self.renamed.get(&name).cloned().unwrap_or(name), raw)
-        });
-        let constants = self.constants.iter().map(|(name, cell)| (name.clone(), Raw::Cell(cell.clone())));
-        Ok(Untyped { id, text, vector, attributes: given.chain(constants).collect() })
+        let nested = nested
+            .into_iter()
+            .flatten()
+            .filter(|(name, value)| !value.is_null() && !self.ignored.contains(name));
+        let fields: Vec<_> = record.into_iter().chain(nested).collect();
+        let zone = fields.iter().find_map(|(name, value)| zone_in(name, value));
+        Ok(Untyped { id, text, vector, attributes: self.attributes(fields, is_exact), zone, is_exact })
     }
 
-    pub(super) fn document(
+    fn attributes(&self, fields: Vec<(String, Value)>, is_exact: bool) -> Vec<Given> {
+        let times: Vec<_> = fields.iter().filter_map(|(name, value)| time_in(name, value)).collect();
+        let given = fields.into_iter().filter_map(|(field, value)| {
+            let event = (!times.is_empty()).then(|| squashed(&field).replacen("date", "", 1));
+            let time = times.iter().find(|(of, _)| Some(of) == event.as_ref()).map(|(_, time)| time.clone());
+            let name = self.renamed.get(&field).cloned().unwrap_or(field);
+            Some(Given { raw: self.raw(&name, value, is_exact)?, name, time })
+        });
+        let constants = self.constants.iter().filter_map(|(name, cell)| {
+            Some(Given { raw: self.raw(name, cell.as_str().into(), false)?, name: name.clone(), time: None })
+        });
+        given.chain(constants).collect()
+    }
+
+    /// `None` for a blank string.
+    fn raw(&self, name: &str, value: Value, is_exact: bool) -> Option<Raw> {
+        let meant = self.read_as.get(name).and_then(|meanings| meanings.get(trimmed(&spelt(&value))));
+        let filled = |cell: &str| Some(trimmed(cell)).filter(|cell| !cell.is_empty()).map(str::to_owned);
+        Some(match (meant, value) {
+            (Some(meant), _) => Raw::Cell(filled(meant)?),
+            (None, value) if is_exact => Raw::Json(value),
+            (None, Value::String(cell)) if trimmed(&cell).len() == cell.len() && !cell.is_empty() => {
+                Raw::Cell(cell)
+            }
+            (None, Value::String(cell)) => Raw::Cell(filled(&cell)?),
+            (None, Value::Array(list)) if list.iter().all(|it| it.is_string() || it.is_null()) => {
+                Raw::List(list.iter().filter_map(|entry| filled(entry.as_str()?)).collect())
+            }
+            (None, value) => Raw::Json(value),
+        })
+    }
+
+    pub(super) fn document<'a>(
         &self,
         untyped: Untyped,
         schema: &Schema,
-        order: Option<DateOrder>,
+        spelling_of: impl Fn(&str) -> &'a Spelling,
     ) -> Result<Document> {
-        let Untyped { id, text, vector, attributes } = untyped;
+        let Untyped { id, text, vector, attributes, zone, .. } = untyped;
         let mut document = Document { id: DocId::from(id.as_str()), text, vector, ..Document::default() };
-        for (name, raw) in attributes {
+        for Given { name, raw, time } in attributes {
             let &kind = schema.attributes.get(&name).ok_or_else(|| self.unknown(&name, schema))?;
-            let Some(value) = raw.typed(kind, order).with_context(|| name.clone())? else { continue };
+            let (spelling, beside) =
+                (spelling_of(&name), Beside { time: time.as_deref(), zone: zone.as_deref() });
+            let typed = raw.typed(&name, kind, spelling, beside);
+            let Some(value) = typed.map_err(|fault| raw.explain(fault, &name, spelling))? else { continue };
+            if spelling.has_addresses && kind != AttributeKind::Text {
+                self.keep_names(&mut document, &name, &raw, schema);
+            }
             let earlier = document.attributes.insert(name.clone(), value.into());
             ensure!(earlier.is_none(), "{name}: it is given twice");
         }
         Ok(document)
+    }
+
+    /// Puts a cell of addresses that has names too into the attribute for that, if the collection has one.
+    fn keep_names(&self, document: &mut Document, name: &str, raw: &Raw, schema: &Schema) {
+        let beside = format!("{name}{AS_WRITTEN}");
+        let is_kept =
+            schema.attributes.get(&beside) == Some(&AttributeKind::Text) && !self.ignored.contains(&beside);
+        if is_kept && !matches!(raw, Raw::Json(_)) && addresses::has_names(&raw.spelt()) {
+            document.attributes.insert(beside, Attribute::Keyword(raw.spelt()).into());
+        }
     }
 
     fn unknown(&self, name: &str, schema: &Schema) -> anyhow::Error {
@@ -105,6 +169,23 @@ impl Fields {
     }
 }
 
+/// If the field is a time of day, such as `Time Sent`, the rest of its name and its cell.
+fn time_in(name: &str, value: &Value) -> Option<(String, String)> {
+    let cell = trimmed(value.as_str()?);
+    let is_time = cell.get(..3)?.contains(':') && cell.starts_with(|it: char| it.is_ascii_digit());
+    let name = is_time.then(|| squashed(name)).filter(|name| name.contains("time"))?;
+    Some((name.replacen("time", "", 1), cell.to_owned()))
+}
+
+fn zone_in(name: &str, value: &Value) -> Option<String> {
+    let has_zone = name.as_bytes().windows(4).any(|letters| letters.eq_ignore_ascii_case(b"zone"));
+    let is_zone =
+        has_zone && ["timezone", "timezonefield", "timezoneoffset"].contains(&squashed(name).as_str());
+    is_zone
+        .then(|| trimmed(&spelt(value)).to_owned())
+        .filter(|it| !it.is_empty() && !cells::is_placeholder(it))
+}
+
 impl Untyped {
     /// With the row of a .npy file, if there is one.
     pub fn with_vector(self, row: Option<Vec<f32>>) -> Result<Self> {
@@ -115,20 +196,78 @@ impl Untyped {
 
 impl Raw {
     /// `None` for a cell that stands for no value.
-    fn typed(self, kind: AttributeKind, order: Option<DateOrder>) -> Result<Option<Attribute>> {
+    fn typed(
+        &self,
+        name: &str,
+        kind: AttributeKind,
+        spelling: &Spelling,
+        beside: Beside,
+    ) -> Result<Option<Attribute>> {
+        use AttributeKind::*;
+        Ok(Some(match (self, kind) {
+            (Raw::Cell(cell), _) => return cells::parse(cell, name, kind, spelling, beside),
+            (Raw::List(entries), _) if spelling.has_addresses => {
+                Attribute::Keywords(addresses::in_entries(entries.iter().map(String::as_str)))
+            }
+            (Raw::List(entries), _) => {
+                Attribute::Keywords(entries.iter().map(|it| cells::keyword(it)).collect())
+            }
+            (Raw::Json(Value::Object(_)), _) => bail!("no kind of attribute holds an object"),
+            (Raw::Json(value @ Value::Number(_)), Integer) => Attribute::Integer(
+                whole_number(value)
+                    .context("it is not an integer, and no kind of attribute holds fractions")?,
+            ),
+            (Raw::Json(value @ (Value::Array(_) | Value::String(_))), Keyword | Keywords | Text) => {
+                from_value(value.clone())?
+            }
+            (Raw::Json(value), _) => return cells::parse(&spelt(value), name, kind, spelling, beside),
+        }))
+    }
+
+    fn spelt(&self) -> String {
         match self {
-            Raw::Cell(cell) => cells::parse(&cell, kind, order),
-            Raw::Json(value) => match whole_number(&value) {
-                Some(number) => Ok(Some(Attribute::Integer(number))),
-                None => Ok(Some(from_value(value)?)),
-            },
+            Raw::Cell(cell) => cell.clone(),
+            Raw::List(entries) => entries.join("; "),
+            Raw::Json(value) => spelt(value),
         }
+    }
+
+    /// Adds the attribute, the cell, and the flags that settle it.
+    fn explain(&self, fault: anyhow::Error, name: &str, spelling: &Spelling) -> anyhow::Error {
+        let cell: String = self.spelt().chars().take(80).collect();
+        let located = format!("{name}: {cell:?}");
+        if fault.is::<Ambiguous>() {
+            return fault.context(located);
+        }
+        // The flags are meant to be pasted into a shell, and the file is not trusted.
+        let safe = |text: &str| text.replace(char::is_control, " ").replace('\'', r"'\''");
+        let (name, cell) = (safe(name), safe(&cell));
+        let meaning =
+            format!("--read-as '{name}:{cell}=VALUE' says what it means, where an empty VALUE is none");
+        match spelling.is_kind_proposed {
+            false => anyhow!("{located}: {fault:#}. {meaning}"),
+            true => anyhow!(Ambiguous(format!(
+                "{located}: {fault:#}. Choose one:\n  {meaning}\n  \
+                 --kind '{name}=keyword' keeps the cells as they are written, and a range then compares their letters\n  \
+                 --kind with the column's own kind, and --rejects, sets such records aside\n  \
+                 --ignore leaves the column out"
+            ))),
+        }
+    }
+}
+
+/// A value as a cell would have it.
+fn spelt(value: &Value) -> String {
+    match (value, whole_number(value)) {
+        (Value::String(string), _) => string.clone(),
+        (_, Some(number)) => number.to_string(),
+        _ => value.to_string(),
     }
 }
 
 /// Also accepts a float that stands for exactly one integer, because pandas stores a column of
 /// integers as floats if it has a null.
-pub(super) fn whole_number(value: &Value) -> Option<i64> {
+fn whole_number(value: &Value) -> Option<i64> {
     let is_whole = |number: &f64| number.fract() == 0.0 && number.abs() < MAX_EXACT_FLOAT;
     value.as_i64().or_else(|| value.as_f64().filter(is_whole).map(|number| number as i64))
 }

@@ -1,11 +1,18 @@
 //! Mends the flaws in headers at which the library would lose words and say nothing.
 
-use encoding_rs::ISO_2022_JP;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use encoding_rs::{Encoding, ISO_2022_JP};
+
+use super::transfer;
+
+/// No more encoded words than this are joined, since each join reads all that was joined before.
+const MAX_JOINED_WORDS: usize = 64;
 
 pub fn mend(headers: &str) -> String {
     let mut mended = String::with_capacity(headers.len());
     let (mut has_addresses, mut follows_address) = (false, false);
-    for line in headers.split_inclusive('\n') {
+    for line in join_split_letters(headers).split_inclusive('\n') {
         if !line.starts_with([' ', '\t']) {
             let name = line.split_once(':').unwrap_or_default().0.trim_ascii_end().to_lowercase();
             has_addresses = ["from", "to", "cc", "bcc"].contains(&name.as_str());
@@ -47,4 +54,50 @@ fn pad_encoded_words(line: &str) -> String {
         before = [before[1], before[2], piece];
     }
     padded
+}
+
+/// Some mailers end an encoded word within a letter. The library decodes each word alone, and would lose the letter.
+fn join_split_letters(headers: &str) -> String {
+    let mut joined = String::with_capacity(headers.len());
+    let mut rest = headers;
+    while let Some(start) = rest.find("=?") {
+        joined.push_str(&rest[..start]);
+        let (word, after) = joined_word(&rest[start..]).unwrap_or(("=?".to_owned(), &rest[start + 2..]));
+        joined.push_str(&word);
+        rest = after;
+    }
+    joined + rest
+}
+
+/// One word for those at the start of `text`, and what follows them. `None` unless that mends a letter.
+fn joined_word(text: &str) -> Option<(String, &str)> {
+    let (charset, mut bytes, mut rest) = encoded_word(text)?;
+    let encoding = Encoding::for_label(charset.split('*').next()?.as_bytes())?;
+    let is_whole = |bytes: &[u8]| !encoding.decode(bytes).2;
+    if is_whole(&bytes) {
+        return None;
+    }
+    for _ in 1..MAX_JOINED_WORDS {
+        let (_, more, after) =
+            encoded_word(rest.trim_ascii_start()).filter(|it| it.0.eq_ignore_ascii_case(charset))?;
+        bytes.extend(more);
+        rest = after;
+        if is_whole(&bytes) {
+            return Some((format!("=?{charset}?B?{}?=", STANDARD.encode(bytes)), rest));
+        }
+    }
+    None
+}
+
+/// The charset and the bytes of the word at the start of `text`, such as `=?utf-8?Q?a?=`, and what follows it.
+fn encoded_word(text: &str) -> Option<(&str, Vec<u8>, &str)> {
+    let mut pieces = text.strip_prefix("=?")?.splitn(4, '?');
+    let (charset, form, content) = (pieces.next()?, pieces.next()?, pieces.next()?);
+    let rest = pieces.next()?.strip_prefix('=').filter(|_| !content.contains('\n'))?;
+    let bytes = match form {
+        "b" | "B" => transfer::decode_base64(content.as_bytes()).0,
+        "q" | "Q" => transfer::decode_quoted_printable(content.replace(['_', ' '], "=20").as_bytes()),
+        _ => return None,
+    };
+    Some((charset, bytes, rest))
 }

@@ -1,36 +1,48 @@
 //! One JSON object a line. Blank lines and a byte order mark are skipped.
 
+use std::collections::btree_map::Entry;
+use std::fmt;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use tideline_api::{MAX_BODY_BYTES, UniqueMap};
 
-use super::{Record, Records};
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+use super::{Options, Record, Records, text};
 
 pub struct Lines {
-    file: BufReader<File>,
+    decoded: BufReader<Box<dyn Read + Send>>,
     line: Vec<u8>,
     number: u64,
-    read_bytes: u64,
+    ignored: Vec<String>,
+    /// A second handle to the file that is being read. It shares the position, which shows the progress.
+    file: File,
     total_bytes: u64,
 }
 
+/// The names of the first record's fields.
+pub fn first_names(path: &Path, options: &Options) -> Result<Vec<String>> {
+    let first = Lines::open(path, options)?.next_record().ok().flatten().and_then(Result::ok);
+    Ok(first.unwrap_or_default().into_keys().collect())
+}
+
 impl Lines {
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, options: &Options) -> Result<Self> {
         let file = File::open(path)?;
-        let total_bytes = file.metadata()?.len();
-        let mut file = BufReader::new(file);
-        if file.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
-            file.consume(BYTE_ORDER_MARK.len());
-        }
-        Ok(Self { file, line: Vec::new(), number: 0, read_bytes: 0, total_bytes })
+        let decoded = text::stream(file.try_clone()?, options.encoding.as_deref())?;
+        let mut decoded = BufReader::with_capacity(64 << 10, decoded);
+        let start = decoded.fill_buf()?.trim_ascii_start();
+        ensure!(
+            !start.starts_with(b"["),
+            "it is one array; write an object on each line, as `jq -c '.[]'` does"
+        );
+        text::check_is_decoded(&String::from_utf8_lossy(&start[..start.len().min(4)]))?;
+        let (ignored, total_bytes) = (options.fields.ignored.clone(), file.metadata()?.len());
+        Ok(Self { decoded, line: Vec::new(), number: 0, ignored, file, total_bytes })
     }
 
     /// Reads the next line that isn't blank. False at the end of the file.
@@ -38,9 +50,8 @@ impl Lines {
         loop {
             self.line.clear();
             self.number += 1;
-            let bytes = (&mut self.file).take(MAX_BODY_BYTES as u64).read_until(b'\n', &mut self.line)?;
+            let bytes = (&mut self.decoded).take(MAX_BODY_BYTES as u64).read_until(b'\n', &mut self.line)?;
             ensure!(bytes < MAX_BODY_BYTES, "it is longer than a write may be, {MAX_BODY_BYTES} bytes");
-            self.read_bytes += bytes as u64;
             if bytes == 0 || !self.line.trim_ascii().is_empty() {
                 return Ok(bytes > 0);
             }
@@ -49,17 +60,44 @@ impl Lines {
 }
 
 /// Refuses a name that is given twice, also within `attributes`, where a `Value` would keep only the last.
-fn parse(line: &[u8]) -> serde_json::Result<Record> {
+fn parse(line: &[u8], ignored: &[String]) -> serde_json::Result<Record> {
     #[derive(Deserialize)]
     struct Nested {
         #[serde(rename = "attributes")]
         _attributes: UniqueMap<IgnoredAny>,
     }
-    let UniqueMap(record) = serde_json::from_slice(line)?;
+    let mut input = serde_json::Deserializer::from_slice(line);
+    let record = input.deserialize_map(Without(ignored))?;
+    input.end()?;
     if record.get("attributes").is_some_and(Value::is_object) {
         serde_json::from_slice::<Nested>(line)?;
     }
     Ok(record)
+}
+
+/// Reads an object but for these fields. Passing over a vector is many times faster than parsing its numbers.
+struct Without<'a>(&'a [String]);
+
+impl<'de> Visitor<'de> for Without<'_> {
+    type Value = Record;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Record, A::Error> {
+        let mut record = Record::new();
+        while let Some(name) = fields.next_key::<String>()? {
+            match record.entry(name) {
+                Entry::Occupied(it) => {
+                    return Err(A::Error::custom(format!("duplicate field `{}`", it.key())));
+                }
+                Entry::Vacant(it) if self.0.contains(it.key()) => _ = fields.next_value::<IgnoredAny>()?,
+                Entry::Vacant(it) => _ = it.insert(fields.next_value()?),
+            }
+        }
+        Ok(record)
+    }
 }
 
 impl Records for Lines {
@@ -70,7 +108,7 @@ impl Records for Lines {
         // The parser sees one line at a time, so to it each is the first.
         let placed =
             |fault: serde_json::Error| anyhow!(fault.to_string().replace("at line 1 column", "at column"));
-        Ok(Some(parse(self.line.trim_ascii_end()).map_err(placed)))
+        Ok(Some(parse(self.line.trim_ascii_end(), &self.ignored).map_err(placed)))
     }
 
     fn count(&mut self) -> Result<u64> {
@@ -86,6 +124,6 @@ impl Records for Lines {
     }
 
     fn fraction_read(&self) -> f64 {
-        (self.read_bytes as f64 / self.total_bytes.max(1) as f64).min(1.0)
+        (&self.file).stream_position().unwrap_or(0) as f64 / self.total_bytes.max(1) as f64
     }
 }

@@ -33,16 +33,13 @@ pub fn parse(written: &str) -> Option<Date> {
     let mut after_time = words.split_off(time_place + 1);
     let (time, attached) = words.pop().map(|it| it.split_at(it.bytes().take_while(is_of_time).count()))?;
     let mut day_words: Vec<&str> = words.iter().flat_map(|word| word.split(['-', '/'])).collect();
-    day_words.retain(|word| !WEEKDAYS.iter().any(|weekday| is_short_for(word, weekday)));
+    day_words.retain(|word| !is_weekday(word));
     if day_words.len() == 2 {
         // The form of C's `asctime` has the year after the time.
         day_words.push(after_time.remove(after_time.iter().position(|word| number(word).is_some())?));
     }
     let rest = format!("{attached} {}", after_time.join(" "));
-    let (half, zone) = match rest.trim().split_at_checked(2) {
-        Some((half @ ("AM" | "PM"), zone)) => (half, zone.trim()),
-        _ => ("", rest.trim()),
-    };
+    let (half, zone) = split_half(&rest);
     let zone = offset(if zone.is_empty() { comment.trim() } else { zone })?;
     Date::parse(&format!("{}T{}{zone}", day(&day_words)?, clock(time, half)?)).ok()
 }
@@ -51,6 +48,18 @@ pub fn parse(written: &str) -> Option<Date> {
 pub fn month(word: &str) -> Option<usize> {
     let word = word.to_ascii_uppercase();
     MONTHS.iter().position(|month| is_short_for(&word, month)).map(|place| place + 1)
+}
+
+pub fn is_weekday(word: &str) -> bool {
+    WEEKDAYS.iter().any(|weekday| is_short_for(word, weekday))
+}
+
+/// Splits what follows a time into `AM` or `PM`, if it has that, and the zone.
+pub fn split_half(rest: &str) -> (&str, &str) {
+    match rest.trim().split_at_checked(2) {
+        Some((half @ ("AM" | "PM"), zone)) => (half, zone.trim()),
+        _ => ("", rest.trim()),
+    }
 }
 
 fn is_short_for(word: &str, name: &str) -> bool {
@@ -84,7 +93,7 @@ fn day(words: &[&str]) -> Option<String> {
 }
 
 /// As `23:14:00`.
-fn clock(time: &str, half: &str) -> Option<String> {
+pub fn clock(time: &str, half: &str) -> Option<String> {
     let whole_seconds = time.split('.').next()?;
     let numbers: Vec<u32> = whole_seconds.split(':').map(number).collect::<Option<_>>()?;
     let (hour, minute, second) = match numbers[..] {
@@ -102,7 +111,7 @@ fn clock(time: &str, half: &str) -> Option<String> {
 }
 
 /// As `-06:00`. A number counts for more than a name that follows it.
-fn offset(zone: &str) -> Option<String> {
+pub fn offset(zone: &str) -> Option<String> {
     let Some(sign_place) = zone.find(['+', '-']) else {
         return Some(format!("{:+03}:00", named_zone(zone)?));
     };

@@ -1,10 +1,11 @@
 //! Reading goes in three steps. A format yields *records*, which are named fields. [`Fields`] says which of
-//! them are the id, the text and the vector. The collection's schema then gives the rest their types.
+//! them are the id, the text and the vector. The collection's schema then gives the rest their types, and a
+//! [`survey`] of the whole file has found out before how it spells them.
 
 mod calendar;
 mod cells;
 mod charset;
-mod delimited;
+mod datasets;
 mod family;
 mod fields;
 mod headers;
@@ -17,26 +18,35 @@ mod mailbox;
 mod mime;
 mod npy;
 mod parquet;
-mod propose;
+mod survey;
+mod table;
 mod text;
 mod text_files;
 mod transfer;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-pub use cells::{DateOrder, parse_boolean};
+pub use cells::addresses::AS_WRITTEN;
+pub use cells::dates::{DateNumbers, DateOrder, parse_time_zone};
+pub use cells::lists::Backslashes;
+pub use cells::numbers::{Thousands, parse_integer};
+pub use cells::{Spelling, parse_boolean};
 pub use fields::Fields;
 pub use mail::{LOCK_EXTENSION, MAIL_ID_PREFIX};
-pub use propose::ProposedSchema;
 use serde::Serialize;
+pub use survey::{ProposedSchema, survey};
+pub use table::Form;
 pub use text::read_text;
+pub use text_files::Texts;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_model::{DocId, Document, Schema};
+use tideline_model::{AttributeKind, DocId, Document, Schema};
 
+use self::cells::Ambiguous;
 use self::fields::Untyped;
+use self::text_files::TextFiles;
 use crate::Format;
 
 /// Leaves room in a write for JSON's escapes, and for the documents that share it.
@@ -80,6 +90,11 @@ trait Records: Send {
         Vec::new()
     }
 
+    /// What parts the fields, in a table of text.
+    fn separator(&self) -> Option<char> {
+        None
+    }
+
     /// Counts the records that are left. That may use them up.
     fn count(&mut self) -> Result<u64> {
         let mut records = 0;
@@ -96,9 +111,30 @@ pub struct Source {
     pub path: PathBuf,
     /// A .npy file with one row for each record.
     pub vectors: Option<PathBuf>,
+    /// How it spells each attribute. [`survey`] fills this in, and the next field too.
+    spellings: BTreeMap<String, Spelling>,
+    /// Whether at least half of its texts look like the paths of files.
+    has_mostly_paths: bool,
 }
 
 impl Source {
+    /// The sources that a path stands for. A folder of Parquet files gives one for each.
+    pub fn all_in(path: &Path, vectors: Option<&Path>) -> Result<Vec<Self>> {
+        let files = datasets::files(path)?;
+        ensure!(
+            files.len() == 1 || vectors.is_none(),
+            "{}: give --vectors once for each file in it",
+            path.display()
+        );
+        let source = |path| Self {
+            path,
+            vectors: vectors.map(Path::to_owned),
+            spellings: BTreeMap::new(),
+            has_mostly_paths: false,
+        };
+        Ok(files.into_iter().map(source).collect())
+    }
+
     pub fn is_mail(&self) -> bool {
         Format::of(&self.path).is_ok_and(|format| format == Format::Mail)
     }
@@ -107,8 +143,13 @@ impl Source {
 #[derive(Clone, Debug)]
 pub struct Options {
     pub fields: Fields,
-    pub date_order: Option<DateOrder>,
-    /// For DAT, CSV and the text files that they name. It is detected if left out.
+    /// What holds for every column.
+    pub spelling: Spelling,
+    /// The kinds of new attributes that are not left to the survey.
+    pub kinds: BTreeMap<String, AttributeKind>,
+    pub form: Form,
+    pub texts: Option<Texts>,
+    /// For files that are neither Unicode nor Windows-1252.
     pub encoding: Option<String>,
     /// For a DAT or CSV file that has no header: the names of its columns.
     pub columns: Vec<String>,
@@ -150,48 +191,57 @@ pub struct MailOrigin {
 
 /// The documents of one source, each known to fit the collection.
 pub struct Reader {
-    path: PathBuf,
+    source: Source,
     format: Format,
     records: Box<dyn Records>,
     vectors: Option<npy::Vectors>,
+    /// The columns that are in the names of the source's folders.
+    partitions: Vec<(String, String)>,
+    text_files: TextFiles,
     fields: Fields,
-    date_order: Option<DateOrder>,
+    /// For a column that the survey has not seen.
+    spelling: Spelling,
     schema: Schema,
     has_text: bool,
 }
 
 impl Reader {
     pub fn open(source: &Source, options: &Options, schema: Schema) -> Result<Self> {
-        let path = source.path.clone();
-        let named = || path.display().to_string();
-        let format = Format::of(&path).with_context(named)?;
+        let named = || source.path.display().to_string();
+        let format = Format::of_input(&source.path).with_context(named)?;
         let open = || open_records(source, format, options, &schema).with_context(named);
         let (records, fields) = open()?;
         let vectors = source.vectors.as_ref().map(|vectors| {
             npy::Vectors::open(vectors, open()?.0.count()?).with_context(|| vectors.display().to_string())
         });
-        let vectors = vectors.transpose()?;
         Ok(Self {
-            path,
+            source: source.clone(),
             format,
             records,
-            vectors,
+            vectors: vectors.transpose()?,
+            partitions: if format == Format::Mail { Vec::new() } else { datasets::partitions(&source.path)? },
+            text_files: TextFiles::beside(source, &fields.text, format.is_table(), options)?,
             fields,
-            date_order: options.date_order,
+            spelling: options.spelling.clone(),
             schema,
             has_text: false,
         })
     }
 
-    /// The outer error is for a source that can't be read any further.
+    fn open_without_vectors(source: &Source, options: &Options, schema: Schema) -> Result<Self> {
+        let mut options = options.clone();
+        options.fields.ignored.push(options.fields.vector.clone());
+        Self::open(&Source { vectors: None, ..source.clone() }, &options, schema)
+    }
+
+    /// The outer error is for a source that can't be read any further, or that can be read in two ways.
     pub fn next_document(&mut self) -> Result<Option<Result<Document, BadRecord>>> {
-        Ok(self.next_untyped()?.map(|untyped| match untyped {
-            Ok(untyped) => {
-                let id = untyped.id.clone();
-                self.admit(untyped).map_err(|reason| self.bad_record(Some(id), format!("{reason:#}")))
-            }
-            Err(reason) => Err(self.bad_record(self.records.last_id(), format!("{reason:#}"))),
-        }))
+        let Some(untyped) = self.next_untyped()? else { return Ok(None) };
+        let id = untyped.as_ref().map(|untyped| untyped.id.clone()).ok().or_else(|| self.records.last_id());
+        match untyped.and_then(|untyped| self.admit(untyped)) {
+            Err(fault) if fault.is::<Ambiguous>() => Err(fault.context(self.location())),
+            admitted => Ok(Some(admitted.map_err(|reason| self.bad_record(id, format!("{reason:#}"))))),
+        }
     }
 
     /// How much of the source has been read, from 0 to 1.
@@ -201,11 +251,17 @@ impl Reader {
 
     /// The attributes that the source has a column for, and those of `--set`. JSONL has no columns.
     pub fn columns(&self) -> Vec<String> {
-        let Fields { id, text, vector, ignored, renamed, constants } = &self.fields;
+        let Fields { id, text, vector, ignored, renamed, constants, .. } = &self.fields;
         let mut columns = self.records.columns();
+        columns.extend(self.partitions.iter().map(|(name, _)| name.clone()));
         columns.retain(|name| ![id, text, vector].contains(&name) && !ignored.contains(name));
         let attributes = columns.into_iter().map(|name| renamed.get(&name).cloned().unwrap_or(name));
-        attributes.chain(constants.keys().cloned()).collect()
+        let mut attributes: Vec<String> = attributes.chain(constants.keys().cloned()).collect();
+        let of_addresses = attributes.iter().filter(|name| self.spelling_of(name).has_addresses);
+        let with_names: Vec<String> = of_addresses.map(|name| format!("{name}{AS_WRITTEN}")).collect();
+        attributes.extend(with_names.into_iter().filter(|name| !ignored.contains(name)));
+        attributes.retain(|name| self.schema.attributes.contains_key(name));
+        attributes
     }
 
     /// Whether the last record had a field for its text, even an empty one.
@@ -224,21 +280,37 @@ impl Reader {
     }
 
     fn next_untyped(&mut self) -> Result<Option<Result<Untyped>>> {
-        let record = self.records.next_record();
-        let located = || format!("{}, {}", self.path.display(), self.records.place());
-        let Some(record) = record.with_context(located)? else { return Ok(None) };
+        let Some(record) = self.records.next_record().with_context(|| self.location())? else {
+            return Ok(None);
+        };
         // A bad record must use up its row of the .npy file too, or every later document would get its neighbour's vector.
-        let row = self.vectors.as_mut().map(npy::Vectors::next_row).transpose().with_context(located)?;
-        let text = &self.fields.text;
-        let is_given = record.as_ref().is_ok_and(|record| record.contains_key(text));
-        self.has_text =
-            !self.fields.ignored.contains(text) && (is_given || self.records.columns().contains(text));
-        let has_cells = matches!(self.format, Format::Csv | Format::Dat);
-        Ok(Some(record.and_then(|record| self.fields.split_record(record, has_cells)?.with_vector(row))))
+        let row =
+            self.vectors.as_mut().map(npy::Vectors::next_row).transpose().with_context(|| self.location())?;
+        Ok(Some(record.and_then(|mut record| {
+            for (name, value) in &self.partitions {
+                record.entry(name.clone()).or_insert_with(|| value.as_str().into());
+            }
+            let text = &self.fields.text;
+            self.has_text = !self.fields.ignored.contains(text)
+                && (record.contains_key(text) || self.records.columns().contains(text));
+            self.fields.split_record(record, self.format == Format::Mail)?.with_vector(row)
+        })))
     }
 
-    fn admit(&self, untyped: Untyped) -> Result<Document> {
-        let document = self.fields.document(untyped, &self.schema, self.date_order)?;
+    fn location(&self) -> String {
+        format!("{}, {}", self.source.path.display(), self.records.place())
+    }
+
+    fn spelling_of(&self, name: &str) -> &Spelling {
+        self.source.spellings.get(name).unwrap_or(&self.spelling)
+    }
+
+    fn admit(&mut self, mut untyped: Untyped) -> Result<Document> {
+        if !untyped.is_exact {
+            let text = self.text_files.text(std::mem::take(&mut untyped.text), &untyped.id);
+            untyped.text = text.with_context(|| self.fields.text.clone())?;
+        }
+        let document = self.fields.document(untyped, &self.schema, |name| self.spelling_of(name))?;
         ensure!(document.total_bytes() <= MAX_DOCUMENT_BYTES, "it has over {} MiB", MAX_DOCUMENT_BYTES >> 20);
         // In JSON a control character takes six bytes.
         if document.total_bytes() > MAX_JSON_BYTES / 8 {
@@ -252,7 +324,7 @@ impl Reader {
 
     /// Says where the last record was.
     pub fn bad_record(&self, id: Option<String>, reason: String) -> BadRecord {
-        let file = self.path.display().to_string();
+        let file = self.source.path.display().to_string();
         BadRecord { file, place: self.records.place(), id, reason }
     }
 }
@@ -266,16 +338,21 @@ fn open_records(
 ) -> Result<(Box<dyn Records>, Fields)> {
     let path = &source.path;
     let fields = options.fields.clone();
-    Ok(match format {
-        Format::Jsonl => (Box::new(jsonl::Lines::open(path)?), fields),
-        Format::Mail => (Box::new(mail::Messages::open(path, &fields.constants)?), fields),
+    let (records, fields): (Box<dyn Records>, _) = match format {
+        Format::Mail => return Ok((Box::new(mail::Messages::open(path, &fields.constants)?), fields)),
+        Format::Csv | Format::Dat => {
+            let (rows, fields) = table::Rows::open(path, options, schema)?;
+            return Ok((Box::new(rows), fields));
+        }
+        Format::Jsonl => (Box::new(jsonl::Lines::open(path, options)?), fields),
         Format::Parquet => {
             let (rows, fields) = parquet::Rows::open(path, fields)?;
             (Box::new(rows), fields)
         }
-        Format::Csv | Format::Dat => {
-            let (rows, fields) = delimited::Rows::open(path, format, options, schema)?;
-            (Box::new(rows), fields)
-        }
-    })
+    };
+    let names = match format {
+        Format::Jsonl => jsonl::first_names(path, options)?,
+        _ => records.columns(),
+    };
+    Ok((records, table::columns::resolve_id_and_text(fields, &names, schema)))
 }

@@ -5,7 +5,8 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use parquet::basic::{Compression, LogicalType, TimeUnit};
+use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, TimeUnit};
+use parquet::data_type::Decimal;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
@@ -17,6 +18,8 @@ use tideline_model::Date;
 use super::{Fields, Record, Records};
 
 const DAY_MS: i64 = 86_400_000;
+const NO_COUNTERPART: &str =
+    "its type has no counterpart here; make it an integer or a string, or --ignore it";
 /// How pandas begins the name of a column that holds an index without a name.
 const UNNAMED_INDEX: &str = "__index_level_";
 
@@ -47,7 +50,7 @@ impl Rows {
             schema.get_fields().iter().filter(|column| !fields.ignored.iter().any(|it| it == column.name()));
         let wanted =
             Type::group_type_builder(schema.name()).with_fields(wanted.cloned().collect()).build()?;
-        check_names(&wanted)?;
+        check_columns(&wanted)?;
         let rows = RowIter::from_file_into(Box::new(file)).project(Some(wanted.clone()))?;
         Ok((Self { rows, columns: wanted, number: 0, total }, fields))
     }
@@ -70,14 +73,40 @@ fn check_range_index(metadata: &FileMetaData, fields: &Fields) -> Result<()> {
     Ok(())
 }
 
-/// Of two columns with one name, the library would read only one.
-fn check_names(group: &Type) -> Result<()> {
+/// Refuses what the library would misread or panic at. Of two columns with one name it would read only one.
+fn check_columns(group: &Type) -> Result<()> {
     let mut names = BTreeSet::new();
     for column in members(group) {
         ensure!(names.insert(column.name()), "two columns are named {:?}", column.name());
-        check_names(column)?;
+        let checked = || {
+            ensure!(is_readable(column), NO_COUNTERPART);
+            check_columns(column)
+        };
+        checked().with_context(|| column.name().to_owned())?;
     }
     Ok(())
+}
+
+fn is_readable(column: &Type) -> bool {
+    let is_repeated = |it: &Type| it.get_basic_info().repetition() == Repetition::REPEATED;
+    let info = column.get_basic_info();
+    let is_opaque = matches!(
+        info.logical_type_ref(),
+        Some(
+            LogicalType::Bson
+                | LogicalType::Variant(_)
+                | LogicalType::Geometry(_)
+                | LogicalType::Geography(_)
+        )
+    );
+    match (info.converted_type(), members(column)) {
+        _ if is_opaque => false,
+        (ConvertedType::INTERVAL | ConvertedType::BSON, _) => false,
+        (ConvertedType::LIST, members) => matches!(members, [element] if is_repeated(element)),
+        (ConvertedType::MAP, [entry]) => is_repeated(entry) && (1..=2).contains(&self::members(entry).len()),
+        (ConvertedType::MAP, _) => false,
+        (_, members) => column.is_primitive() || !members.is_empty(),
+    }
 }
 
 fn members(column: &Type) -> &[TypePtr] {
@@ -89,22 +118,13 @@ fn check_compression(metadata: &ParquetMetaData) -> Result<()> {
     for column in metadata.row_groups().iter().flat_map(|group| group.columns()) {
         match column.compression() {
             Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_) => {}
-            _ => bail!("its compression is not supported; write it again with snappy, zstd or none"),
+            Compression::GZIP(_) | Compression::LZ4 | Compression::LZ4_RAW => {}
+            _ => {
+                bail!("its compression is not supported; write it again with snappy, zstd, gzip, lz4 or none")
+            }
         }
     }
     Ok(())
-}
-
-/// A timestamp without a zone is taken for UTC.
-fn ticks_per_millisecond(column: &Type) -> Option<i64> {
-    let Some(LogicalType::Timestamp(timestamp)) = column.get_basic_info().logical_type_ref() else {
-        return None;
-    };
-    Some(match timestamp.unit {
-        TimeUnit::MILLIS => 1,
-        TimeUnit::MICROS => 1_000,
-        TimeUnit::NANOS => 1_000_000,
-    })
 }
 
 impl Records for Rows {
@@ -144,6 +164,7 @@ fn columns(row: &Row, group: &Type) -> Result<serde_json::Map<String, Value>> {
         let value = match field {
             // To pandas, NaN is how a column of numbers lacks a value.
             Field::Double(number) if number.is_nan() => Value::Null,
+            Field::Float(number) if number.is_nan() => Value::Null,
             _ => value(field, column).with_context(|| name.clone())?,
         };
         Ok((name.clone(), value))
@@ -159,11 +180,10 @@ fn value(field: &Field, column: &Type) -> Result<Value> {
         Field::Bool(flag) => (*flag).into(),
         Field::Byte(number) => (*number).into(),
         Field::Short(number) => (*number).into(),
-        Field::Int(number) => (*number).into(),
-        Field::Long(number) => match ticks_per_millisecond(innermost(column)) {
-            Some(ticks) => date(number.div_euclid(ticks))?,
-            None => (*number).into(),
-        },
+        Field::Int(number) | Field::TimeMillis(number) => ticks((*number).into(), innermost(column))?,
+        Field::Long(number) | Field::TimeMicros(number) | Field::TimestampMicros(number) => {
+            ticks(*number, innermost(column))?
+        }
         Field::UByte(number) => (*number).into(),
         Field::UShort(number) => (*number).into(),
         Field::UInt(number) => (*number).into(),
@@ -177,15 +197,84 @@ fn value(field: &Field, column: &Type) -> Result<Value> {
             let elements = list.elements().iter().map(|field| value(field, column));
             Value::Array(elements.collect::<Result<_>>()?)
         }
+        Field::MapInternal(map) => {
+            let entry = |(key, field): &(Field, Field)| match key {
+                Field::Str(key) => Ok((
+                    key.clone(),
+                    value(field, members(innermost(column)).last().map_or(column, |it| it))?,
+                )),
+                _ => bail!(NO_COUNTERPART),
+            };
+            Value::Object(map.entries().iter().map(entry).collect::<Result<_>>()?)
+        }
         // Dates become strings, so an integer attribute refuses them. We can't know whether it counts days
         // or seconds, or is written as YYYYMMDD.
-        Field::Date(days) => date(i64::from(*days) * DAY_MS)?,
-        Field::TimestampMillis(milliseconds) => date(*milliseconds)?,
-        Field::TimestampMicros(microseconds) => date(microseconds.div_euclid(1000))?,
-        _ => bail!("its type has no counterpart here; make it an integer or a string, or --ignore it"),
+        Field::Date(days) => {
+            Date::try_from(i64::from(*days) * DAY_MS)?.to_string()[.."2001-12-07".len()].into()
+        }
+        Field::TimestampMillis(milliseconds) => timestamp(*milliseconds, innermost(column))?,
+        Field::Decimal(number) => decimal(number)?,
+        Field::Bytes(bytes) => match innermost(column).get_basic_info().logical_type_ref() {
+            Some(LogicalType::Uuid) => uuid(bytes.data())?,
+            // Impala and older writers don't mark their strings as such.
+            _ => str::from_utf8(bytes.data()).ok().context(NO_COUNTERPART)?.into(),
+        },
     })
 }
 
-fn date(milliseconds: i64) -> Result<Value> {
-    Ok(Date::try_from(milliseconds)?.to_string().into())
+/// An integer, which may count the ticks of a timestamp or of a time of day.
+fn ticks(number: i64, column: &Type) -> Result<Value> {
+    let milliseconds = |unit: &TimeUnit| match unit {
+        TimeUnit::MILLIS => number,
+        TimeUnit::MICROS => number.div_euclid(1_000),
+        TimeUnit::NANOS => number.div_euclid(1_000_000),
+    };
+    let info = column.get_basic_info();
+    match (info.logical_type_ref(), info.converted_type()) {
+        (Some(LogicalType::Timestamp(it)), _) => timestamp(milliseconds(&it.unit), column),
+        (Some(LogicalType::Time(it)), _) => time_of_day(milliseconds(&it.unit)),
+        (_, ConvertedType::TIMESTAMP_MICROS) => timestamp(milliseconds(&TimeUnit::MICROS), column),
+        (_, ConvertedType::TIME_MICROS) => time_of_day(milliseconds(&TimeUnit::MICROS)),
+        (_, ConvertedType::TIME_MILLIS) => time_of_day(number),
+        _ => Ok(number.into()),
+    }
+}
+
+/// One that has no zone is written without, so that it is read as such a time in any other file is.
+fn timestamp(milliseconds: i64, column: &Type) -> Result<Value> {
+    let logical = column.get_basic_info().logical_type_ref();
+    let is_local = matches!(logical, Some(LogicalType::Timestamp(it)) if !it.is_adjusted_to_u_t_c);
+    let written = Date::try_from(milliseconds)?.to_string();
+    Ok(if is_local { written.trim_end_matches('Z').into() } else { written.into() })
+}
+
+/// As `13:14:00`, with milliseconds if it has any.
+fn time_of_day(milliseconds: i64) -> Result<Value> {
+    ensure!((0..DAY_MS).contains(&milliseconds), "it is not a time of day");
+    let written = Date::try_from(milliseconds)?.to_string();
+    Ok(written["1970-01-01T".len()..].trim_end_matches('Z').trim_end_matches(".000").into())
+}
+
+/// One that is too large for an integer becomes its digits, since it may be an id.
+fn decimal(number: &Decimal) -> Result<Value> {
+    let sign = if number.data().first().is_some_and(|&byte| byte >= 0x80) { -1 } else { 0 };
+    let append = |high: i128, &byte: &u8| high.checked_mul(256)?.checked_add(byte.into());
+    let unscaled = number.data().iter().try_fold(sign, append);
+    let unit = u32::try_from(number.scale()).ok().and_then(|scale| 10i128.checked_pow(scale));
+    let (unscaled, unit) = unscaled.zip(unit).context("it has too many digits")?;
+    let whole = unscaled / unit;
+    Ok(match (unscaled % unit, i64::try_from(whole)) {
+        (0, Ok(whole)) => whole.into(),
+        (0, Err(_)) => whole.to_string().into(),
+        _ => {
+            let fraction: f64 = format!("{unscaled}e-{}", number.scale()).parse()?;
+            ensure!(fraction.fract() != 0.0, "it has too many digits");
+            fraction.into()
+        }
+    })
+}
+
+fn uuid(bytes: &[u8]) -> Result<Value> {
+    let digits = format!("{:032x}", u128::from_be_bytes(bytes.try_into()?));
+    Ok([0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-").into())
 }

@@ -1,56 +1,120 @@
-//! The text files that a load file names, and the encodings that both come in.
+//! The text files that a load file names.
 //!
 //! A load file often comes from the other side of a case. So it can name only `.txt` files within its own
 //! volume, and can't make the importer read some other file of this machine into the collection.
 
+use std::collections::HashMap;
+use std::ffi::OsString;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 
-use super::{MAX_DOCUMENT_BYTES, text};
+use super::cells::names::normalized;
+use super::cells::{keyword, trimmed};
+use super::{MAX_DOCUMENT_BYTES, Options, Source, text};
+
+/// No path is longer.
+const MAX_PATH_BYTES: usize = 1024;
+/// The listings of folders are forgotten when there are more than this.
+const MAX_LISTINGS: usize = 64;
+
+/// What the user says the cells of the text's column are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Texts {
+    Paths,
+    Inline,
+}
+
+/// Which cells of the text's column are taken for paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Paths {
+    All,
+    /// Those that look like one, as most in the column do.
+    Likely,
+    /// Those that look like one, and have a folder or name a file that is there. A text may end in a file's name.
+    Certain,
+    None,
+}
 
 pub struct TextFiles {
+    /// No file outside this folder is read.
     volume: PathBuf,
+    /// The load file's own folder.
+    folder: PathBuf,
+    is_root_named: bool,
+    paths: Paths,
     encoding: Option<String>,
+    /// The names in some folders, by their [`folded`] form.
+    listings: HashMap<PathBuf, HashMap<String, Vec<OsString>>>,
+}
+
+/// Whether the cell is one line that ends in the name of a text file, or is a Windows path to any file.
+pub fn looks_like_path(cell: &str) -> bool {
+    if cell.len() > MAX_PATH_BYTES {
+        return false;
+    }
+    let cell = unquoted(cell);
+    let is_link = cell.contains("://") && !cell.starts_with("file://");
+    let has_extension = cell.rsplit_once('.').is_some_and(|(_, end)| {
+        (2..=4).contains(&end.len()) && end.bytes().all(|it| it.is_ascii_alphabetic())
+    });
+    let is_other_file = has_extension && cell.contains('\\') && !cell.contains(char::is_whitespace);
+    !cell.contains('\n') && !is_link && (is_text_file(Path::new(cell)) || is_other_file)
 }
 
 impl TextFiles {
     /// A production usually has its load file in `VOL001/DATA`, and its texts in `VOL001/TEXT`.
-    pub fn beside(load_file: &Path, root: Option<&Path>, encoding: Option<String>) -> Result<Self> {
-        let mut volume = root.unwrap_or(load_file).canonicalize().context("--text-root")?;
-        if root.is_none() {
-            volume.pop();
-            if volume.file_name().is_some_and(|name| name.eq_ignore_ascii_case("data")) {
-                volume.pop();
+    pub fn beside(source: &Source, column: &str, is_table: bool, options: &Options) -> Result<Self> {
+        let mut folder = source.path.canonicalize()?;
+        folder.pop();
+        let volume = match &options.text_root {
+            Some(root) => root.canonicalize().context("--text-root")?,
+            None if folder.file_name().is_some_and(|name| name.eq_ignore_ascii_case("data")) => {
+                folder.parent().unwrap_or(&folder).to_owned()
             }
+            None => folder.clone(),
+        };
+        let paths = match options.texts {
+            Some(Texts::Paths) => Paths::All,
+            Some(Texts::Inline) => Paths::None,
+            None if ["path", "link"].iter().any(|end| normalized(column).ends_with(end)) => Paths::All,
+            None if source.has_mostly_paths => Paths::Likely,
+            None if is_table => Paths::Certain,
+            None => Paths::None,
+        };
+        let (is_root_named, encoding) = (options.text_root.is_some(), options.encoding.clone());
+        Ok(Self { volume, folder, is_root_named, paths, encoding, listings: HashMap::new() })
+    }
+
+    /// The text of the record `id`, whose cell is either that text or the path of its file.
+    pub fn text(&mut self, cell: String, id: &str) -> Result<String> {
+        let is_path = match self.paths {
+            Paths::All => !unquoted(&cell).is_empty(),
+            Paths::Likely => looks_like_path(&cell),
+            Paths::Certain => {
+                looks_like_path(&cell)
+                    && (cell.contains(['\\', '/']) || self.find(unquoted(&cell), id).is_some())
+            }
+            Paths::None => false,
+        };
+        if is_path {
+            self.read(unquoted(&cell), id).with_context(|| cell.chars().take(200).collect::<String>())
+        } else {
+            Ok(cell)
         }
-        Ok(Self { volume, encoding })
     }
 
-    /// Whether a cell where a text belongs holds a path in its place.
-    pub fn is_named_by(cell: &str) -> bool {
-        is_text_file(Path::new(cell.trim())) && cell.contains(['\\', '/']) && !cell.contains('\n')
-    }
-
-    pub fn read(&self, written: &str) -> Result<String> {
-        let mut bytes = Vec::new();
-        let limit = MAX_DOCUMENT_BYTES as u64;
-        std::fs::File::open(self.find(written)?)?.take(limit + 1).read_to_end(&mut bytes)?;
-        ensure!(bytes.len() as u64 <= limit, "it has over {} MiB", limit >> 20);
-        text::decode(&bytes, self.encoding.as_deref())
-    }
-
-    /// The path may use either slash, and may begin with the volume's own name.
-    fn find(&self, written: &str) -> Result<PathBuf> {
-        let relative: PathBuf =
-            written.trim().split(['\\', '/']).filter(|name| !["", "."].contains(name)).collect();
-        let within = self.volume.file_name().and_then(|name| relative.strip_prefix(name).ok());
-        let candidates = [Some(relative.as_path()), within].into_iter().flatten();
-        let found = candidates.filter_map(|path| self.volume.join(path).canonicalize().ok()).next();
+    fn read(&mut self, written: &str, id: &str) -> Result<String> {
+        let found = self.find(written, id);
         let volume = self.volume.display();
         let path = found.with_context(|| {
-            format!("there is no such file in {volume}; --text-root names another folder")
+            format!(
+                "there is no such file in {volume}; --text-root names another folder, \
+                 and --texts inline says that this is the text itself"
+            )
         })?;
         ensure!(
             path.starts_with(&self.volume) && is_text_file(&path),
@@ -58,8 +122,69 @@ impl TextFiles {
         );
         // A pipe would be waited on for ever.
         ensure!(path.is_file(), "it is not a regular file");
-        Ok(path)
+        let mut bytes = Vec::new();
+        let limit = MAX_DOCUMENT_BYTES as u64;
+        std::fs::File::open(path)?.take(limit + 1).read_to_end(&mut bytes)?;
+        ensure!(bytes.len() as u64 <= limit, "it has over {} MiB", limit >> 20);
+        text::decode(&bytes, self.encoding.as_deref())
     }
+
+    /// The path may use either slash and any case. It starts from the volume or from the load file's folder,
+    /// or from somewhere on the machine where the production was made.
+    fn find(&mut self, written: &str, id: &str) -> Option<PathBuf> {
+        let names: Vec<&str> = written.split(['\\', '/']).filter(|name| !["", "."].contains(name)).collect();
+        let (volume, folder) = (self.volume.clone(), self.folder.clone());
+        let within = |path: &PathBuf| path.starts_with(&volume);
+        let from_volume = self.follow(&volume, &names);
+        if from_volume.as_ref().is_some_and(within) {
+            return from_volume;
+        }
+        // Every volume may have a TEXT/0001.txt. So the first folders of a path are passed over only if they
+        // end in the volume's name, if the file is named for the record, or if the user has named the volume.
+        let stem = Path::new(names.last()?).file_stem().unwrap_or_default().to_string_lossy();
+        let is_absolute = written.starts_with(['\\', '/']) || names[0].ends_with(':');
+        let is_trusted = folded(&stem) == folded(id) || (self.is_root_named && is_absolute);
+        let volume_name = folded(&volume.file_name().unwrap_or_default().to_string_lossy());
+        let mut starts =
+            (1..names.len()).filter(|&start| is_trusted || folded(names[start - 1]) == volume_name);
+        let found = self.follow(&folder, &names).filter(within);
+        found.or_else(|| starts.find_map(|start| self.follow(&volume, &names[start..]))).or(from_volume)
+    }
+
+    fn follow(&mut self, start: &Path, names: &[&str]) -> Option<PathBuf> {
+        let exact = start.join(PathBuf::from_iter(names)).canonicalize().ok();
+        exact.or_else(|| {
+            names.iter().try_fold(start.to_owned(), |path, name| self.child(path, name))?.canonicalize().ok()
+        })
+    }
+
+    /// If two names differ only in case, neither stands in for a third spelling.
+    fn child(&mut self, folder: PathBuf, name: &str) -> Option<PathBuf> {
+        if folder.join(name).exists() {
+            return Some(folder.join(name));
+        }
+        if self.listings.len() > MAX_LISTINGS {
+            self.listings.clear();
+        }
+        let listing = self.listings.entry(folder.clone()).or_insert_with(|| {
+            let mut listing = HashMap::<_, Vec<_>>::new();
+            for name in folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name()) {
+                listing.entry(folded(&name.to_string_lossy())).or_default().push(name);
+            }
+            listing
+        });
+        let [only] = &listing.get(&folded(name))?[..] else { return None };
+        Some(folder.join(only))
+    }
+}
+
+/// A name as Windows and macOS compare it.
+fn folded(name: &str) -> String {
+    keyword(name).to_lowercase()
+}
+
+fn unquoted(cell: &str) -> &str {
+    trimmed(cell).trim_matches('"')
 }
 
 fn is_text_file(path: &Path) -> bool {

@@ -1,14 +1,23 @@
 //! The flags that name an import's files, and say how to read them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_files::{DateOrder, Fields, Options, Source};
+use serde::de::DeserializeOwned;
+use tideline_files::{
+    Backslashes, DateNumbers, DateOrder, Fields, Form, Options, Source, Spelling, Texts, Thousands, TimeZone,
+    parse_time_zone,
+};
+use tideline_model::AttributeKind;
+
+/// The help lists the flags under this heading last, since an error names the one that a file needs.
+const SETTLING: &str = "For a file that can be read in two ways";
 
 #[derive(clap::Args)]
 pub struct Input {
-    /// Files in .dat, .csv, .jsonl, .parquet, .mbox or .eml format, or a folder of mail such as a
-    /// maildir. If two records have the same id, the later one is kept
+    /// Files in .dat, .csv, .tsv, .jsonl, .parquet, .mbox or .eml format, a folder of mail such as a
+    /// maildir, or a folder of Parquet files. If two records have the same id, the later one is kept
     #[arg(required = true)]
     pub files: Vec<PathBuf>,
     /// Give every document this value, such as custodian=lay
@@ -17,13 +26,6 @@ pub struct Input {
     /// Put a field into an attribute of another name, such as BEGATTACH=family
     #[arg(long, value_name = "FIELD=ATTRIBUTE", value_parser = pair)]
     rename: Vec<(String, String)>,
-    /// How to read a date like 03/04/2001: `month-first` or `day-first`
-    #[arg(long, value_name = "ORDER", value_parser = date_order)]
-    dates: Option<DateOrder>,
-    /// The encoding of a .dat or .csv file and its text files, such as windows-1252 [default:
-    /// detect it]
-    #[arg(long, value_name = "NAME")]
-    encoding: Option<String>,
     /// The names of the columns of a .dat or .csv file that has no header
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     columns: Vec<String>,
@@ -52,22 +54,72 @@ pub struct Input {
     /// Fields to leave out. Any other field that is not an attribute is an error
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     ignore: Vec<String>,
+    /// The kind of a new attribute, such as zip=keyword [default: what its values look like]
+    #[arg(long, value_name = "ATTRIBUTE=KIND", value_parser = kind, help_heading = SETTLING)]
+    kind: Vec<(String, AttributeKind)>,
+    /// What a cell means, such as privileged:Redact=yes. With nothing after the `=`, it is no value
+    #[arg(long, value_name = "ATTRIBUTE:CELL=VALUE", value_parser = meaning, help_heading = SETTLING)]
+    read_as: Vec<(String, String, String)>,
+    /// How to read a date like 03/04/2001: `month-first`, `day-first`, or `year-first` for 01/03/04
+    /// [default: what the other dates of its column show]
+    #[arg(long, value_name = "ORDER", value_parser = choice::<DateOrder>, help_heading = SETTLING)]
+    dates: Option<DateOrder>,
+    /// The earliest year that one of two digits may be, such as 1950
+    #[arg(long, value_name = "YEAR", value_parser = clap::value_parser!(i16).range(1000..=9000), help_heading = SETTLING)]
+    years_from: Option<i16>,
+    /// What a date that is a plain number counts: `excel`, `unix-seconds` or `unix-milliseconds`
+    #[arg(long, value_name = "UNIT", value_parser = choice::<DateNumbers>, help_heading = SETTLING)]
+    date_numbers: Option<DateNumbers>,
+    /// The zone of times that name none, such as America/New_York or -05:00 [default: the record's
+    /// column `Time Zone`, or else UTC]
+    #[arg(long, value_name = "ZONE", value_parser = time_zone, allow_hyphen_values = true, help_heading = SETTLING)]
+    time_zone: Option<TimeZone>,
+    /// What stands between thousands: `comma` or `point` [default: what the column shows]
+    #[arg(long, value_name = "MARK", value_parser = choice::<Thousands>, help_heading = SETTLING)]
+    thousands: Option<Thousands>,
+    /// What stands between the keywords of a list [default: ;]
+    #[arg(long, value_name = "CHARACTER", value_parser = character, help_heading = SETTLING)]
+    list_separator: Option<char>,
+    /// Whether the backslashes in a list are `plain`, or `escapes` as in an export of 0.6.0 or earlier
+    #[arg(long, value_name = "MEANING", value_parser = choice::<Backslashes>, help_heading = SETTLING)]
+    backslashes: Option<Backslashes>,
+    /// Whether the text's column has `paths` of text files, or the texts `inline`
+    #[arg(long, value_name = "FORM", value_parser = choice::<Texts>, help_heading = SETTLING)]
+    texts: Option<Texts>,
+    /// The encoding of the files that are not Unicode, such as shift_jis [default: windows-1252]
+    #[arg(long, value_name = "NAME", help_heading = SETTLING)]
+    encoding: Option<String>,
+    /// What stands between the fields of a table, such as `|` or `tab` [default: what its header has]
+    #[arg(long, value_name = "CHARACTER", value_parser = character, help_heading = SETTLING)]
+    separator: Option<char>,
+    /// What encloses the fields of a table, or `none` [default: what its header has]
+    #[arg(long, value_name = "CHARACTER", value_parser = quote, help_heading = SETTLING)]
+    quote: Option<Quote>,
+    /// The line of a table that names its columns. What is above it is left out
+    #[arg(long, value_name = "N", help_heading = SETTLING)]
+    header_line: Option<usize>,
 }
+
+/// It has a name because clap would take `Option<Option<_>>` for a flag whose value may be left out.
+type Quote = Option<char>;
 
 impl Input {
     pub fn sources(&self) -> Result<Vec<Source>> {
         let files = &self.files;
         let vectors = &self.vectors;
         ensure!(vectors.is_empty() || vectors.len() == files.len(), "give --vectors once for each file");
-        let source = |(place, path): (usize, &PathBuf)| Source {
-            path: path.clone(),
-            vectors: vectors.get(place).cloned(),
-        };
-        Ok(files.iter().enumerate().map(source).collect())
+        let in_file =
+            |(place, path): (usize, &PathBuf)| Source::all_in(path, vectors.get(place).map(PathBuf::as_path));
+        Ok(files.iter().enumerate().map(in_file).collect::<Result<Vec<_>>>()?.concat())
     }
 
     pub fn options(&self) -> Options {
+        let mut read_as = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (name, cell, value) in self.read_as.iter().cloned() {
+            read_as.entry(name).or_default().insert(cell, value);
+        }
         let fields = Fields {
+            read_as,
             id: self.id_field.clone(),
             text: self.text_field.clone(),
             vector: self.vector_field.clone(),
@@ -77,11 +129,27 @@ impl Input {
         };
         Options {
             fields,
-            date_order: self.dates,
+            spelling: self.spelling(),
+            kinds: self.kind.iter().cloned().collect(),
+            form: Form { separator: self.separator, quote: self.quote, header_line: self.header_line },
+            texts: self.texts,
             encoding: self.encoding.clone(),
             columns: self.columns.clone(),
             text_root: self.text_root.clone(),
             has_no_text: self.no_text,
+        }
+    }
+
+    fn spelling(&self) -> Spelling {
+        Spelling {
+            date_order: self.dates,
+            first_year: self.years_from,
+            date_numbers: self.date_numbers,
+            time_zone: self.time_zone.clone(),
+            thousands: self.thousands,
+            list_separator: self.list_separator,
+            backslashes: self.backslashes,
+            ..Spelling::default()
         }
     }
 }
@@ -91,10 +159,35 @@ fn pair(argument: &str) -> Result<(String, String)> {
     Ok((name.to_owned(), value.to_owned()))
 }
 
-fn date_order(argument: &str) -> Result<DateOrder> {
-    match argument {
-        "month-first" => Ok(DateOrder::MonthFirst),
-        "day-first" => Ok(DateOrder::DayFirst),
-        _ => bail!("it is `month-first` or `day-first`"),
+/// Reads the name of a variant. The error lists them all.
+fn choice<T: DeserializeOwned>(argument: &str) -> Result<T> {
+    Ok(serde_json::from_value(argument.into())?)
+}
+
+fn kind(argument: &str) -> Result<(String, AttributeKind)> {
+    let (name, kind) = argument.rsplit_once(['=', ':']).context("it has no `=`")?;
+    Ok((name.to_owned(), choice(kind)?))
+}
+
+fn meaning(argument: &str) -> Result<(String, String, String)> {
+    let (name, rest) = argument.split_once(':').context("it has no `:`")?;
+    let (cell, value) = rest.rsplit_once('=').context("it has no `=`")?;
+    Ok((name.to_owned(), cell.to_owned(), value.to_owned()))
+}
+
+fn time_zone(argument: &str) -> Result<TimeZone> {
+    parse_time_zone(argument)
+        .context("it is UTC, an offset such as -05:00, or a place such as America/New_York")
+}
+
+fn character(argument: &str) -> Result<char> {
+    match (argument, argument.parse()) {
+        ("tab" | r"\t", _) => Ok('\t'),
+        (_, Ok(character)) => Ok(character),
+        _ => bail!("it is one character, or `tab`"),
     }
+}
+
+fn quote(argument: &str) -> Result<Quote> {
+    (argument != "none").then(|| character(argument)).transpose()
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tideline_client::{Client, CollectionSettings};
-use tideline_files::{ProposedSchema, Source};
+use tideline_files::{AS_WRITTEN, ProposedSchema, Source, survey};
 use tideline_model::Schema;
 
 use super::Arguments;
@@ -39,11 +39,18 @@ pub async fn plan(arguments: &Arguments) -> Result<Plan> {
         }
         None => Schema { model, cluster_by, ..Schema::default() },
     };
-    let sources = arguments.input.sources()?;
-    let proposal = match existing.is_none() || arguments.create {
-        true => ProposedSchema::new(&sources, &arguments.input.options(), &schema)?,
-        false => ProposedSchema { dimensions: None, attributes: Default::default() },
-    };
+    let mut sources = arguments.input.sources()?;
+    let needs_dimensions = existing.is_none();
+    let mut proposal = survey(&mut sources, &arguments.input.options(), &schema, needs_dimensions)?;
+    if existing.is_some() && !arguments.create {
+        for lacking in std::mem::take(&mut proposal.attributes).keys() {
+            if let Some(addresses) = lacking.strip_suffix(AS_WRITTEN) {
+                eprintln!(
+                    "{addresses} gets addresses without names. --create adds {lacking}, which keeps the names"
+                );
+            }
+        }
+    }
     if existing.is_none() {
         ensure!(
             arguments.create,

@@ -1,0 +1,120 @@
+//! Finds the addresses in a cell such as `Roe, Bob <bob@firm.com>; cy@acme.com (Cy Poe)`.
+//!
+//! Vendors join names and addresses in ways that the grammar of mail doesn't allow. So this looks for the
+//! addresses themselves, and leaves aside what stands around them.
+
+use super::{Spelling, keyword, lists, trimmed};
+use crate::load_file::LIST_SEPARATOR;
+
+/// Added to an attribute's name, this names the one that keeps its cells with the people's names in them.
+pub const AS_WRITTEN: &str = "_as_written";
+
+/// The addresses in lower case, as mail gives them. An entry without one stays as it is.
+pub fn in_cell(cell: &str, spelling: &Spelling) -> Vec<String> {
+    match lists::bracketed(cell, spelling) {
+        Some(entries) => in_entries(entries.iter().map(String::as_str)),
+        None => in_entries(entries(cell, spelling.list_separator.unwrap_or(LIST_SEPARATOR))),
+    }
+}
+
+pub fn in_entries<'a>(entries: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+    let in_entry = |entry| match in_entry(entry) {
+        found if found.is_empty() => vec![keyword(entry)],
+        found => found,
+    };
+    entries.into_iter().map(trimmed).filter(|entry| !entry.is_empty()).flat_map(in_entry).collect()
+}
+
+pub fn in_entry(entry: &str) -> Vec<String> {
+    let mut found = Vec::new();
+    let mut pieces = entry.split('<').peekable();
+    while let Some(piece) = pieces.next() {
+        // A name is often an address itself, as in `'bob@old.com' <bob@firm.com>`.
+        let is_name = |span: &&str| piece.trim_end_matches(['"', '\'', ')', ' ']).ends_with(span);
+        let mut spans_here: Vec<&str> = spans(piece).collect();
+        if pieces.peek().is_some_and(|next| spans(next).next().is_some()) {
+            spans_here.pop_if(|span| is_name(span));
+        }
+        found.extend(spans_here.into_iter().map(str::to_lowercase));
+    }
+    found
+}
+
+/// Whether the text has an address, and words beside it that [`in_cell`] leaves out.
+pub fn has_names(text: &str) -> bool {
+    let letters = |text: &str| text.chars().filter(|it| it.is_alphanumeric()).count();
+    let has_names = |entry: &str| {
+        let kept: usize = in_entries([entry]).iter().map(|address| letters(address)).sum();
+        kept < letters(entry)
+    };
+    text.contains('@') && entries(text, LIST_SEPARATOR).into_iter().any(has_names)
+}
+
+/// Whether the text ends as a list of addresses does, and not as a sentence or a file's name that mentions one.
+pub fn is_address_list(text: &str) -> bool {
+    let end = text.trim_end_matches([';', ',', ' ']);
+    let is_enclosed = |span: &str| {
+        let before = end.trim_end_matches(['>', ']', ')']).strip_suffix(span);
+        before.is_some_and(|before| before.ends_with(['<', '[', '(', ':']))
+    };
+    let is_commented = |span: &str| end.starts_with(span) && end.ends_with(')');
+    spans(end).any(|span| is_enclosed(span) || is_commented(span))
+        || (spans(end).count() > 0 && !has_names(end))
+}
+
+/// Splits at the separator and at line breaks, but not within quotes.
+fn entries(cell: &str, separator: char) -> Vec<&str> {
+    let has_pairs = cell.matches('"').count().is_multiple_of(2);
+    let mut is_quoted = false;
+    let ends_entry = |character| {
+        is_quoted ^= has_pairs && character == '"';
+        !is_quoted && (character == separator || character == '\n')
+    };
+    cell.split(ends_entry).collect()
+}
+
+/// Each stretch of the form `local@host.domain`.
+fn spans(entry: &str) -> impl Iterator<Item = &str> {
+    let is_outside = |it: char| !(it.is_alphanumeric() || "@._-+'=/%&#!$*~".contains(it));
+    let words = entry.split(is_outside).map(|word| word.trim_matches(['\'', '.']));
+    words.filter(|word| {
+        word.rsplit_once('@').is_some_and(|(local, domain)| !local.is_empty() && domain.contains('.'))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn addresses_are_found_however_the_names_are_joined_to_them() {
+        for cell in [
+            "bob@firm.com;cy.o'neil@acme.com",
+            "Bob@Firm.com, CY.O'NEIL@ACME.COM",
+            "Bob Roe <bob@firm.com>; Cy <cy.o'neil@acme.com>;",
+            "Roe, Bob <bob@firm.com>, O'Neil, Cy <cy.o'neil@acme.com>",
+            "\"Roe; Bob\" <bob@firm.com>\n'cy.o'neil@acme.com'",
+            "Bob Roe [mailto:bob@firm.com]; Cy [SMTP:cy.o'neil@acme.com]",
+            "bob@firm.com (Bob Roe); Cy (cy.o'neil@acme.com)",
+            "'bob@old.com' <bob@firm.com>; \"cy.o'neil@acme.com\" <cy.o'neil@acme.com>",
+            "bob@firm.com <bob@firm.com>, <cy.o'neil@acme.com>",
+            "<bob@firm.com> <cy.o'neil@acme.com>",
+            "['Bob <bob@firm.com>', \"cy.o'neil@acme.com\"]",
+        ] {
+            assert_eq!(in_cell(cell, &Spelling::default()), ["bob@firm.com", "cy.o'neil@acme.com"], "{cell}");
+        }
+    }
+
+    #[test]
+    fn an_entry_without_an_address_stays() {
+        let cell = "Roe, Bob; Cy Poe/HOU/ECT@ECT; Di </O=ACME/CN=DI>";
+        assert_eq!(in_cell(cell, &Spelling::default()).join("; "), cell);
+        assert!(!has_names(cell) && !has_names("a@x.com, B@x.com") && has_names("Bob <b@x.com>"));
+    }
+
+    #[test]
+    fn a_mention_of_an_address_is_no_list() {
+        assert!(["a@x.com", "Bob <b@x.com>;", "b@x.com (Bob)"].into_iter().all(is_address_list));
+        assert!(!["Mail from Bob <b@x.com>.msg", "Write to b@x.com", "Bob"].into_iter().any(is_address_list));
+    }
+}

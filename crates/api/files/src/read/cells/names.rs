@@ -1,0 +1,102 @@
+//! What the name of a column says about its values, where they can't say it themselves.
+
+/// A column's name in lower case, with `_` for all that is neither a letter nor a digit.
+pub fn normalized(name: &str) -> String {
+    let name = super::keyword(name);
+    let words = name.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
+    words.collect::<Vec<_>>().join("_").to_lowercase()
+}
+
+/// Without case and punctuation, so that `FullText` and `Full Text` are the same.
+pub fn squashed(name: &str) -> String {
+    name.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+fn has_word(name: &str, words: &[&str]) -> bool {
+    normalized(name).split('_').any(|word| words.contains(&word))
+}
+
+fn ends_in_word(name: &str, words: &[&str]) -> bool {
+    normalized(name).rsplit('_').next().is_some_and(|word| words.contains(&word))
+}
+
+/// Vendors often write two words as one, as in `EMAILCC`.
+fn is_mail_header(name: &str, headers: &[&str]) -> bool {
+    let name = squashed(name);
+    ["email", "mail"].iter().filter_map(|start| name.strip_prefix(start)).any(|it| headers.contains(&it))
+}
+
+pub fn is_privilege(name: &str) -> bool {
+    squashed(name).contains("privileg") || has_word(name, &["priv", "ispriv"])
+}
+
+pub fn is_date(name: &str) -> bool {
+    const OTHER_WORDS: [&str; 5] = ["update", "candidate", "mandate", "validate", "consolidate"];
+    let is_date =
+        |word: &str| (word.starts_with("date") || word.ends_with("date")) && !OTHER_WORDS.contains(&word);
+    normalized(name).split('_').any(is_date) && !squashed(name).contains("zone")
+}
+
+/// Whether a plain number in the column may well be a date.
+pub fn is_event(name: &str) -> bool {
+    is_date(name) || has_word(name, &["sent", "received", "created", "modified", "timestamp"])
+}
+
+pub fn is_quantity(name: &str) -> bool {
+    let name = normalized(name);
+    let is_quantity = |word: &str| {
+        ["size", "count", "pages", "bytes", "amount"].iter().any(|end| word.ends_with(end))
+            && !word.ends_with("account")
+    };
+    name.split('_').any(is_quantity)
+}
+
+/// Whether the column groups documents, as the first number of their family does.
+pub fn is_family(name: &str) -> bool {
+    const PARTS: [&str; 9] = [
+        "family",
+        "begatt",
+        "endatt",
+        "attachbeg",
+        "attachend",
+        "groupid",
+        "parent",
+        "thread",
+        "conversation",
+    ];
+    let squashed = squashed(name);
+    PARTS.iter().any(|part| squashed.contains(part)) && !is_quantity(name)
+}
+
+/// Whether digits in the column name a thing, and count nothing.
+pub fn is_code(name: &str) -> bool {
+    const PARTS: [&str; 8] = ["bates", "begdoc", "enddoc", "docid", "zip", "phone", "hash", "version"];
+    const WORDS: [&str; 10] = ["id", "number", "no", "code", "key", "matter", "account", "fax", "ip", "md5"];
+    let squashed = squashed(name);
+    (PARTS.iter().any(|part| squashed.contains(part)) || ends_in_word(name, &WORDS)) && !is_quantity(name)
+}
+
+pub fn is_prose(name: &str) -> bool {
+    ends_in_word(name, &["subject", "title"])
+}
+
+pub fn is_tags(name: &str) -> bool {
+    ends_in_word(name, &["tags"])
+}
+
+pub fn is_list(name: &str) -> bool {
+    const RECIPIENTS: [&str; 4] = ["to", "cc", "bcc", "recipients"];
+    is_tags(name) || ends_in_word(name, &RECIPIENTS) || is_mail_header(name, &RECIPIENTS)
+}
+
+pub fn is_address(name: &str) -> bool {
+    const HEADERS: [&str; 8] =
+        ["from", "to", "cc", "bcc", "sender", "recipient", "recipients", "participants"];
+    (has_word(name, &HEADERS) || is_mail_header(name, &HEADERS)) && !is_message_id(name)
+}
+
+/// The id of a message looks like an address, but its case counts.
+pub fn is_message_id(name: &str) -> bool {
+    let name = squashed(name);
+    name.ends_with("id") || ["inreplyto", "references", "thread"].iter().any(|part| name.contains(part))
+}

@@ -1,0 +1,182 @@
+//! Reads tables of text, such as Concordance DAT and CSV files. An empty cell means that the attribute has no
+//! value. See journal/forms-of-tables.md.
+
+pub mod columns;
+mod header;
+mod rows;
+
+use std::fs::File;
+use std::io::{BufReader, Chain, Cursor, Read, Seek};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+pub use header::Form;
+use serde_json::Value;
+use tideline_model::Schema;
+
+use self::rows::Splitter;
+use super::cells::names::{normalized, squashed};
+use super::cells::numbers::{self, Number};
+use super::cells::trimmed;
+use super::{Fields, Options, Record, Records, text};
+
+/// The header is looked for within this many bytes.
+const SAMPLE_BYTES: u64 = 1 << 20;
+/// What a spreadsheet has in the place of an id in its row of sums, as [`squashed`] spells it.
+const SUM_LABELS: [&str; 5] = ["total", "totals", "grandtotal", "subtotal", "sum"];
+
+type Decoded = BufReader<Chain<Cursor<Vec<u8>>, Box<dyn Read + Send>>>;
+
+pub struct Rows {
+    splitter: Splitter<Decoded>,
+    header: Vec<String>,
+    /// A name for each cell of a row. One that the header leaves blank is `column_N`.
+    columns: Vec<String>,
+    /// How many cells a row has. It is known once the first one has been read.
+    width: Option<usize>,
+    id_column: String,
+    text_column: String,
+    /// The columns that supply the text of a row whose own cell for it is empty.
+    other_text_columns: Vec<String>,
+    last_id: Option<String>,
+    /// A second handle to the file that is being read. It shares the position, which shows the progress.
+    file: File,
+    total_bytes: u64,
+}
+
+impl Rows {
+    pub fn open(path: &Path, options: &Options, schema: &Schema) -> Result<(Self, Fields)> {
+        let file = File::open(path)?;
+        let mut splitter = begin(file.try_clone()?, options)?;
+        let header = match options.columns.is_empty() {
+            true => splitter.next_row()?.context("it is empty")?.context("its header")?,
+            false => options.columns.clone(),
+        };
+        text::check_is_decoded(&header.concat())?;
+        let name = |(cell, number): (&String, u32)| match normalized(cell).is_empty() {
+            true => format!("column_{number}"),
+            false => trimmed(cell).to_owned(),
+        };
+        let columns: Vec<String> = header.iter().zip(1..).map(name).collect();
+        let fields = columns::resolve(&options.fields, &columns, schema)?;
+        ensure!(
+            options.has_no_text || columns::has_text_column(&fields, &columns),
+            "it has no column of texts, only {}; name one in --text-field, or give --no-text",
+            columns.join(", ")
+        );
+        let is_text_named = options.fields.text != "text";
+        let rows = Self {
+            splitter,
+            header,
+            width: None,
+            id_column: fields.id.clone(),
+            text_column: fields.text.clone(),
+            other_text_columns: if is_text_named {
+                vec![]
+            } else {
+                columns::other_text_columns(&fields, &columns)
+            },
+            columns,
+            last_id: None,
+            total_bytes: file.metadata()?.len(),
+            file,
+        };
+        Ok((rows, fields))
+    }
+
+    /// Rows may have more or fewer empty cells at their end than the header, but all must have as many. One
+    /// more in a single row may come from a separator within a value, which shifts the cells after it.
+    fn check_width(&mut self, cells: &[String]) -> Result<()> {
+        let named = self.header.iter().rposition(|name| !is_blank(name)).map_or(0, |last| last + 1);
+        let fits = cells.len() >= named && cells.iter().skip(self.columns.len()).all(|cell| is_blank(cell));
+        if fits
+            && (cells.len() <= self.columns.len() || cells.len() == *self.width.get_or_insert(cells.len()))
+        {
+            self.width.get_or_insert(cells.len());
+            return Ok(());
+        }
+        let Splitter { first_line, last_line, .. } = self.splitter;
+        let end =
+            if last_line > first_line { format!("; it runs on to line {last_line}") } else { String::new() };
+        anyhow::bail!("it has {} fields, but there are {} columns{end}", cells.len(), self.columns.len())
+    }
+
+    fn record(&mut self, mut cells: Vec<String>) -> Result<Record> {
+        self.check_width(&cells)?;
+        // pandas and R write each row's number into a first column that has no name.
+        if is_blank(&self.header[0]) && numbers::is_digits(&cells[0]) {
+            cells[0].clear();
+        }
+        let filled = self.columns.iter().zip(cells).filter(|(_, cell)| !is_blank(cell));
+        let mut record: Record = filled.map(|(column, cell)| (column.clone(), Value::String(cell))).collect();
+        self.last_id = record.get(&self.id_column).and_then(Value::as_str).map(|id| trimmed(id).to_owned());
+        if !record.contains_key(&self.text_column) {
+            let other = self.other_text_columns.iter().find_map(|column| record.remove(column));
+            record.extend(other.map(|text| (self.text_column.clone(), text)));
+        }
+        if let Some(id) = &self.last_id {
+            let is_sum =
+                !record.contains_key(&self.text_column) && SUM_LABELS.contains(&squashed(id).as_str());
+            ensure!(
+                !is_sum,
+                "{id:?} seems to begin a row of sums; delete it, or set it aside with --rejects"
+            );
+            let is_rounded = id.contains("E+") && numbers::readings(id).contains(&Some(Number::Rounded));
+            ensure!(!is_rounded, "a spreadsheet has dropped digits of its id {id:?}");
+        }
+        Ok(record)
+    }
+}
+
+/// Opens the file at its header, or at its first row if it has none.
+fn begin(file: File, options: &Options) -> Result<Splitter<Decoded>> {
+    let mut decoded = text::stream(file, options.encoding.as_deref())?;
+    let mut sample = Vec::new();
+    decoded.by_ref().take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+    let start = header::find(&sample, options)?;
+    sample.drain(..start.bytes_before);
+    let input = BufReader::with_capacity(64 << 10, Cursor::new(sample).chain(decoded));
+    Ok(Splitter::new(input, start.dialect, start.lines_before as u64))
+}
+
+/// DOS ended a file with the byte 0x1a.
+fn is_blank(cell: &str) -> bool {
+    matches!(trimmed(cell), "" | "\x1a")
+}
+
+impl Records for Rows {
+    fn next_record(&mut self) -> Result<Option<Result<Record>>> {
+        self.last_id = None;
+        loop {
+            let Some(row) = self.splitter.next_row()? else { return Ok(None) };
+            // Files that were joined have the header again, perhaps after a byte order mark.
+            let is_header = |cells: &[String]| {
+                cells.iter().map(|it| trimmed(it)).eq(self.header.iter().map(|it| trimmed(it)))
+            };
+            match row {
+                Ok(cells) if cells.iter().all(|cell| is_blank(cell)) || is_header(&cells) => {}
+                row => return Ok(Some(row.and_then(|cells| self.record(cells)))),
+            }
+        }
+    }
+
+    fn columns(&self) -> Vec<String> {
+        self.columns.clone()
+    }
+
+    fn separator(&self) -> Option<char> {
+        Some(self.splitter.dialect.separator)
+    }
+
+    fn last_id(&self) -> Option<String> {
+        self.last_id.clone()
+    }
+
+    fn place(&self) -> String {
+        format!("line {}", self.splitter.first_line)
+    }
+
+    fn fraction_read(&self) -> f64 {
+        (&self.file).stream_position().unwrap_or(0) as f64 / self.total_bytes.max(1) as f64
+    }
+}
