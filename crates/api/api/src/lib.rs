@@ -57,7 +57,7 @@ pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use key_ends::{KeyEndBody, SealedKeyEnds};
 pub use known_history::{KnownHistory, name_digest};
-pub use load::{Difference, LoadRequest, LoadResponse, Removal};
+pub use load::{Difference, LoadRequest, LoadResponse, Removal, Unembedded};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use receipt::{Receipt, RerunRequest, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};

@@ -19,6 +19,10 @@ pub struct LoadRequest {
     pub replace: bool,
     /// Also writes the ids that were removed in one of these ways.
     pub bring_back: Vec<Removal>,
+    /// Unless this is false, the collection's model, if it has one, gives a vector to each document that is written
+    /// with a text and without a vector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub embed: Option<bool>,
     /// Says what would be done, and writes nothing.
     pub dry_run: bool,
     /// If the request is sent again with the same key, nothing more is written, and the answer names what
@@ -61,6 +65,16 @@ pub struct LoadResponse {
     /// Still to be written. Send these records again, with a new idempotency key.
     #[schema(value_type = Vec<String>)]
     pub pending: Vec<DocId>,
+    /// Not written, because the collection's model has no vector for the text.
+    pub unembedded: Vec<Unembedded>,
+}
+
+/// A record whose text the model refuses, or gives a vector that the collection can't score.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unembedded {
+    #[schema(value_type = String)]
+    pub id: DocId,
+    pub reason: String,
 }
 
 /// A record that differs from its document as that was upserted.

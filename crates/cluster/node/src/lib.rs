@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict};
+pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 pub use signer::ReceiptSigner;
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, Held, NodeId, Result, Schema, Snapshot};

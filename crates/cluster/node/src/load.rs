@@ -33,6 +33,8 @@ pub struct Load {
     pub replaces: bool,
     pub brings_back_deleted: bool,
     pub brings_back_purged: bool,
+    /// Whether the caller gives the documents of each plan the vectors that they lack, if there is a model.
+    pub embeds: bool,
 }
 
 /// One document of a load, as far as the input describes it.
@@ -56,6 +58,8 @@ pub enum Verdict {
     Purged,
     /// It is still to be written, and the client must send it again.
     Pending,
+    /// It is not written, because the collection's model has no vector for it, for this reason.
+    Unembedded(String),
 }
 
 /// The answer to a load. The verdicts are in the order of the records.
@@ -114,7 +118,8 @@ impl Load {
     }
 
     fn digest(&self) -> Digest {
-        let flags = [self.replaces, self.brings_back_deleted, self.brings_back_purged].map(u8::from);
+        let flags =
+            [self.replaces, self.brings_back_deleted, self.brings_back_purged, self.embeds].map(u8::from);
         let columns = Digest::of_fields(self.columns.iter().map(String::as_bytes));
         let records = Digest::of_set(self.records.iter().map(|record| {
             let fields = [&record.document.digest().0[..], &[record.has_text.into()]];
@@ -160,16 +165,23 @@ impl Load {
 }
 
 impl LoadPlan {
-    /// The documents that would be written. They have been validated, so a vector that is added must be too.
-    pub fn documents_mut(&mut self) -> impl Iterator<Item = &mut Document> {
-        self.documents.values_mut()
+    /// The documents that would be written.
+    pub fn documents(&self) -> impl Iterator<Item = &Document> {
+        self.documents.values()
+    }
+
+    /// Lets the caller add a validated vector to each of those, or take it out by giving it another verdict.
+    pub fn revise(&mut self, mut revise: impl FnMut(&mut Document) -> Option<Verdict>) {
+        self.documents.retain(|&place, document| {
+            let Some(verdict) = revise(document) else { return true };
+            self.verdicts[place].1 = Ok(verdict);
+            false
+        });
     }
 
     /// Leaves some of those documents for a later request.
-    pub fn postpone(&mut self, mut is_postponed: impl FnMut(&Document) -> bool) {
-        for (place, _) in self.documents.extract_if(.., |_, document| is_postponed(document)) {
-            self.verdicts[place].1 = Ok(Verdict::Pending);
-        }
+    fn postpone(&mut self, mut is_postponed: impl FnMut(&Document) -> bool) {
+        self.revise(|document| is_postponed(document).then_some(Verdict::Pending));
     }
 
     /// The answer to a dry run.
@@ -205,6 +217,15 @@ impl<'a> Loader<'a> {
         let (request, load) = node.env.compute(bytes, validate).await?;
         node.log.require_version(Version::V5, "a load").await?;
         Ok(Self { node, target, collection, load, request, plans: 0, most_written: usize::MAX })
+    }
+
+    pub fn schema(&self) -> &Schema {
+        &self.collection.schema
+    }
+
+    /// Whether the documents of a plan need vectors from the model before it is committed.
+    pub fn embeds(&self) -> bool {
+        self.load.embeds && self.schema().model.is_some()
     }
 
     /// Decides what to do with each record, at a snapshot that holds every acknowledged write.
@@ -327,6 +348,7 @@ impl<'a> Loader<'a> {
             false if !differences.is_empty() && !load.replaces => Verdict::Different(differences),
             false if !differences.is_empty() => Verdict::Replaced,
             false if load.replaces && !load.differences(record, &stored).is_empty() => Verdict::Replaced,
+            false if load.replaces && self.embeds() && lacks_vector(&stored) => Verdict::Replaced,
             false => Verdict::Unchanged,
         };
         let is_written = matches!(verdict, Verdict::Inserted | Verdict::Replaced);
@@ -359,6 +381,11 @@ impl<'a> Loader<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether a model could give the document a vector, and it has none.
+pub fn lacks_vector(document: &Document) -> bool {
+    document.vector.is_none() && !document.text.trim().is_empty()
 }
 
 async fn allows(

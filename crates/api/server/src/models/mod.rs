@@ -6,6 +6,7 @@
 mod endpoint;
 mod gist;
 mod run;
+mod supply;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 pub use self::endpoint::ModelEndpoint;
 use self::endpoint::{Endpoint, Fault};
 use self::run::{Embedded, Run};
+pub use self::supply::VectorSupply;
 
 /// The embedding models that this node is configured for, by name.
 pub struct EmbeddingModels {

@@ -3,23 +3,27 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Difference, DocumentBody, LoadRequest, LoadResponse, Removal, check_label, parse};
+use tideline_api::{
+    Difference, DocumentBody, LoadRequest, LoadResponse, Removal, Unembedded, check_label, parse,
+};
 use tideline_model::Result;
-use tideline_node::{Load, Loaded, Loader, Node, Record, Verdict, WriteTarget};
+use tideline_node::{Load, Loaded, Loader, Record, Verdict, WriteTarget};
 use tideline_runtime::joined;
-use tideline_scheduler::{Phase, inherit, timed};
+use tideline_scheduler::{Permit, Phase, inherit, timed};
 use tracing::Instrument;
 
 use super::Shared;
+use crate::App;
 use crate::auth::Caller;
 use crate::extract::Path;
+use crate::models::VectorSupply;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 
 /// Load documents
 ///
 /// Inserts the records whose ids never had a document, as one atomic write, and says what it found
 /// under each of the others. It overwrites nothing unless it is told to, and even then keeps the
-/// attributes that a record says nothing about.
+/// attributes that a record says nothing about. A collection's model embeds what is written.
 #[utoipa::path(post, path = "/v1/collections/{name}/load", params(("name" = String, Path)),
     request_body = LoadRequest, responses((status = 200, body = LoadResponse)))]
 pub async fn load(
@@ -33,25 +37,26 @@ pub async fn load(
     caller.confirm(&app).await?;
     let (access_filter, filter_made_for) =
         caller.access_filter_in(&name, &app.node.log.cluster_state())?.unzip();
-    let node = app.node.clone();
+    let writes = app.writes.clone();
     let collection = name.clone();
     let task = async move {
-        let _held = (share, permit);
+        let _held = share;
         let target = WriteTarget {
             collection: &name,
             idempotency_key: key.as_deref(),
             access_filter: access_filter.as_ref(),
             filter_made_for,
         };
-        carry_out(&node, target, load, is_dry_run).await
+        carry_out(&app, target, load, is_dry_run, permit).await
     };
-    let loaded = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
+    let loaded = joined(writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(collection, loaded.snapshot, json(&response(loaded))))
 }
 
 /// Returns the load, whether it is a dry run, and its idempotency key.
 fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
-    let LoadRequest { documents, columns, replace, bring_back, dry_run, idempotency_key } = parse(json)?;
+    let LoadRequest { documents, columns, replace, bring_back, embed, dry_run, idempotency_key } =
+        parse(json)?;
     check_label("idempotency_key", idempotency_key.as_deref())?;
     let record = |body: DocumentBody| {
         let has_text = body.text.is_some();
@@ -63,16 +68,29 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         replaces: replace,
         brings_back_deleted: bring_back.contains(&Removal::Deleted),
         brings_back_purged: bring_back.contains(&Removal::Purged),
+        embeds: embed.unwrap_or(true),
     };
     Ok((load, dry_run, idempotency_key))
 }
 
-async fn carry_out(node: &Node, target: WriteTarget<'_>, load: Load, is_dry_run: bool) -> Result<Loaded> {
-    let mut loader = Loader::new(node, target, load).await?;
+async fn carry_out(
+    app: &App,
+    target: WriteTarget<'_>,
+    load: Load,
+    is_dry_run: bool,
+    mut permit: Option<Permit>,
+) -> Result<Loaded> {
+    let mut loader = Loader::new(&app.node, target, load).await?;
+    let mut vectors = VectorSupply::new(&app.models, &app.node.env.memory);
     loop {
-        let plan = loader.plan().await?;
+        let mut plan = loader.plan().await?;
         if is_dry_run {
             return plan.into_answer();
+        }
+        if loader.embeds() {
+            // Other writes must not wait for the model.
+            drop(permit.take());
+            timed(Phase::Embed, vectors.complete(&mut plan, loader.schema())).await?;
         }
         if let Some(loaded) = loader.commit(plan).await? {
             return Ok(loaded);
@@ -91,6 +109,7 @@ fn response(Loaded { snapshot, verdicts }: Loaded) -> LoadResponse {
             Verdict::Deleted => response.deleted.push(id),
             Verdict::Purged => response.purged.push(id),
             Verdict::Pending => response.pending.push(id),
+            Verdict::Unembedded(reason) => response.unembedded.push(Unembedded { id, reason }),
         }
     }
     response
