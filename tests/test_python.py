@@ -114,7 +114,7 @@ def test_a_named_index_that_arrow_has_only_as_a_range_is_refused(empty):
     with pytest.raises(ValueError, match="index 'date'"):
         empty.upload(pa.Table.from_pandas(frame))
     empty.upload(pa.Table.from_pandas(frame.rename_axis(None)))
-    empty.upload(pa.Table.from_pandas(frame, preserve_index=True))
+    empty.upload(pa.Table.from_pandas(frame, preserve_index=True), replace=True)
     assert empty.document("b").attributes == {"date": 2}
 
 

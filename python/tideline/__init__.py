@@ -14,6 +14,7 @@ from .errors import (
     ModelUnavailable,
     NoAnswer,
     NoQuorum,
+    NotAllUploaded,
     NotFound,
     NotSent,
     OutcomeUnknown,
@@ -25,7 +26,7 @@ from .errors import (
     Unauthorized,
 )
 from .reports import Counts, Explanation, Group, Term, TermReport
-from .results import Answer, Document, Highlight, Hit, Patched, Ranking, Receipt
+from .results import Answer, Document, Highlight, Hit, Patched, Ranking, Receipt, Uploaded
 
 __all__ = [
     "Answer",
@@ -49,6 +50,7 @@ __all__ = [
     "ModelUnavailable",
     "NoAnswer",
     "NoQuorum",
+    "NotAllUploaded",
     "NotFound",
     "NotSent",
     "OutcomeUnknown",
@@ -64,4 +66,5 @@ __all__ = [
     "TermReport",
     "TooLarge",
     "Unauthorized",
+    "Uploaded",
 ]

@@ -3,12 +3,14 @@
 import base64
 import sys
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+#: The fields of a record that are not attributes.
+OWN_FIELDS = ("id", "text", "vector")
 ROWS_AT_A_TIME = 1024
 #: Well under the 64 MiB of a body, even if JSON spells each character with six bytes.
 BATCH_BYTES = 4 << 20
@@ -27,7 +29,7 @@ def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
     fields = _without_missing(record)
     if "id" not in fields:
         raise ValueError(f"a document has no `id`, only {list(fields)}")
-    body = {name: fields.pop(name) for name in ("id", "text", "vector") if name in fields}
+    body = {name: fields.pop(name) for name in OWN_FIELDS if name in fields}
     if isinstance(body["id"], int | np.integer):
         body["id"] = str(body["id"])
     if "vector" in body:
@@ -51,6 +53,35 @@ def records(documents: Any, vectors: ArrayLike | None) -> Iterator[Mapping[str, 
     return ({**row, "vector": vector} for row, vector in zip(_rows(documents), matrix, strict=True))
 
 
+def columns(documents: Any) -> list[Any]:
+    """The columns of a DataFrame or an Arrow table. Mappings have none, since each names its own fields."""
+    if hasattr(documents, "iloc"):
+        _check_names(documents.columns)
+        return [*documents.columns, *documents.index.names]
+    if hasattr(documents, "to_batches"):
+        _check_names(documents.schema.names)
+        return list(documents.schema.names)
+    return []
+
+
+def last_records(documents: Any, vectors: ArrayLike | None) -> Iterator[Mapping[str, Any]]:
+    """Leaves out each record whose id comes again, unless the documents can be read only once."""
+    ids = [str(id) for id in _ids(documents)]
+    last = {id: place for place, id in enumerate(ids)}
+    superseded = {place for place, id in enumerate(ids) if last[id] != place}
+    return (row for place, row in enumerate(records(documents, vectors)) if place not in superseded)
+
+
+def _ids(documents: Any) -> Iterable[Any]:
+    if isinstance(documents, Sequence):
+        return [row.get("id") for row in documents]
+    if "id" not in columns(documents):
+        return []
+    if not hasattr(documents, "iloc"):
+        return list(documents.column("id").to_pylist())
+    return list(documents["id"] if "id" in documents.columns else documents.index.get_level_values("id"))
+
+
 def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[str, Any]]]:
     """A write may name an id only once, so within a batch the later record replaces the earlier."""
     batch: dict[str, dict[str, Any]] = {}
@@ -68,7 +99,6 @@ def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[
 
 def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
     if hasattr(documents, "iloc"):
-        _check_names(documents.columns)
         _check_index_against_columns(documents)
         # A named index was a column once, and dropping it could silently lose a mark such as `privileged`.
         if named := [it for it in documents.index.names if it is not None and it not in documents.columns]:
@@ -76,7 +106,6 @@ def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
         for start in range(0, len(documents), ROWS_AT_A_TIME):
             yield from documents.iloc[start : start + ROWS_AT_A_TIME].to_dict("records")
     elif hasattr(documents, "to_batches"):
-        _check_names(documents.schema.names)
         _check_range_index(documents.schema)
         for batch in documents.to_batches(ROWS_AT_A_TIME):
             yield from batch.to_pylist()

@@ -129,7 +129,9 @@ class Transport:
             if response.status_code == 200:
                 return answer
             error = answer["error"]
-            raise BY_CODE.get(error["code"], Error)(error["message"], error.get("shards", ()))
+            raise BY_CODE.get(error["code"], Error)(
+                error["message"], error.get("shards", ()), error.get("ids", ())
+            )
         except (ValueError, LookupError, TypeError) as fault:
             raise NoAnswer(f"status {response.status_code} from {url}, but not from a node") from fault
 

@@ -11,10 +11,12 @@ from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._documents import batches, document_body, packed, records
+from ._documents import OWN_FIELDS, batches, columns, document_body, last_records, packed
 from ._transport import Transport, given, path_of
+from ._upload import Upload
+from .errors import InvalidRequest
 from .reports import Explanation, TermReport
-from .results import Answer, Document, Hit, Patched, Ranking
+from .results import Answer, Document, Hit, Patched, Ranking, Uploaded
 
 if TYPE_CHECKING:
     import pandas
@@ -85,17 +87,20 @@ class Collection:
         delete: Iterable[str] = (),
         *,
         patch: Iterable[Mapping[str, Any]] = (),
+        if_unchanged_since: int | None = None,
         idempotency_key: str | None = None,
     ) -> int:
         """Makes all of these changes or none, and returns the first snapshot that shows them.
 
-        Each patch has an `id` and the fields of an `Edit`.
+        Each patch has an `id` and the fields of an `Edit`. With `if_unchanged_since`, it raises `Conflict`
+        if a write after that snapshot has changed one of the ids. So 0 means that they never existed.
         """
         if isinstance(delete, str):
             raise TypeError("`delete` takes a list of ids, not one id")
         documents = [document_body(record) for record in upsert]
         changes = {"upsert": documents, "patch": [dict(each) for each in patch], "delete": list(delete)}
-        return int(self._change("write", changes, idempotency_key)["snapshot"])
+        body = changes | given(if_unchanged_since=if_unchanged_since)
+        return int(self._change("write", body, idempotency_key)["snapshot"])
 
     def patch(
         self,
@@ -117,18 +122,34 @@ class Collection:
         vectors: ArrayLike | None = None,
         *,
         batch_size: int = 1000,
-        embed: bool = False,
-    ) -> int:
-        """Upserts any number of documents, in order, and returns a snapshot that shows them all.
+        replace: bool = False,
+        bring_back: Iterable[Literal["deleted", "purged"]] = (),
+        embed: bool | None = None,
+    ) -> Uploaded:
+        """Inserts any number of documents, and returns a snapshot that shows them all.
 
-        `vectors` has one row for each document. With `embed`, the collection's model gives a vector to
-        each that has a text and no vector. Each batch is atomic, but the whole is not.
+        It skips an id that exists, unless told to `replace` its document, which then keeps what
+        the input has no column for. It skips an id that was removed, unless told to `bring_back` those. If a
+        skipped record differs from its document, it raises `NotAllUploaded` once the others are in.
+
+        `vectors` has one row for each document. Unless `embed` is false, the collection's model, if it has
+        one, gives a vector to each that has a text and no vector. Each batch is atomic, but the whole is not.
         """
-        all_batches = batches(records(documents, vectors), batch_size)
-        if embed:
-            all_batches = map(self._with_vectors, all_batches)
-        snapshots = (int(self._change("write", {"upsert": batch}, None)["snapshot"]) for batch in all_batches)
-        return max(snapshots, default=None) or int(self.describe()["snapshot"])
+        if isinstance(bring_back, str):
+            raise TypeError('`bring_back` takes a list, such as ["deleted"]')
+        described, names = self.describe(), columns(documents)
+        if embed and not described.get("model"):
+            raise InvalidRequest("the collection was made without a `model`, so give a vector")
+        embeds = bool(described.get("model")) and embed is not False
+        own = [name for name in names if name in described["attributes"] and name not in OWN_FIELDS]
+        options = {"columns": own, "replace": replace, "bring_back": list(bring_back), "embed": embeds}
+        add_vectors = self._add_vectors if embeds else lambda _: None
+        upload = Upload(partial(self._change, key=None), add_vectors, options, described["snapshot"])
+        # An empty cell says that there is no text, but a missing field says nothing.
+        blank = {"text": ""} if "text" in names else {}
+        for batch in batches(last_records(documents, vectors), batch_size):
+            upload.send([blank | body for body in batch])
+        return upload.finish()
 
     def embed(
         self, texts: Sequence[str], role: Literal["query", "document"] = "query"
@@ -209,13 +230,12 @@ class Collection:
         path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
         return Document.from_json(self._transport.read("GET", path))
 
-    def _with_vectors(self, batch: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    def _add_vectors(self, batch: list[dict[str, Any]]) -> None:
         missing = [it for it in batch if "vector" not in it and it.get("text", "").strip()]
         for document, vector in zip(
             missing, self.embed([it["text"] for it in missing], "document"), strict=True
         ):
             document["vector"] = packed(vector)
-        return batch
 
     def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
         """Every change gets an idempotency key, so that it is safe to send again."""

@@ -1,18 +1,22 @@
-"""One exception for each error code of the API, and two for what only the client can see."""
+"""One exception for each error code of the API, and three for what only the client can see."""
 
 from collections.abc import Sequence
-from typing import ClassVar
+from typing import TYPE_CHECKING, ClassVar
+
+if TYPE_CHECKING:
+    from .results import Uploaded
 
 
 class Error(Exception):
-    """The base of them all. `shards` are those at fault, if any are."""
+    """The base of them all. `shards` and `ids` are those at fault, if any are."""
 
     code: ClassVar[str] = "unknown"
     retryable: ClassVar[bool] = False
 
-    def __init__(self, message: str, shards: Sequence[int] = ()) -> None:
+    def __init__(self, message: str, shards: Sequence[int] = (), ids: Sequence[str] = ()) -> None:
         super().__init__(message)
         self.shards = tuple(shards)
+        self.ids = list(ids)
 
 
 class InvalidRequest(Error):
@@ -32,7 +36,15 @@ class NotFound(Error):
 
 
 class Conflict(Error):
+    """After a write with `if_unchanged_since`, `ids` are the documents that had changed."""
+
     code = "conflict"
+
+
+class NotAllUploaded(Conflict):
+    """An upload has left out the records in `ids`. `uploaded` says why, and what became of the rest."""
+
+    uploaded: "Uploaded"
 
 
 class SnapshotPurged(Error):

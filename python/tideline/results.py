@@ -39,6 +39,22 @@ class Document:
         return cls(body["id"], body["text"], _vector(body), body["attributes"])
 
 
+class Uploaded(int):
+    """The number of a snapshot that shows an upload, with what became of the last record of each id."""
+
+    inserted: int
+    replaced: int
+    #: Skipped, because the document was there already.
+    unchanged: int
+    #: Skipped, because the document had been deleted or purged.
+    removed: int
+    #: Skipped, with the fields in which each differs from its document as that was upserted.
+    different: dict[str, list[str]]
+    #: Left out, with the reason why the model has no vector for each.
+    unembedded: dict[str, str]
+    without_text: int
+
+
 @dataclass(frozen=True)
 class Patched:
     """The first snapshot that shows a patch by filter, and how many documents the filter chose."""

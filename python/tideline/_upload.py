@@ -1,0 +1,110 @@
+"""Sends the batches of one upload, and accounts for every record. The node decides which are written."""
+
+import logging
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from itertools import groupby
+from typing import Any
+
+from .errors import Conflict, NotAllUploaded
+from .results import Uploaded
+
+Body = dict[str, Any]
+
+#: The lists of a load's answer that hold only ids.
+PLAIN_OUTCOMES = ("inserted", "replaced", "unchanged", "deleted", "purged")
+MOST_NAMED = 10
+
+log = logging.getLogger("tideline")
+
+
+class Upload:
+    """`change(route, body)` sends a change. `embed(bodies)` adds the vectors that a load would add."""
+
+    def __init__(
+        self,
+        change: Callable[[str, Body], Any],
+        embed: Callable[[list[Body]], None],
+        options: Mapping[str, Any],
+        snapshot: int,
+    ) -> None:
+        self._change, self._embed, self._options, self._snapshot = change, embed, options, snapshot
+        #: What became of the last record of each id, and at which snapshot.
+        self._outcomes: dict[str, tuple[str, int]] = {}
+        self._different: dict[str, list[str]] = {}
+        self._unembedded: dict[str, str] = {}
+        self._blank: set[str] = set()
+
+    def send(self, batch: list[Body]) -> None:
+        for body in batch:
+            self._different.pop(body["id"], None)
+            self._unembedded.pop(body["id"], None)
+            (self._blank.discard if str(body.get("text", "")).strip() else self._blank.add)(body["id"])
+        rewritten = self._rewrite_own(batch)
+        rest = [body for body in batch if body["id"] not in rewritten]
+        while rest:
+            answer = self._change("load", {"documents": rest, **self._options})
+            for outcome in PLAIN_OUTCOMES:
+                self._note(answer[outcome], outcome, answer["snapshot"])
+            self._different |= {it["id"]: it["fields"] for it in answer["different"]}
+            self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
+            pending = set(answer["pending"])
+            rest = [body for body in rest if body["id"] in pending]
+
+    def finish(self) -> Uploaded:
+        named = self._different.keys() | self._unembedded.keys()
+        counts = Counter(outcome for id, (outcome, _) in self._outcomes.items() if id not in named)
+        uploaded = Uploaded(self._snapshot)
+        uploaded.inserted, uploaded.replaced = counts["inserted"], counts["replaced"]
+        uploaded.unchanged, uploaded.removed = counts["unchanged"], counts["deleted"] + counts["purged"]
+        uploaded.different, uploaded.unembedded = self._different, self._unembedded
+        uploaded.without_text = len(self._blank)
+        if uploaded.unchanged or uploaded.removed:
+            told = "upload skipped %d records that were already there, and %d that had been deleted or purged"
+            log.warning(told, uploaded.unchanged, uploaded.removed)
+        if named:
+            failure = NotAllUploaded(self._complaint(), ids=[*self._different, *self._unembedded])
+            failure.uploaded = uploaded
+            raise failure
+        return uploaded
+
+    def _rewrite_own(self, batch: list[Body]) -> set[str]:
+        """Writes the records whose ids this upload has inserted, and returns those ids.
+
+        Only an iterator gives such records, since it can't be searched for repeats beforehand. One whose
+        document has changed since is left to the load, which reports it. So is one whose document may
+        have been brought back with its tags.
+        """
+        if self._options["bring_back"]:
+            return set()
+
+        def outcome(body: Body) -> tuple[str, int]:
+            return self._outcomes.get(body["id"], ("", 0))
+
+        rewritten: set[str] = set()
+        own = sorted((body for body in batch if outcome(body)[0] == "inserted"), key=outcome)
+        for (_, inserted_at), bodies in [(key, list(group)) for key, group in groupby(own, outcome)]:
+            self._embed(bodies)
+            while bodies:
+                try:
+                    answer = self._change("write", {"upsert": bodies, "if_unchanged_since": inserted_at})
+                except Conflict as conflict:
+                    if not conflict.ids:
+                        raise
+                    bodies = [body for body in bodies if body["id"] not in conflict.ids]
+                else:
+                    rewritten.update(ids := [body["id"] for body in bodies])
+                    self._note(ids, "inserted", answer["snapshot"])
+                    break
+        return rewritten
+
+    def _note(self, ids: Iterable[str], outcome: str, snapshot: int) -> None:
+        self._outcomes |= dict.fromkeys(ids, (outcome, snapshot))
+        self._snapshot = max(self._snapshot, snapshot)
+
+    def _complaint(self) -> str:
+        reasons = [f"{id!r} is there, and differs in {', '.join(it)}" for id, it in self._different.items()]
+        reasons += [f"{id!r} gets no vector: {reason}" for id, reason in self._unembedded.items()]
+        shown = "; ".join(reasons[:MOST_NAMED]) + ("; ..." if len(reasons) > MOST_NAMED else "")
+        hint = ". `replace=True` writes records that differ, and keeps other attributes"
+        return f"all records but {len(reasons)} are in: {shown}{hint if self._different else ''}"
