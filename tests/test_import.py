@@ -2,7 +2,7 @@
 
 import datetime
 import json
-import threading
+import os
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from support import SCHEMA, TIMEOUT_S, Proxy, corpus
+from support import SCHEMA, corpus
 
 
 def save(name, records):
@@ -51,11 +51,15 @@ def test_every_form_gives_what_the_api_gives(cluster, empty, form, width):
     summary = json.loads(
         cluster.run("import", empty.name, *form(records, vectors), "--batch-size=40", "--json")
     )
-    totals = {"records": 250, "documents": 250, "replaced": 0, "rejected": 0, "skipped": 0}
+    totals = {"records": 250, "documents": 250, "inserted": 250}
+    totals |= dict.fromkeys("overwritten skipped unchanged removed different replaced rejected".split(), 0)
+    totals |= {"without_text": 0}
     assert summary == totals | {"snapshot": empty.describe()["snapshot"]}
     imported = contents(empty)
-    empty.upload(records, vectors)
-    assert imported == contents(empty) and len(imported) == 250
+    other = cluster.client().create_collection(f"{empty.name}-api", **SCHEMA)
+    other.write([it | {"vector": row} for it, row in zip(records, vectors, strict=True)])
+    assert empty.upload(records, vectors).unchanged == 250
+    assert imported == contents(other) and len(imported) == 250
     assert not list(Path().glob("*.progress"))
 
 
@@ -105,57 +109,19 @@ def test_the_last_record_with_an_id_counts(cluster, empty):
         assert [hit.attributes["date"] for hit, _ in contents(empty)] == list(range(133, 140))
 
 
-def test_it_goes_on_once_a_bad_record_is_mended(cluster, empty):
+def test_a_bad_record_stops_it_before_anything_is_written(cluster, empty):
     records, _ = corpus(100)
-    command = ["import", empty.name, "in.jsonl", "--batch-size=10", "--json"]
     save("in.jsonl", records[:75] + [{"id": ""}] + records[76:])
-    assert "70 records are in" in cluster.refuse(*command)
-    save("in.jsonl", [{"id": "other"}] + records[1:])
-    assert "the first 70 records have changed" in cluster.refuse(*command)
-    save("in.jsonl", records)
-    assert json.loads(cluster.run(*command))["skipped"] == 70
-    assert len(contents(empty)) == 100
+    assert "line 76" in cluster.refuse("import", empty.name, "in.jsonl", "--batch-size=10")
+    assert contents(empty) == [] and not list(Path().glob("*.progress"))
 
 
-def test_it_does_not_resume_into_another_collection_of_the_same_name(cluster, empty):
-    save("in.jsonl", corpus(20)[0] + [{}])
-    command = ["import", empty.name, "in.jsonl", "--batch-size=10"]
-    cluster.refuse(*command)
-    cluster.client().drop_collection(empty.name)
-    cluster.client().create_collection(empty.name, **SCHEMA)
-    assert "doesn't show what the last run wrote" in cluster.refuse(*command)
+def test_the_summary_counts_the_records_that_have_no_text(cluster, empty):
+    Path("in.csv").write_text("id,text\na,memo\nb,\nc, \nd,\nd,lunch\n")
+    for flags in ["--check"], []:
+        assert "2 records have no text" in cluster.run("import", empty.name, "in.csv", *flags)
 
 
-def test_killed_with_writes_unanswered_it_resumes_and_writes_each_once(cluster, empty):
-    save("in.jsonl", corpus(200)[0])
-    written, probes, is_stuck, is_killed = [], [], threading.Event(), threading.Event()
-
-    def withhold(path, request, answer):
-        if "snapshot" not in answer and path.endswith("/write"):
-            probes.append(answer["error"]["code"])
-        elif path.endswith("/write") and request.get("upsert"):
-            written.append((request["upsert"][0]["id"], answer["snapshot"]))
-            if request["upsert"][0]["id"] >= "D00100" and not is_killed.is_set():
-                is_stuck.set()
-                is_killed.wait(TIMEOUT_S)
-                return None
-        return answer
-
-    with Proxy(cluster, withhold) as proxy:
-        command = ["import", empty.name, "in.jsonl", "--batch-size=10", "--json", "--url", proxy.url]
-        child = cluster.spawn(*command)
-        assert is_stuck.wait(TIMEOUT_S)
-        child.kill()
-        child.wait()
-        is_killed.set()
-        assert 70 <= json.loads(cluster.run(*command))["skipped"] <= 100
-    assert "conflict" in probes and len(written) == len(set(written)) == 20
-    assert len(contents(empty)) == 200
-
-
-def test_a_second_import_is_not_taken_for_a_retry(cluster, empty):
-    save("in.jsonl", [{"id": "a"}])
-    cluster.run("import", empty.name, "in.jsonl")
-    empty.write(delete=["a"])
-    cluster.run("import", empty.name, "in.jsonl")
-    assert len(contents(empty)) == 1
+def test_a_pipe_is_refused_since_it_can_be_read_only_once(cluster, empty):
+    os.mkfifo("in.jsonl")
+    assert "must be a file or a folder" in cluster.refuse("import", empty.name, "in.jsonl")

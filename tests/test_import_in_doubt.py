@@ -69,12 +69,12 @@ def test_mail_that_is_pasted_into_a_part_after_a_colon_is_text(cluster, cases):
     assert len(texts(cases)) == 2 and texts(cases, text="wrote") == texts(cases, text="privileged")
 
 
-def test_an_import_that_is_not_told_of_deletions_says_what_to_do(cluster, cases):
+def test_an_import_that_is_not_told_of_deletions_writes_nothing(cluster, cases):
     Path("box/U.S. v. Lay").write_bytes(messages(range(3)))
     cluster.run("import", cases.name, "lay", "--create")
     with Proxy(cluster, lambda _, request, answer: "forbidden" if "deleted" in request else answer) as proxy:
         command = ["import", cases.name, "box", "--url", proxy.url]
-        assert "finish any upgrade" in cluster.refuse(*command) and len(texts(cases)) == 1
+        assert "staged" in cluster.refuse(*command) and len(texts(cases)) == 1
         cluster.run(*command, "--bring-back=deleted")
     assert len(texts(cases)) == 4
 

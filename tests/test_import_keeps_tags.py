@@ -1,4 +1,4 @@
-"""An import that is resumed or repeated writes nothing twice, since that would remove reviewers' tags."""
+"""An import that is run again changes no document unless told to, and even then keeps tags."""
 
 import json
 import threading
@@ -35,7 +35,7 @@ def interrupt(cluster, collection):
     is_killed = threading.Event()
 
     def withhold(path, _, answer):
-        return None if path.endswith("/write") and is_killed.wait(TIMEOUT_S) else answer
+        return None if path.endswith("/load") and is_killed.wait(TIMEOUT_S) else answer
 
     with Proxy(cluster, withhold) as proxy:
         child = cluster.spawn("import", collection.name, "in.jsonl", "--batch-size=10", "--url", proxy.url)
@@ -55,33 +55,67 @@ def test_a_resume_with_any_batch_size_keeps_tags(cluster, empty, size):
 
 @pytest.mark.parametrize(
     "records",
-    [
-        [*RECORDS[:5], {"id": "D05", "text": "corrected"}, *RECORDS[6:]],
-        [*RECORDS[:5], {"id": "new", "text": "inserted"}, *RECORDS[5:]],
-        RECORDS[:5] + RECORDS[6:],
-    ],
-    ids=["corrected", "inserted", "removed"],
+    [[*RECORDS[:5], {"id": "new", "text": "inserted"}, *RECORDS[5:]], RECORDS[:5] + RECORDS[6:]],
+    ids=["inserted", "removed"],
 )
-def test_a_resume_writes_only_the_record_that_has_changed(cluster, empty, records):
+def test_a_resume_keeps_the_tags_of_records_that_have_moved(cluster, empty, records):
     tagged = interrupt(cluster, empty)
     save("in.jsonl", records)
     cluster.run("import", empty.name, "in.jsonl", "--batch-size=10")
-    assert texts(empty) == {it["id"]: it["text"] for it in RECORDS + records}
-    assert marked(empty) == tagged - {it["id"] for it in records if it not in RECORDS}
+    assert texts(empty) == {it["id"]: it["text"] for it in RECORDS + records} and marked(empty) == tagged
 
 
-def test_a_resume_keeps_tags_after_the_keys_have_expired(cluster, empty):
-    tagged = interrupt(cluster, empty)
-    empty.write(delete=[it["id"] for it in RECORDS[10:20]])
-    [path] = Path().glob("*.progress")
-    progress = json.loads(path.read_text())
-    progress["run"] ^= 1
-    for write in progress.get("unsettled", []):
-        write["key"] += "-forgotten"
-        write["sent_at"]["secs_since_epoch"] -= 2 * 24 * 60 * 60
-    path.write_text(json.dumps(progress))
-    cluster.run("import", empty.name, "in.jsonl", "--batch-size=10")
-    assert marked(empty) == tagged - {it["id"] for it in RECORDS[10:20]} and len(texts(empty)) == 60
+def test_a_second_import_skips_what_exists_or_was_removed_and_says_so(cluster, empty):
+    save("in.jsonl", [it | {"privileged": False} for it in RECORDS[:50]])
+    cluster.run("import", empty.name, "in.jsonl")
+    tagged = mark_all(empty) - {"D01", "D02"}
+    empty.write(delete=["D01"])
+    cluster.run("purge", empty.name, "D02", "--yes")
+    save("in.jsonl", [it | {"privileged": False} for it in RECORDS])
+    said = cluster.run("import", empty.name, "in.jsonl")
+    assert "60 records: 10 documents, 48 skipped as already there, 2 skipped as deleted or purged" in said
+    assert marked(empty) == tagged and len(texts(empty)) == 58
+    for removal, count in ("deleted", 59), ("purged", 60):
+        cluster.run("import", empty.name, "in.jsonl", "--bring-back", removal)
+        assert len(texts(empty)) == count and marked(empty) >= tagged
+
+
+@pytest.mark.parametrize("flags", [[], ["--rejects=rejects.jsonl"]])
+def test_a_record_that_differs_is_named_and_the_rest_go_in(cluster, empty, flags):
+    Path("in.csv").write_text("id,text,custodian\na,memo,lay\nb,memo,lay\nc,memo,lay\n")
+    cluster.run("import", empty.name, "in.csv")
+    tagged = mark_all(empty)
+    Path("in.csv").write_text("id,text,custodian\na,corrected,lay\nb,memo,\nc,memo,lay\nd,new,lay\n")
+    said = cluster.refuse("import", empty.name, "in.csv", "--batch-size=1", *flags)
+    named = Path("rejects.jsonl").read_text() if flags else said
+    assert "a is in the collection, and differs in text" in named and "in.csv" in named
+    assert "b is in the collection, and differs in attributes.custodian" in named
+    assert "2 records" in said and "--replace" in said
+    assert texts(empty) == {"a": "memo", "b": "memo", "c": "memo", "d": "new"}
+
+    summary = json.loads(cluster.run("import", empty.name, "in.csv", "--replace", "--json"))
+    assert (summary["overwritten"], summary["unchanged"]) == (2, 2)
+    assert empty.document("a").text == "corrected" and marked(empty) == tagged
+    assert empty.document("b").attributes == {"privileged": True}
+    cluster.run("import", empty.name, "in.csv")
+
+
+def test_a_replace_from_a_file_of_attributes_keeps_texts_and_vectors(cluster, empty):
+    empty.write([{"id": "a", "text": "memo", "vector": [1] + [0] * 7, "privileged": True}])
+    Path("in.csv").write_text("id,custodian\na,lay\n")
+    save("in.jsonl", [{"id": "a", "date": 7}])
+    cluster.run("import", empty.name, "in.csv", "--no-text", "--replace")
+    cluster.run("import", empty.name, "in.jsonl", "--replace")
+    [hit] = empty.search(vector=[1] * 8, include=["text", "attributes"]).hits
+    assert (hit.text, hit.attributes) == ("memo", {"privileged": True, "custodian": "lay", "date": 7})
+
+
+def test_a_replace_goes_by_the_columns_of_each_file(cluster, empty):
+    empty.write([{"id": id, "privileged": True} for id in "ab"])
+    Path("a.csv").write_text("id,text,privileged\na,memo,\n")
+    Path("b.csv").write_text("id,text\nb,memo\n")
+    cluster.run("import", empty.name, "a.csv", "b.csv", "--replace")
+    assert marked(empty) == {"b"}
 
 
 def test_a_resume_keeps_tags_though_the_model_gives_other_vectors(node, endpoint):  # noqa: F811
@@ -115,7 +149,7 @@ def test_two_custodians_copies_in_one_command_are_not_merged(cluster, mail):
     assert "--set custodian=" in cluster.refuse(
         "import", mail.name, "lay/Inbox", "skilling/Inbox", "--create"
     )
-    cluster.run("import", mail.name, "lay", "skilling")
+    cluster.run("import", mail.name, "lay", "skilling", "--create")
     assert len(texts(mail)) == 2
 
 
@@ -151,6 +185,8 @@ def test_mail_from_an_older_version_is_not_doubled_and_is_named_if_it_lost_words
         "M-e7e468825312e34ab4eb9c98",
     ]
     mail.write([{"id": id, "text": MESSAGE, "privileged": True} for id in held])
-    cluster.run("import", mail.name, "old", "--create", "--repeat", "--rejects=rejects.jsonl")
+    said = cluster.refuse("import", mail.name, "old", "--create", "--repeat")
     assert marked(mail) == set(held) and len(texts(mail)) == len(held) + 1
-    assert json.loads(Path("rejects.jsonl").read_text())["place"] == "message old/cut.mbox#1"
+    assert "message old/cut.mbox#1" in said and not texts(mail, text="shred")
+    cluster.run("import", mail.name, "old", "--replace")
+    assert marked(mail) == set(held) and len(texts(mail)) == len(held) + 1 and texts(mail, text="shred")

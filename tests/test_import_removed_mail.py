@@ -1,5 +1,6 @@
 """Mail that was removed stays out, and mailboxes that were put together keep their messages apart."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -31,7 +32,9 @@ def test_deleted_mail_stays_out_although_none_of_its_file_is_left(
         cluster.run("import", cases.name, "skilling", "--create")
     cases.write(delete=[gone])
     command = ["import", cases.name, "lay", *flags, new_key(cluster, role=role)]
-    assert "deleted or purged" in cluster.refuse(*command) and gone not in texts(cases)
+    assert "1 skipped as deleted" in cluster.run(*command, "--repeat") and gone not in texts(cases)
+    cluster.spawn(*command).communicate()
+    assert gone not in texts(cases)
     cluster.run(*command, "--bring-back=deleted")
     assert gone in texts(cases)
 
@@ -43,7 +46,7 @@ def test_a_key_with_a_filter_brings_back_no_mail_that_was_hidden_and_deleted(clu
     cases.write(patch=[{"id": gone, "set": {"privileged": True}}])
     cases.write(delete=[gone])
     key = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
-    assert "can't tell" in cluster.refuse("import", cases.name, "lay", LAY, *flags, key) and not texts(cases)
+    assert "outside" in cluster.refuse("import", cases.name, "lay", LAY, *flags, key) and not texts(cases)
 
 
 def test_a_key_with_a_filter_brings_back_no_purged_mail_that_it_gives_as_new(cluster, cases):
@@ -60,7 +63,7 @@ def test_a_key_with_a_filter_adds_a_new_custodian_and_leaves_out_what_it_saw_del
     cluster.run(*command)
     [gone] = texts(cases).keys() - {other}
     cases.write(delete=[gone])
-    assert "deleted or purged" in cluster.refuse(*command)
+    assert "1 skipped as deleted" in cluster.run(*command) and gone not in texts(cases)
 
 
 def test_a_key_with_a_filter_brings_mail_back_from_a_snapshot_that_is_closed_to_it(cluster, cases):
@@ -81,9 +84,8 @@ def test_a_key_with_a_filter_brings_back_no_hidden_and_deleted_mail_that_it_give
     cases.write(patch=[{"id": gone, "set": {"privileged": True}}])
     cases.write(delete=[gone])
     command = ["import", cases.name, "lay", new_key(cluster, filter=UNMARKED)]
-    assert "--bring-back deleted to" in cluster.refuse(*command) and not texts(cases)
-    cluster.run(*command, "--bring-back=deleted")
-    assert gone in texts(cases)
+    for flags in [], ["--bring-back=deleted"]:
+        assert "outside" in cluster.refuse(*command, *flags) and not texts(cases)
 
 
 def test_what_a_key_is_told_of_deletions_depends_on_nothing_that_is_hidden(cluster, cases):
@@ -127,8 +129,8 @@ def test_a_mailbox_that_was_removed_as_one_document_stays_out(cluster, cases, re
     cases.write(delete=[whole]) if removal == "deleted" else cluster.run("purge", cases.name, whole, "--yes")
     Path("box/new/U.S. v. Lay").write_bytes(messages(range(count)))
     command = ["import", cases.name, "box", LAY, "--repeat", "--batch-size=2"]
-    cluster.run(*command, "--rejects=rejects.jsonl")
-    assert not texts(cases) and len(rejects()) == count
+    summary = json.loads(cluster.run(*command, "--rejects=rejects.jsonl", "--json"))
+    assert not texts(cases) and summary["removed"] + len(rejects()) == count
     cluster.run(*command, "--bring-back", removal)
     assert len(texts(cases)) == count
 
@@ -277,7 +279,9 @@ def test_a_repeat_names_a_document_that_holds_two_messages_and_brings_neither_ba
     older = cluster.client().create_collection(f"{cases.name}-older")
     older.write([{"id": first, "text": f"{text} Privileged"}])
     command = ["import", older.name, "in.mbox", "--create", "--repeat"]
-    assert "with the text of the next message" in cluster.refuse(*command)
-    cluster.run("purge", older.name, first, "--yes")
-    cluster.run(*command, "--rejects=rejects.jsonl")
-    assert not texts(older) and len(rejects()) == 2
+    assert f"{first} is in the collection, and differs in text" in cluster.refuse(*command)
+    purged = cluster.client().create_collection(f"{cases.name}-purged")
+    purged.write([{"id": first, "text": f"{text} Privileged"}])
+    cluster.run("purge", purged.name, first, "--yes")
+    assert "2 skipped as deleted" in cluster.run("import", purged.name, "in.mbox", "--create", "--repeat")
+    assert not texts(purged)

@@ -36,6 +36,8 @@ class Endpoint(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}/v1/embeddings"
         self.requests = []
         self.spoil = lambda data: data
+        #: It may return a status, headers and a message to answer with.
+        self.refusal = lambda texts: None
 
     def embed(self, text):
         return self.weights[self.tokenizer.encode(text, add_special_tokens=False).ids].astype("f4").mean(0)
@@ -45,6 +47,14 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.requests.append(request | {"authorization": self.headers["Authorization"]})
+        if refusal := self.server.refusal(request["input"]):
+            status, headers, message = refusal
+            self.send_response(status)
+            for name, value in headers.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(json.dumps({"error": {"message": message}}).encode())
+            return
         vectors = [self.server.embed(text).tolist() for text in request["input"]]
         # In reverse, since only `index` says which is whose.
         data = [{"index": index, "embedding": vector} for index, vector in enumerate(vectors)][::-1]
@@ -152,6 +162,11 @@ def test_the_configuration_file_gives_a_key_prefixes_and_a_timeout(tmp_path, end
         mail.search(sentence="coffee")
         assert [it["input"] for it in endpoint.requests[-2:]] == [["café"], ["query: coff"]]
         assert endpoint.requests[-1]["authorization"] == "Bearer secret"
+
+        endpoint.refusal = lambda _: (401, {}, f"the key secret is not valid at {endpoint.url}")
+        with pytest.raises(tideline.Conflict, match="401 Unauthorized: the key ... is not valid at ...$"):
+            mail.search(sentence="coffee")
+        endpoint.refusal = lambda _: None
 
         release = threading.Event()
         endpoint.spoil = lambda data: release.wait() and None

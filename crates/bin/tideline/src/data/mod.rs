@@ -15,12 +15,9 @@ mod values;
 mod vocabulary;
 mod window;
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result};
 use tideline_api::{
-    EmbedRequest, KeyBody, SearchRequest, SearchResponse, SnapshotRange, TextRole, Vector, VersionsRequest,
-    VersionsResponse,
+    EmbedRequest, KeyBody, SearchRequest, SearchResponse, TextRole, Vector, VersionsRequest, VersionsResponse,
 };
 use tideline_client::{CollectionBody, Failover};
 use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot};
@@ -87,9 +84,9 @@ impl Remote {
         Ok(Some(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by, model } }))
     }
 
-    /// A snapshot that shows every write so far.
-    async fn snapshot(&self) -> tideline_client::Result<Snapshot> {
-        Ok(self.nodes.with_retries(|node| async move { node.collection(&self.name).await }).await?.snapshot)
+    /// The collection as it is now.
+    async fn describe(&self) -> tideline_client::Result<CollectionBody> {
+        self.nodes.with_retries(|node| async move { node.collection(&self.name).await }).await
     }
 
     async fn document(&self, id: &DocId, at: Option<Snapshot>) -> tideline_client::Result<Option<Document>> {
@@ -99,18 +96,8 @@ impl Remote {
         }
     }
 
-    /// The versions of those documents that have been deleted or replaced since a snapshot. It is `None` if the
-    /// node is too old to tell.
-    async fn versions(
-        &self,
-        ids: &[DocId],
-        since: Snapshot,
-    ) -> tideline_client::Result<Option<BTreeMap<DocId, Vec<SnapshotRange>>>> {
-        let lists = self.lists_of_versions(ids, since).await?;
-        Ok(lists.map(|lists| lists.into_iter().flat_map(|(_, list)| list.versions).collect()))
-    }
-
-    /// The node's answers behind [`Self::versions`], each with the ids that it is about.
+    /// The versions of those documents that have been deleted or replaced since a snapshot, in lists that each
+    /// come with the ids that they are about. It is `None` if the node is too old to tell.
     async fn lists_of_versions<'a>(
         &self,
         ids: &'a [DocId],

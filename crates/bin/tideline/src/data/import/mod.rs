@@ -1,49 +1,38 @@
-//! `tideline import`. It reads files into batches, keeps a few writes in flight, and saves its
-//! progress so that it can resume.
+//! `tideline import`. It reads its files twice: first to check all records, and then to send them.
+//!
+//! The node skips a record whose id it has or had. So an import can be interrupted, repeated or run twice at once,
+//! and changes no document unless it is told to. See journal/import-only-inserts.md.
 
-mod batches;
-mod embed;
 mod input;
-mod known_mail;
-mod lock;
+mod mail;
 mod progress;
+mod records;
 mod rejects;
-mod removed_mail;
 pub mod salvage;
 mod schema;
+mod send;
+mod survey;
 mod totals;
-mod unsettled;
-mod witness;
-mod written;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::io::Write as _;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use serde_json::json;
-use tideline_api::SearchRequest;
-use tideline_files::Source;
-use tideline_model::{Digest, DocId, Snapshot};
-use tokio::task::JoinHandle;
+use anyhow::{Result, bail};
+use tideline_api::{LoadRequest, Removal};
+use tideline_model::Digest;
 
-use self::batches::{Batches, ImportBatch, ImportPosition, write_of};
-use self::embed::embed_and_write;
 use self::input::Input;
-use self::known_mail::KnownMail;
-use self::lock::ProgressLock;
-use self::progress::ProgressFile;
+use self::mail::{MailCheck, names_custodian};
+use self::progress::{Job, Progress};
+use self::records::Records;
 use self::rejects::Rejects;
-use self::removed_mail::Removal;
+use self::send::Sender;
+use self::survey::Survey;
 use self::totals::Totals;
-use self::written::Written;
 use super::Remote;
 use crate::connection::ConnectionArguments;
 use crate::table::print_json;
-
-const WRITES_IN_FLIGHT: usize = 4;
-const LOOKUPS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -68,11 +57,17 @@ pub struct Arguments {
     /// it lacks
     #[arg(long)]
     repeat: bool,
-    // Gains: removed mail can be loaded again; there is nothing to measure. Off because a repeated import
+    // Gains: corrected records can be loaded; there is nothing to measure. Off because a repeated import would undo
+    // what reviewers have changed in the input's columns. Give it if the input is newer than the collection. See
+    // journal/import-only-inserts.md.
+    /// Write records over documents that differ from them. Attributes that the input has no column for are kept
+    #[arg(long)]
+    replace: bool,
+    // Gains: removed documents can be loaded again; there is nothing to measure. Off because a repeated import
     // would undo a clawback. Give it only if the removal was a mistake, or an error asks for it. See
     // journal/bug-b-repeat-brings-mail-back.md.
-    /// When mail is imported again, also add what has been removed from the collection in this way
-    #[arg(long, value_name = "HOW", value_delimiter = ',')]
+    /// Also add the documents that were `deleted` or `purged` from the collection
+    #[arg(long, value_name = "HOW", value_delimiter = ',', value_parser = removal)]
     bring_back: Vec<Removal>,
     #[command(flatten)]
     input: Input,
@@ -100,159 +95,84 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             arguments.check,
         )?;
     }
-    let _lock = (!arguments.check).then(|| ProgressLock::take(&arguments.progress_path())).transpose()?;
-    let remote = Arc::new(schema::open_or_create(&arguments).await?);
-    let input = arguments.input_digest();
-    let mut progress = ProgressFile::open(arguments.progress_path(), input)?;
-    let mut known_mail = known_mail::check(&arguments, &remote, progress.continues(input)).await?;
-    let mut batches = arguments.batches(&remote)?;
+    let plan = schema::plan(&arguments).await?;
+    let (sources, options) = (plan.sources.clone(), arguments.input.options());
+    let rejects = arguments.rejects.as_ref().map(|path| Rejects::create(path, arguments.check));
+    let mut totals = Totals::new(rejects.transpose()?);
+    let existing = Remote::find(&arguments.connection, &arguments.collection).await?;
+    let mut mail = existing.as_ref().filter(|_| !arguments.check).map(|remote| arguments.mail_check(remote));
+    let records = Records::new(&sources, &options, &plan.schema, "checked");
+    let survey = Survey::take(records, &sources, mail.as_mut(), &mut totals).await?;
     if arguments.check {
-        while batches.next()?.is_some() {}
-        return print_summary(&arguments, &batches.finish(), 0, None);
+        return print_summary(&arguments, &totals);
     }
-    let is_all_mail = arguments.input.sources()?.iter().all(Source::is_mail);
-    if !is_all_mail {
-        warn_of_replacing(&remote).await;
+
+    let remote = Arc::new(plan.carry_out(&arguments).await?);
+    let collection = remote.describe().await?;
+    let job = Job::new(collection.uid, arguments.input_digest(&survey)?);
+    let mut progress = Progress::open(arguments.progress_path(), job)?;
+    if let Some(mail) = mail.filter(|_| !progress.is_resumed && !arguments.expects_known_mail()) {
+        mail.refuse_known()?;
     }
-    progress.skip_done(&remote, &mut batches, known_mail.as_mut()).await?;
-    progress.resume(&remote, &mut batches, is_all_mail).await?;
-    let skipped = batches.mark().records;
-    let mut import = Import { remote, progress, known_mail, in_flight: VecDeque::new() };
-    import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
-    // Whoever has seen no summary will run the command again, and without the file that would remove tags.
-    print_summary(&arguments, &batches.finish(), skipped, Some(import.progress.latest()))?;
-    import.progress.finish()
+    if progress.offset() > 0 {
+        eprintln!("Resuming after record {}", progress.offset());
+    }
+    progress.save(progress.offset())?;
+    totals.snapshot = Some(collection.snapshot);
+    let batch_size = arguments.batch_size as usize;
+    let sender = Sender::new(remote.clone(), arguments.template(), batch_size, &mut totals, &mut progress);
+    let outcome = sender.send_all(Records::new(&sources, &options, &remote.schema, "sent"), &survey).await;
+    outcome.inspect_err(|_| {
+        eprintln!("{} records are in. The same command goes on from there.", progress.offset())
+    })?;
+    print_summary(&arguments, &totals)?;
+    progress.finish()?;
+    totals.check_success()
 }
 
-fn print_summary(
-    arguments: &Arguments,
-    totals: &Totals,
-    skipped: u64,
-    snapshot: Option<Snapshot>,
-) -> Result<()> {
+fn print_summary(arguments: &Arguments, totals: &Totals) -> Result<()> {
     let mut output = std::io::stdout();
-    let snapshot = snapshot.filter(|_| totals.good > 0);
-    match snapshot {
-        _ if arguments.json => print_json(&json!({
-            "records": totals.records(),
-            "documents": totals.documents(),
-            "replaced": totals.replaced(),
-            "rejected": totals.rejected,
-            "skipped": skipped,
-            "snapshot": snapshot,
-        }))?,
-        Some(snapshot) => {
-            writeln!(output, "Imported {}. Snapshot {snapshot} shows the documents", totals.describe())?
-        }
-        None => writeln!(output, "Read {}. Nothing was written", totals.describe())?,
+    match arguments.json {
+        true => print_json(&totals.to_json())?,
+        false => writeln!(output, "{}", totals.describe())?,
     }
     Ok(output.flush()?)
 }
 
-/// A key that may not list is warned in any case.
-async fn warn_of_replacing(remote: &Remote) {
-    let listing = remote.search(&SearchRequest { k: Some(1), ..Default::default() }).await;
-    if !listing.is_ok_and(|answer| answer.hits.is_empty()) {
-        eprintln!(
-            "A record whose id is in {} already replaces that document, and removes its tags",
-            remote.name
-        );
+fn removal(argument: &str) -> Result<Removal> {
+    match argument {
+        "deleted" => Ok(Removal::Deleted),
+        "purged" => Ok(Removal::Purged),
+        _ => bail!("it is `deleted` or `purged`"),
     }
 }
 
 impl Arguments {
-    fn batches(&self, remote: &Remote) -> Result<Batches> {
-        let rejects = self.rejects.as_ref().map(|path| Rejects::create(path, self.check));
-        let totals = Totals::new(rejects.transpose()?);
-        Ok(Batches::new(
-            self.input.sources()?,
-            self.input.options(),
-            totals,
-            remote.schema.clone(),
-            self.batch_size as usize,
-        ))
+    fn template(&self) -> LoadRequest {
+        LoadRequest { replace: self.replace, bring_back: self.bring_back.clone(), ..Default::default() }
     }
 
-    fn input_digest(&self) -> Digest {
+    fn mail_check<'a>(&self, remote: &'a Remote) -> MailCheck<'a> {
+        let constants = self.input.set.iter().map(|(name, _)| name.clone()).collect();
+        MailCheck::new(remote, constants, self.bring_back.clone())
+    }
+
+    /// Whether a message that the collection has or had is the very same copy, and not another custodian's.
+    fn expects_known_mail(&self) -> bool {
+        let has_custodian = self.input.set.iter().any(|(name, _)| names_custodian(name));
+        has_custodian || self.repeat || self.replace || !self.bring_back.is_empty()
+    }
+
+    fn input_digest(&self, survey: &Survey) -> Result<Digest> {
         let paths: Vec<_> = self.input.files.iter().filter_map(|path| path.canonicalize().ok()).collect();
-        Digest::of_fields(paths.iter().map(|path| path.as_os_str().as_encoded_bytes()))
+        let flags = serde_json::to_vec(&self.template())?;
+        let paths = paths.iter().map(|path| path.as_os_str().as_encoded_bytes());
+        Ok(Digest::of_fields(paths.chain([&flags[..], &survey.digest.0])))
     }
 
     /// The progress file is not put beside the input, because evidence is often mounted read-only.
     fn progress_path(&self) -> PathBuf {
         let first = self.input.files[0].file_name().unwrap_or_default().display();
         self.progress.clone().unwrap_or_else(|| format!("{first}.{}.progress", self.collection).into())
-    }
-}
-
-struct Import {
-    remote: Arc<Remote>,
-    progress: ProgressFile,
-    /// Present if there is mail among the files.
-    known_mail: Option<KnownMail>,
-    /// The writes that have not been acknowledged yet, oldest first.
-    in_flight: VecDeque<Sent>,
-}
-
-struct Sent {
-    ids: BTreeSet<DocId>,
-    end: ImportPosition,
-    written: Written,
-    outcome: JoinHandle<tideline_client::Result<Snapshot>>,
-}
-
-impl Import {
-    /// Sends every batch. Reading the files blocks this thread, which is fine because the writes
-    /// run on other threads.
-    async fn send_all(&mut self, batches: &mut Batches) -> Result<()> {
-        let outcome = loop {
-            match batches.next() {
-                Ok(Some(mut batch)) => {
-                    if let Some(known_mail) = &mut self.known_mail {
-                        let totals = &mut batches.totals;
-                        let rejected = totals.rejected;
-                        batch.records = known_mail.leave_out(&self.remote, batch.records, totals).await?;
-                        if totals.rejected > rejected {
-                            self.progress.note_mail_set_aside();
-                        }
-                    }
-                    self.send(batch).await?
-                }
-                end_or_bad_record => break end_or_bad_record.map(drop),
-            }
-        };
-        while !self.in_flight.is_empty() {
-            self.settle_oldest().await?;
-        }
-        outcome
-    }
-
-    async fn send(&mut self, batch: ImportBatch) -> Result<()> {
-        let ids: BTreeSet<DocId> = batch.records.iter().map(|record| record.document.id.clone()).collect();
-        if ids.is_empty() {
-            return Ok(());
-        }
-        // Writes in flight may commit in any order, so no two of them may change the same
-        // document.
-        while self.in_flight.len() == WRITES_IN_FLIGHT
-            || self.in_flight.iter().any(|it| !it.ids.is_disjoint(&ids))
-        {
-            self.settle_oldest().await?;
-        }
-        let remote = self.remote.clone();
-        let key = self.progress.begin(&batch)?;
-        let ImportBatch { records, end, written, .. } = batch;
-        let outcome = tokio::spawn(async move { embed_and_write(&remote, write_of(records), &key).await });
-        self.in_flight.push_back(Sent { ids, end, written, outcome });
-        Ok(())
-    }
-
-    async fn settle_oldest(&mut self) -> Result<()> {
-        let Sent { mut ids, end, written, outcome } =
-            self.in_flight.pop_front().expect("a write is in flight");
-        let snapshot =
-            outcome.await?.with_context(|| format!("the write that ends at record {}", end.records))?;
-        self.progress.note_chain(&self.remote, snapshot).await;
-        self.progress.advance(end, written, ids.pop_first().expect("no batch is empty"), snapshot)
     }
 }

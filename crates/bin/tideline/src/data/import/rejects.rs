@@ -17,19 +17,21 @@ pub struct Rejects {
 }
 
 impl Rejects {
+    pub const ON_STANDARD_ERROR: Self = Self { file: None };
+
     /// The file is truncated, because a resumed run reads every record again. A mere check keeps what an import
     /// has listed there.
     pub fn create(path: &Path, is_check: bool) -> Result<Self> {
         if is_check && has_content(path) {
-            return Ok(Self { file: None });
+            return Ok(Self::ON_STANDARD_ERROR);
         }
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
         let file = file.with_context(|| format!("can't write {}", path.display()))?;
         Ok(Self { file: Some((path.to_owned(), file)) })
     }
 
-    pub fn add(&mut self, record: &BadRecord) -> Result<()> {
-        let Some((path, file)) = &mut self.file else {
+    pub fn add(&self, record: &BadRecord) -> Result<()> {
+        let Some((path, mut file)) = self.file.as_ref().map(|(path, file)| (path, file)) else {
             eprintln!("{record}");
             return Ok(());
         };
@@ -39,7 +41,7 @@ impl Rejects {
 
     /// Where the records are named, as the end of a sentence.
     pub fn place(&self) -> String {
-        self.file.as_ref().map_or("and named above".to_owned(), |(path, _)| format!("in {}", path.display()))
+        self.file.as_ref().map_or("above".to_owned(), |(path, _)| format!("in {}", path.display()))
     }
 }
 

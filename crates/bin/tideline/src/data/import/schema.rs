@@ -18,12 +18,6 @@ pub struct Plan {
     proposal: ProposedSchema,
 }
 
-pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
-    let plan = plan(arguments).await?;
-    debug_assert!(!plan.sources.is_empty());
-    plan.carry_out(arguments).await
-}
-
 /// Writes nothing. Without `--create`, a missing collection is an error whose message shows the
 /// command that would create it.
 pub async fn plan(arguments: &Arguments) -> Result<Plan> {

@@ -1,80 +1,129 @@
-//! Accounts for every record that is read: each is either imported, or rejected with a reason.
+//! Accounts for every record that is read.
 
-use std::collections::HashSet;
-
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
+use serde_json::{Value, json};
 use tideline_files::BadRecord;
-use tideline_model::{Digest, DocId};
+use tideline_model::Snapshot;
 
 use super::rejects::Rejects;
 use crate::table::counted;
 
-/// Counts the records that an import has accepted and rejected.
+/// What became of the records. Once all have been sent, the counts from `inserted` to `rejected` add up to `records`.
+#[derive(Default)]
 pub struct Totals {
-    pub good: u64,
+    pub records: u64,
+    pub inserted: u64,
+    /// Written over an existing document, with `--replace`.
+    pub overwritten: u64,
+    /// Passed over, because an interrupted run had sent them.
+    pub resumed: u64,
+    pub unchanged: u64,
+    pub removed: u64,
+    pub different: u64,
+    /// Followed by a later record with the same id.
+    pub repeated: u64,
     pub rejected: u64,
-    /// How many of the good ones are mail that the collection already had.
-    pub known: u64,
-    /// The first half of the hash of each id so far, for counting distinct documents.
-    ids: HashSet<[u8; 16]>,
+    /// How many of the rejected were found only while writing, and have no file of rejects to go to.
+    left_out: u64,
+    pub without_text: u64,
+    /// A snapshot that holds all that was written or found.
+    pub snapshot: Option<Snapshot>,
     rejects: Option<Rejects>,
 }
 
 impl Totals {
     pub fn new(rejects: Option<Rejects>) -> Self {
-        Self { good: 0, rejected: 0, known: 0, ids: HashSet::new(), rejects }
-    }
-
-    pub fn accept(&mut self, id: &DocId) {
-        self.good += 1;
-        self.ids.insert(short_hash(id));
-    }
-
-    /// Sets aside a record that has been counted as good.
-    pub fn reject_accepted(&mut self, id: &DocId, record: &BadRecord) -> Result<()> {
-        self.good -= 1;
-        self.ids.remove(&short_hash(id));
-        self.reject(record)
+        Self { rejects, ..Self::default() }
     }
 
     /// Writes a bad record to the file of rejects. If there is no such file, the record is an
     /// error.
     pub fn reject(&mut self, record: &BadRecord) -> Result<()> {
         let stop = || anyhow!("{record}\nMend it, or give --rejects FILE to set bad records aside there");
-        self.rejects.as_mut().ok_or_else(stop)?.add(record)?;
+        self.rejects.as_ref().ok_or_else(stop)?.add(record)?;
         self.rejected += 1;
         Ok(())
     }
 
-    pub fn records(&self) -> u64 {
-        self.good + self.rejected
+    /// Sets aside a record that the model has no vector for. Others have been written by then, so the import
+    /// goes on even without a file of rejects, and fails at its end.
+    pub fn reject_unembedded(&mut self, record: &BadRecord) -> Result<()> {
+        self.rejected += 1;
+        self.left_out += u64::from(self.rejects.is_none());
+        self.name(record)
     }
 
-    pub fn documents(&self) -> u64 {
-        self.ids.len() as u64
+    pub fn add_different(&mut self, record: &BadRecord) -> Result<()> {
+        self.different += 1;
+        self.name(record)
     }
 
-    /// How many valid records were replaced by a later one with the same id.
-    pub fn replaced(&self) -> u64 {
-        self.good - self.documents()
+    fn name(&self, record: &BadRecord) -> Result<()> {
+        self.rejects.as_ref().unwrap_or(&Rejects::ON_STANDARD_ERROR).add(record)
     }
 
-    /// A sentence that says what happened to the records.
+    fn place(&self) -> String {
+        self.rejects.as_ref().unwrap_or(&Rejects::ON_STANDARD_ERROR).place()
+    }
+
+    /// Fails if the collection doesn't hold what the input says.
+    pub fn check_success(&self) -> Result<()> {
+        ensure!(
+            self.different == 0,
+            "{}, named {}, left out for differing from the collection's documents. --replace writes them, and keeps \
+             the attributes that the input has no column for",
+            counted(self.different, "record"),
+            self.place()
+        );
+        ensure!(
+            self.left_out == 0,
+            "{}, named above, left out for want of a vector. Mend them, or give --rejects FILE to set them aside there",
+            counted(self.left_out, "record")
+        );
+        Ok(())
+    }
+
+    pub fn to_json(&self) -> Value {
+        json!({
+            "records": self.records,
+            "documents": self.records - self.repeated - self.rejected,
+            "inserted": self.inserted,
+            "overwritten": self.overwritten,
+            "skipped": self.resumed,
+            "unchanged": self.unchanged,
+            "removed": self.removed,
+            "different": self.different,
+            "replaced": self.repeated,
+            "rejected": self.rejected,
+            "without_text": self.without_text,
+            "snapshot": self.snapshot,
+        })
+    }
+
+    /// A few sentences that say what happened to the records.
     pub fn describe(&self) -> String {
-        let mut shares = vec![counted(self.documents(), "document")];
-        if self.replaced() > 0 {
-            shares.push(format!("{} replaced by a later record with the same id", self.replaced()));
+        let shares = [
+            (self.overwritten, "written over existing ones".to_owned()),
+            (self.resumed, "done by the interrupted run".to_owned()),
+            (self.unchanged, "skipped as already there".to_owned()),
+            (self.removed, "skipped as deleted or purged (see --bring-back)".to_owned()),
+            (self.different, "skipped as different from what is there".to_owned()),
+            (self.repeated, "replaced by a later record with the same id".to_owned()),
+            (self.rejected, format!("set aside {}", self.place())),
+        ];
+        let documents = self.records - shares.iter().map(|(count, _)| count).sum::<u64>();
+        let others =
+            shares.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!(", {count} {what}"));
+        let all = format!("{}: {}", counted(self.records, "record"), counted(documents, "document"));
+        let all = all + &String::from_iter(others);
+        let blank = match self.without_text {
+            0 => String::new(),
+            1 => " 1 record has no text.".to_owned(),
+            count => format!(" {count} records have no text."),
+        };
+        match self.snapshot {
+            Some(snapshot) => format!("Imported {all}.{blank} Snapshot {snapshot} shows the documents"),
+            None => format!("Read {all}.{blank} Nothing was written"),
         }
-        if self.known > 0 {
-            shares.push(format!("of which {} were there already and were left as they are", self.known));
-        }
-        if let Some(rejects) = self.rejects.as_ref().filter(|_| self.rejected > 0) {
-            shares.push(format!("{} set aside {}", self.rejected, rejects.place()));
-        }
-        format!("{}: {}", counted(self.records(), "record"), shares.join(", "))
     }
-}
-
-fn short_hash(id: &DocId) -> [u8; 16] {
-    *Digest::of(id.as_str().as_bytes()).0.first_chunk().expect("a digest has 32 bytes")
 }

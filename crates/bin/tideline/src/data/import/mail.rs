@@ -1,0 +1,350 @@
+//! Finds the mail that must not be inserted although its id is new to the collection.
+//!
+//! A message's id is a hash of its bytes, its `source` and `--set`, and its attachments are numbered. The same
+//! content may therefore be in the collection, or have been removed from it, under another id:
+//!
+//! - A mailbox was one document if an earlier release, or its having a single message, made it look like one.
+//! - An earlier release joined two messages, or missed an attachment and so gave the later ones other numbers.
+//!
+//! Inserting such mail would make a copy without the original's tags, or undo a clawback.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use tideline_api::{
+    Attribute, DocumentBody, FilterBody, LoadRequest, Removal, SearchRequest, VersionsRequest,
+};
+use tideline_files::MailOrigin;
+use tideline_model::{DocId, Snapshot, Value};
+
+use super::records::{BATCH_BYTES, Record};
+use super::send::load;
+use crate::data::Remote;
+
+pub const CUSTODIANS_HINT: &str = "import each custodian's mail with its own --set custodian=NAME, \
+                                   or give the folder that holds all custodians";
+const RECORDS_A_LOOKUP: usize = 1000;
+/// How many documents of one `source` are searched for a mailbox that is one document.
+const MAX_NAMESAKES: u32 = 100_000;
+const READ_ANEW: &str = "to read it anew, note the tags of its family, delete that and import it again with \
+                         --bring-back deleted";
+const MAY_BE_PURGED: &str = "a mailbox of this name may once have been one document, and the collection has had a \
+                             purge. If that was not of this mailbox, give --bring-back purged";
+const MAY_BE_DELETED: &str = "a mailbox of this name was in the collection as one document, which was deleted. \
+                              To add its messages in any case, give --bring-back deleted";
+
+/// Why a record is not sent.
+#[derive(Clone)]
+pub enum Verdict {
+    IsThere,
+    WasRemoved,
+    /// It is a bad record, for this reason.
+    Doubtful(String),
+}
+
+/// What the collection knows of an id. One that is to be brought back is new.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    New,
+    Exists,
+    Removed,
+}
+
+pub struct MailCheck<'a> {
+    remote: &'a Remote,
+    /// The attributes that `--set` names.
+    constants: Vec<String>,
+    bring_back: Vec<Removal>,
+    /// The records that have yet to be looked up, and their size.
+    waiting: (Vec<Record>, usize),
+    /// The last mailbox that may have been one document, by the id that it would have had, and the verdict on its
+    /// new messages.
+    last_mailbox: Option<(DocId, Option<Verdict>)>,
+    /// The first message that the collection has or had.
+    first_known: Option<String>,
+}
+
+impl<'a> MailCheck<'a> {
+    pub fn new(remote: &'a Remote, constants: Vec<String>, bring_back: Vec<Removal>) -> Self {
+        Self {
+            remote,
+            constants,
+            bring_back,
+            waiting: Default::default(),
+            last_mailbox: None,
+            first_known: None,
+        }
+    }
+
+    /// Takes the next record of mail. Returns those of the earlier ones that are now known not to be sent.
+    pub async fn add(&mut self, record: Record) -> Result<Vec<(Record, Verdict)>> {
+        let is_full = self.waiting.0.len() >= RECORDS_A_LOOKUP || self.waiting.1 >= BATCH_BYTES;
+        let begins_family = self.waiting.0.last().is_none_or(|last| !is_same_family(last, &record));
+        let verdicts = if is_full && begins_family { self.judge_waiting().await? } else { Vec::new() };
+        self.waiting.1 += record.document.total_bytes();
+        self.waiting.0.push(record);
+        Ok(verdicts)
+    }
+
+    pub async fn judge_waiting(&mut self) -> Result<Vec<(Record, Verdict)>> {
+        let (records, _) = std::mem::take(&mut self.waiting);
+        let mut standings = BTreeMap::new();
+        for chunk in records.chunks(RECORDS_A_LOOKUP) {
+            standings.extend(self.standings(chunk.iter().map(|it| (it, it.document.id.clone()))).await?);
+        }
+        let mut verdicts = Vec::new();
+        for family in records.chunk_by(is_same_family) {
+            let standings = Vec::from_iter(family.iter().map(|it| standings[&it.document.id]));
+            verdicts.extend(self.judge_family(family, &standings).await?);
+        }
+        Ok(records
+            .into_iter()
+            .zip(verdicts)
+            .filter_map(|(record, verdict)| Some((record, verdict?)))
+            .collect())
+    }
+
+    /// `lay/Inbox` and `skilling/Inbox` can give the same id, and only the user knows whether that is the same copy.
+    pub fn refuse_known(&self) -> Result<()> {
+        let Some(message) = &self.first_known else { return Ok(()) };
+        bail!(
+            "{message}: {} has had the same message from a file of the same name. Nothing was written.\n\
+             If this is another custodian's copy, {CUSTODIANS_HINT}.\n\
+             If it is the same mail again, give --repeat, which adds only what is missing",
+            self.remote.name
+        )
+    }
+
+    /// Returns a verdict for each member, or `None` for one that may be sent.
+    async fn judge_family(
+        &mut self,
+        family: &[Record],
+        standings: &[Standing],
+    ) -> Result<Vec<Option<Verdict>>> {
+        let message = &family[0];
+        let former = match standings[0] {
+            Standing::New => self.former_document(message).await?,
+            _ => None,
+        };
+        if standings[0] != Standing::New || former.is_some() {
+            self.first_known
+                .get_or_insert_with(|| format!("{}, {}", message.place.file, message.place.place));
+        }
+        let is_held =
+            standings[0] == Standing::Exists || former.as_ref().is_some_and(|it| is_host(message, it));
+        let mailbox_verdict = self.judge_mailbox(message, is_held).await?;
+        if let Some(former) = former {
+            return self.judge_former_family(family, &former).await;
+        }
+        if !standings.contains(&Standing::New) {
+            return Ok(vec![None; family.len()]);
+        }
+        if self.is_renumbered(family, standings).await? {
+            let reason =
+                format!("the collection may have its family's attachments under other numbers; {READ_ANEW}");
+            return Ok(Vec::from_iter(
+                (0..family.len()).map(|it| (it > 0).then(|| Verdict::Doubtful(reason.clone()))),
+            ));
+        }
+        let verdict = match standings[0] {
+            Standing::Removed => Some(Verdict::WasRemoved),
+            _ if self.is_joint_removed(message).await? => Some(Verdict::WasRemoved),
+            _ => mailbox_verdict,
+        };
+        Ok(standings.iter().map(|&standing| verdict.clone().filter(|_| standing == Standing::New)).collect())
+    }
+
+    /// Whether a family that has new members also has an attachment that is in the collection with other content.
+    async fn is_renumbered(&self, family: &[Record], standings: &[Standing]) -> Result<bool> {
+        let attachments = family.iter().zip(standings).skip(1);
+        for (record, _) in attachments.filter(|(_, standing)| **standing == Standing::Exists) {
+            let body = DocumentBody { text: Some(record.document.text.clone()), ..self.outline(record) };
+            let request = LoadRequest { documents: vec![body], dry_run: true, ..Default::default() };
+            let different = load(self.remote, &request).await?.different;
+            let mut fields = different.iter().flat_map(|it| &it.fields);
+            if fields.any(|field| field == "text" || field == "attributes.file_name") {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the message was once joined to the one before it, in a document that has been removed.
+    async fn is_joint_removed(&self, message: &Record) -> Result<bool> {
+        let origin = origin_of(message);
+        let joint = origin.former_hosts.get(usize::from(origin.former_source.is_some()));
+        let standings = self.standings(joint.map(|id| (message, id.clone()))).await?;
+        Ok(standings.values().any(|&standing| standing == Standing::Removed))
+    }
+
+    /// The document that the message's whole mailbox is in the collection, if this is its first message. It has its
+    /// id from the bytes that the file had then. If the file has changed since, only its `source` leads to it.
+    async fn former_document(&self, message: &Record) -> Result<Option<DocId>> {
+        let origin = origin_of(message);
+        let Some((whole, source)) =
+            origin.ids.last().filter(|_| origin.ids.len() > 1).zip(origin.former_source.as_ref())
+        else {
+            return Ok(None);
+        };
+        if self.remote.document(whole, None).await?.is_some() {
+            return Ok(Some(whole.clone()));
+        }
+        let Some(filter) = self.mailbox_filter(message, source)?.filter(|_| has_source(message, source))
+        else {
+            return Ok(None);
+        };
+        let attributes = &message.document.attributes;
+        let scope = self.remote.schema.cluster_by.as_ref().and_then(|name| attributes.get(name));
+        let scope = scope.cloned().map(Into::into);
+        let request =
+            SearchRequest { k: Some(MAX_NAMESAKES), filter: Some(filter), scope, ..Default::default() };
+        for hit in self.remote.search(&request).await?.hits {
+            let held = self
+                .remote
+                .document(&hit.id, None)
+                .await?
+                .filter(|held| family_of(&held.id) == held.id.as_str());
+            let names =
+                held.iter().flat_map(|held| held.attributes.keys()).filter(|name| names_custodian(name));
+            let mut names = names.map(String::as_str).chain(["message_id"]);
+            if held
+                .as_ref()
+                .is_some_and(|held| names.all(|name| held.attributes.get(name) == attributes.get(name)))
+            {
+                return Ok(Some(hit.id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first message of a mailbox is there as `former`, and its attachments under that id too.
+    async fn judge_former_family(&self, family: &[Record], former: &DocId) -> Result<Vec<Option<Verdict>>> {
+        let mut verdicts = Vec::new();
+        for member in family {
+            let id = &member.document.id;
+            let id = DocId::from(format!("{former}{}", &id.as_str()[family_of(id).len()..]).as_str());
+            verdicts.push(Some(match self.standings([(member, id.clone())]).await?[&id] {
+                Standing::Exists => Verdict::IsThere,
+                Standing::Removed => Verdict::WasRemoved,
+                Standing::New => Verdict::Doubtful(format!(
+                    "its message is in the collection as {former}, without it; {READ_ANEW}"
+                )),
+            }));
+        }
+        Ok(verdicts)
+    }
+
+    /// The verdict on the new messages of a mailbox that may have been removed as one document. If the file has
+    /// changed since, its `source` leads to a deleted one, but nothing leads to a purged one. The first message that
+    /// is read decides for all.
+    async fn judge_mailbox(&mut self, message: &Record, is_held: bool) -> Result<Option<Verdict>> {
+        let origin = origin_of(message);
+        let Some((source, whole)) = origin.former_source.as_ref().zip(origin.former_hosts.first()) else {
+            return Ok(None);
+        };
+        if let Some((_, verdict)) = self.last_mailbox.as_ref().filter(|(last, _)| last == whole) {
+            return Ok(verdict.clone());
+        }
+        let is_unwanted = |removal| !is_held && !self.bring_back.contains(&removal);
+        let verdict = if self.standings([(message, whole.clone())]).await?[whole] == Standing::Removed {
+            Some(Verdict::WasRemoved)
+        } else if is_unwanted(Removal::Deleted)
+            && self.has_deleted(self.mailbox_filter(message, source)?).await?
+        {
+            Some(Verdict::Doubtful(MAY_BE_DELETED.into()))
+        } else if is_unwanted(Removal::Purged) && self.remote.describe().await?.last_purge.0 > 0 {
+            Some(Verdict::Doubtful(MAY_BE_PURGED.into()))
+        } else {
+            None
+        };
+        self.last_mailbox = Some((whole.clone(), verdict.clone()));
+        Ok(verdict)
+    }
+
+    /// A filter for the one document that a mailbox was. Its `source` may have been renamed or left out. It is
+    /// `None` if the collection lacks one of the attributes, so that no document passes.
+    fn mailbox_filter(&self, message: &Record, source: &str) -> Result<Option<FilterBody>> {
+        let wanted = message.document.attributes.iter().filter_map(|(name, value)| match value {
+            _ if self.constants.contains(name) && matches!(value, Value::Keyword(_)) => {
+                Some((name, value.clone()))
+            }
+            _ if is_place_in(value, source) => Some((name, Value::Keyword(source.into()))),
+            _ => None,
+        });
+        let condition = |(name, value): (&String, Value)| {
+            self.remote
+                .schema
+                .attributes
+                .contains_key(name)
+                .then(|| json!({"eq": {name: Attribute::from(value)}}))
+        };
+        let conditions: Option<Vec<_>> = wanted.map(condition).collect();
+        Ok(conditions.map(|all| serde_json::from_value(json!({"and": all}))).transpose()?)
+    }
+
+    async fn has_deleted(&self, filter: Option<FilterBody>) -> Result<bool> {
+        let Remote { nodes, name, .. } = self.remote;
+        let request = &VersionsRequest { ids: Vec::new(), since: Snapshot(0), deleted: filter };
+        let answer = nodes.with_retries(|node| async move { node.versions(name, request).await }).await?;
+        Ok(answer.deleted == Some(true))
+    }
+
+    /// Asks what a load would do with each record if it had the id beside it.
+    async fn standings(
+        &self,
+        records: impl IntoIterator<Item = (&Record, DocId)>,
+    ) -> Result<BTreeMap<DocId, Standing>> {
+        let documents =
+            Vec::from_iter(records.into_iter().map(|(it, id)| DocumentBody { id, ..self.outline(it) }));
+        let mut standings = BTreeMap::from_iter(documents.iter().map(|it| (it.id.clone(), Standing::Exists)));
+        if !documents.is_empty() {
+            let bring_back = self.bring_back.clone();
+            let request = LoadRequest { documents, bring_back, dry_run: true, ..Default::default() };
+            let answer = load(self.remote, &request).await?;
+            standings.extend(answer.inserted.into_iter().map(|id| (id, Standing::New)));
+            standings
+                .extend(answer.deleted.into_iter().chain(answer.purged).map(|id| (id, Standing::Removed)));
+        }
+        Ok(standings)
+    }
+
+    /// The record without its text and vector. It keeps the attributes that the collection has so far, since a key's
+    /// filter may need them.
+    fn outline(&self, record: &Record) -> DocumentBody {
+        let mut body = DocumentBody { text: None, vector: None, ..record.body() };
+        body.attributes.0.retain(|name, _| self.remote.schema.attributes.contains_key(name));
+        body
+    }
+}
+
+pub fn names_custodian(attribute: &str) -> bool {
+    attribute.to_lowercase().contains("custodian")
+}
+
+fn origin_of(record: &Record) -> &MailOrigin {
+    record.mail_origin.as_ref().expect("only mail is checked")
+}
+
+/// The id of the message that a document is, or is attached to.
+fn family_of(id: &DocId) -> &str {
+    id.as_str().split('.').next().unwrap_or_default()
+}
+
+fn is_same_family(one: &Record, other: &Record) -> bool {
+    family_of(&one.document.id) == family_of(&other.document.id)
+}
+
+/// Whether this is the id that the message's mailbox would have as one document, with the bytes that it has now.
+fn is_host(message: &Record, id: &DocId) -> bool {
+    origin_of(message).former_hosts.contains(id)
+}
+
+fn has_source(message: &Record, file: &str) -> bool {
+    message.document.attributes.values().any(|value| is_place_in(value, file))
+}
+
+/// Whether the value is the `source` of a message in this mailbox.
+fn is_place_in(value: &Value, mailbox: &str) -> bool {
+    matches!(value, Value::Keyword(place) if place.rsplit_once('#').is_some_and(|(file, _)| file == mailbox))
+}

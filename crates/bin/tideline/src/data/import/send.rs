@@ -1,0 +1,173 @@
+//! Sends the records in batches, a few at a time. The node decides which of them are written.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tideline_api::{LoadRequest, LoadResponse};
+use tideline_files::BadRecord;
+use tideline_model::DocId;
+use tokio::task::JoinHandle;
+
+use super::progress::Progress;
+use super::records::{BATCH_BYTES, Record, Records};
+use super::survey::{CHANGED, Survey};
+use super::totals::Totals;
+use crate::data::Remote;
+
+const BATCHES_IN_FLIGHT: usize = 4;
+
+pub struct Sender<'a> {
+    remote: Arc<Remote>,
+    /// Every request has the flags of this one.
+    template: LoadRequest,
+    batch_size: usize,
+    totals: &'a mut Totals,
+    progress: &'a mut Progress,
+    /// The batches that have not been acknowledged yet, oldest first.
+    in_flight: VecDeque<Sent>,
+    /// Once a record has been named, the saved offset stays before it, so that a resumed run names it too.
+    has_named_a_record: bool,
+}
+
+/// Records with the same columns.
+#[derive(Default)]
+struct Batch {
+    records: Vec<Record>,
+    bytes: usize,
+}
+
+struct Sent {
+    places: BTreeMap<DocId, BadRecord>,
+    last_number: u64,
+    answers: JoinHandle<tideline_client::Result<Vec<LoadResponse>>>,
+}
+
+impl<'a> Sender<'a> {
+    pub fn new(
+        remote: Arc<Remote>,
+        template: LoadRequest,
+        batch_size: usize,
+        totals: &'a mut Totals,
+        progress: &'a mut Progress,
+    ) -> Self {
+        Self {
+            remote,
+            template,
+            batch_size,
+            totals,
+            progress,
+            in_flight: VecDeque::new(),
+            has_named_a_record: false,
+        }
+    }
+
+    /// Reading the files blocks this thread, which is fine because the batches are sent on other threads.
+    pub async fn send_all(mut self, mut records: Records<'_>, survey: &Survey) -> Result<()> {
+        let offset = self.progress.offset();
+        let mut batch = Batch::default();
+        let mut met = 0;
+        while let Some(record) = records.next()? {
+            // The survey has named the bad records.
+            let Ok(record) = record else { continue };
+            if !survey.is_to_be_sent(&record)? {
+                continue;
+            }
+            met += 1;
+            if record.number <= offset {
+                self.totals.resumed += 1;
+                continue;
+            }
+            if !batch.has_room_for(&record, self.batch_size) {
+                self.send(std::mem::take(&mut batch)).await?;
+            }
+            batch.bytes += record.document.total_bytes();
+            batch.records.push(record);
+        }
+        self.send(batch).await?;
+        while !self.in_flight.is_empty() {
+            self.settle_oldest().await?;
+        }
+        ensure!(met == survey.count_to_be_sent(), CHANGED);
+        Ok(())
+    }
+
+    async fn send(&mut self, Batch { records, .. }: Batch) -> Result<()> {
+        let Some(last) = records.last() else { return Ok(()) };
+        let (last_number, columns) = (last.number, last.columns.to_vec());
+        if self.in_flight.len() == BATCHES_IN_FLIGHT {
+            self.settle_oldest().await?;
+        }
+        let documents = records.iter().map(Record::body).collect();
+        let request = LoadRequest { documents, columns, ..self.template.clone() };
+        let places = records.into_iter().map(|record| (record.document.id, record.place)).collect();
+        let answers = tokio::spawn(load_all(self.remote.clone(), request));
+        self.in_flight.push_back(Sent { places, last_number, answers });
+        Ok(())
+    }
+
+    async fn settle_oldest(&mut self) -> Result<()> {
+        let Sent { places, last_number, answers } = self.in_flight.pop_front().expect("a batch is in flight");
+        let answers =
+            answers.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
+        for answer in answers {
+            self.count(answer, &places)?;
+        }
+        if self.has_named_a_record { Ok(()) } else { self.progress.save(last_number) }
+    }
+
+    fn count(&mut self, answer: LoadResponse, places: &BTreeMap<DocId, BadRecord>) -> Result<()> {
+        let totals = &mut *self.totals;
+        totals.snapshot = totals.snapshot.max(Some(answer.snapshot));
+        totals.inserted += answer.inserted.len() as u64;
+        totals.overwritten += answer.replaced.len() as u64;
+        totals.unchanged += answer.unchanged.len() as u64;
+        totals.removed += (answer.deleted.len() + answer.purged.len()) as u64;
+        self.has_named_a_record |= !answer.different.is_empty() || !answer.unembedded.is_empty();
+        let named = |id: &DocId, reason| {
+            let place =
+                places.get(id).with_context(|| format!("the node names {id}, which it was not sent"))?;
+            anyhow::Ok(BadRecord { reason, ..place.clone() })
+        };
+        for it in answer.different {
+            let reason = format!("{} is in the collection, and differs in {}", it.id, it.fields.join(", "));
+            totals.add_different(&named(&it.id, reason)?)?;
+        }
+        for it in answer.unembedded {
+            totals.reject_unembedded(&named(&it.id, format!("{} gets no vector: {}", it.id, it.reason))?)?;
+        }
+        Ok(())
+    }
+}
+
+impl Batch {
+    /// A large record may fill a body alone, so it gets a batch of its own.
+    fn has_room_for(&self, record: &Record, batch_size: usize) -> bool {
+        self.records.first().is_none_or(|first| {
+            self.records.len() < batch_size
+                && self.bytes + record.document.total_bytes() <= BATCH_BYTES
+                && first.columns == record.columns
+        })
+    }
+}
+
+/// Sends a batch, and then whatever the node has left for later, until nothing is left.
+async fn load_all(
+    remote: Arc<Remote>,
+    mut request: LoadRequest,
+) -> tideline_client::Result<Vec<LoadResponse>> {
+    let mut answers = Vec::new();
+    while !request.documents.is_empty() {
+        // Without a key, a lost answer would make the batch's own documents count as already there.
+        request.idempotency_key = Some(format!("import-{:032x}", rand::random::<u128>()));
+        let answer = load(&remote, &request).await?;
+        let pending = BTreeSet::from_iter(&answer.pending);
+        request.documents.retain(|document| pending.contains(&document.id));
+        answers.push(answer);
+    }
+    Ok(answers)
+}
+
+pub async fn load(remote: &Remote, request: &LoadRequest) -> tideline_client::Result<LoadResponse> {
+    remote.nodes.with_retries(|node| async move { node.load(&remote.name, request).await }).await
+}

@@ -1,0 +1,114 @@
+//! Reads the whole input before anything is written, to find its bad records and its repeated ids.
+//!
+//! Of several records with one id, only the last is ever sent. So no write of an import has to replace an earlier
+//! one, and the writes may be sent in any order and any number of times.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail};
+use tideline_files::Source;
+use tideline_model::{Digest, DocId};
+
+use super::mail::{CUSTODIANS_HINT, MailCheck, Verdict};
+use super::records::{Record, Records};
+use super::totals::Totals;
+
+pub const CHANGED: &str = "the files have changed while they were imported; run the command again";
+
+pub struct Survey {
+    /// A hash of all valid records, in order.
+    pub digest: Digest,
+    /// The last record of each id, by the first half of the id's hash.
+    last: HashMap<[u8; 16], LastRecord>,
+}
+
+struct LastRecord {
+    number: u64,
+    source: u32,
+    is_mail: bool,
+    is_blank: bool,
+    is_to_be_sent: bool,
+}
+
+impl Survey {
+    pub async fn take(
+        mut records: Records<'_>,
+        sources: &[Source],
+        mut mail: Option<&mut MailCheck<'_>>,
+        totals: &mut Totals,
+    ) -> Result<Self> {
+        let mut survey = Self { digest: Digest::default(), last: HashMap::new() };
+        while let Some(record) = records.next()? {
+            totals.records += 1;
+            let record = match record {
+                Ok(record) => record,
+                Err(bad_record) => {
+                    totals.reject(&bad_record)?;
+                    continue;
+                }
+            };
+            survey.add(&record, sources, totals)?;
+            if let Some(mail) = mail.as_mut().filter(|_| record.mail_origin.is_some()) {
+                survey.hold_back(mail.add(record).await?, totals)?;
+            }
+        }
+        if let Some(mail) = mail {
+            survey.hold_back(mail.judge_waiting().await?, totals)?;
+        }
+        totals.without_text = survey.last.values().filter(|last| last.is_blank).count() as u64;
+        Ok(survey)
+    }
+
+    fn add(&mut self, record: &Record, sources: &[Source], totals: &mut Totals) -> Result<()> {
+        self.digest = Digest::of_fields([&self.digest.0[..], &record.document.digest().0]);
+        let is_mail = record.mail_origin.is_some();
+        let is_blank = record.document.text.trim().is_empty();
+        let (number, source) = (record.number, record.source as u32);
+        let last = LastRecord { number, source, is_mail, is_blank, is_to_be_sent: true };
+        match self.last.insert(short_hash(&record.document.id), last) {
+            Some(earlier) if earlier.is_mail && is_mail => bail!(
+                "{} and {} have the same message under the same name, and it would become one document; \
+                 {CUSTODIANS_HINT}",
+                sources[earlier.source as usize].path.display(),
+                sources[record.source].path.display()
+            ),
+            Some(earlier) => totals.repeated += u64::from(earlier.is_to_be_sent),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn hold_back(&mut self, verdicts: Vec<(Record, Verdict)>, totals: &mut Totals) -> Result<()> {
+        for (record, verdict) in verdicts {
+            let last = self.last.get_mut(&short_hash(&record.document.id)).expect("it has been added");
+            if last.number != record.number {
+                continue;
+            }
+            last.is_to_be_sent = false;
+            match verdict {
+                Verdict::IsThere => totals.unchanged += 1,
+                Verdict::WasRemoved => totals.removed += 1,
+                Verdict::Doubtful(reason) => totals.reject(&record.named(reason))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// For the second reading. It fails if the survey met no such record.
+    pub fn is_to_be_sent(&self, record: &Record) -> Result<bool> {
+        match self.last.get(&short_hash(&record.document.id)) {
+            Some(last) if last.number >= record.number => {
+                Ok(last.number == record.number && last.is_to_be_sent)
+            }
+            _ => bail!(CHANGED),
+        }
+    }
+
+    pub fn count_to_be_sent(&self) -> u64 {
+        self.last.values().filter(|last| last.is_to_be_sent).count() as u64
+    }
+}
+
+fn short_hash(id: &DocId) -> [u8; 16] {
+    *Digest::of(id.as_str().as_bytes()).0.first_chunk().expect("a digest has 32 bytes")
+}
