@@ -159,10 +159,10 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         node["command"][0] = previous
         cluster.start(2)
         log = Path(node["log"])
-        refusal = "the caller supports versions 2-4, and the node it called 5-5"
+        # That program calls no peer until it has read its log.
+        by_peers = "the caller supports versions 2-4, and the node it called 5-5"
+        refusal = by_peers if disk == "empty" else "a later version of Tideline wrote it"
         eventually("the refusal", lambda: refusal in log.read_text())
-        if disk == "kept":
-            eventually("the log's refusal", lambda: "a later version of Tideline wrote it" in log.read_text())
         cases.write([{"id": "meanwhile"}])
         assert not cluster.answers(2, "/readyz")
         assert digests_of_files(node).items() >= files.items()

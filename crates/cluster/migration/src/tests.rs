@@ -29,9 +29,8 @@ fn fixtures() -> PathBuf {
 fn names(are_old: bool) -> Vec<String> {
     let files = fs::read_dir(fixtures()).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
     let names = files.map(|file| file.replace(".tar.gz", "")).filter(|name| name != YOUNG);
-    names
-        .filter(|name| (!name.starts_with("c7f73982") || name.ends_with("half-upgraded")) == are_old)
-        .collect()
+    let is_old = |name: &str| ["005fbfd", "bcd56c1", "half-upgraded"].iter().any(|it| name.contains(it));
+    names.filter(|name| is_old(name) == are_old).collect()
 }
 
 fn load(folder: &Path, prefix: &str, disk: &MemoryDisk) {
@@ -229,6 +228,26 @@ fn an_absent_node_that_does_not_vote_is_migrated_later() {
         assert_eq!(plan.apply(&cluster.nodes()[3]).unwrap(), Applied::Migrated);
         assert_eq!(cluster.files(), expected);
     }
+}
+
+#[test]
+fn a_node_that_the_log_has_left_behind_is_known_by_its_signing_key() {
+    let cluster = Cluster::unpack("bcd56c1-half-upgraded");
+    let [data, marks] = &cluster.0[3];
+    data.remove("parts").unwrap();
+    cluster.migrated();
+    marks.remove("signing-key").unwrap();
+    assert!(cluster.refusal().contains("n4: nothing in the data folder is in the log"));
+}
+
+#[test]
+fn a_log_that_most_voters_never_reached_is_not_trusted() {
+    let cluster = Cluster::unpack("bcd56c1-stopped");
+    let mut inspections = Vec::from_iter(cluster.nodes().iter().map(|node| Inspection::of(node).unwrap()));
+    let earlier = inspections[0].log.purged;
+    inspections[1..3].iter_mut().for_each(|node| node.log.tip = earlier);
+    let refusal = Plan::new(&inspections).err().unwrap().to_string();
+    assert!(refusal.contains("n2, n3: the log ends before entries that n1 takes for committed"), "{refusal}");
 }
 
 #[test]
