@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod bad_input;
 mod commands;
+mod conditions;
 mod durability;
 #[cfg(target_os = "linux")]
 mod exhaustion;

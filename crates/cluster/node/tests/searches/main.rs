@@ -3,6 +3,7 @@
 
 mod calls;
 mod cluster;
+mod conditions;
 mod draining;
 mod failover;
 mod large_frames;

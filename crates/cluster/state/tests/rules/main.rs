@@ -2,6 +2,7 @@
 
 mod edges;
 mod patches;
+mod recent_ids;
 mod replay;
 mod replica_count;
 mod retention;

@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod effort;
 mod hidden;
+mod last_versions;
 mod overlaps;
 mod patches;
 mod purges;

@@ -5,6 +5,7 @@ mod access_filter;
 mod audit;
 mod browsers;
 mod commands;
+mod conditions;
 mod http2;
 mod old_snapshots;
 mod patches;

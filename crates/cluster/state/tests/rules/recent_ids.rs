@@ -1,0 +1,105 @@
+//! The hashes of recent writes' ids, by which a check before a commit is judged from version 5 on.
+
+use std::ops::Range;
+
+use tideline_model::{DocId, Version};
+
+use super::*;
+
+const OVERTAKEN: Outcome = Err(Refusal::Overtaken(ShardId(0)));
+
+fn upgrade(story: &mut Story) {
+    for node in (1..=4).map(NodeId) {
+        let replaces = story.state.incarnation(node);
+        story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V5 }).unwrap();
+    }
+    story.log(&Command::BeginReign(Reign(1))).unwrap();
+    story.log(&Command::RaiseVersion(Version::V5)).unwrap();
+}
+
+/// Also returns the number of its one write, which names the id 0.
+fn story_at_version_5() -> (Story, Snapshot) {
+    let mut story = Story::new();
+    upgrade(&mut story);
+    let first = write_and_trim(&mut story, 0..1, false);
+    (story, first)
+}
+
+fn commit_of(story: &Story, ids: Range<usize>) -> Commit {
+    let ids = Vec::from_iter(ids.map(|id| DocId::from(id.to_string())));
+    Commit { ids: IdHashes::of(ids.iter()), ..story.commit_on(&[1, 2]) }
+}
+
+fn write_and_trim(story: &mut Story, ids: Range<usize>, purges: bool) -> Snapshot {
+    let number = story.log(&Command::commit(Commit { purges, ..commit_of(story, ids) })).unwrap();
+    (1..=3).for_each(|node| story.report(node, number));
+    assert!(story.shard().pending.is_empty());
+    number
+}
+
+fn commit_checked(story: &mut Story, ids: Range<usize>, since: Snapshot) -> Outcome {
+    story.commit(&Commit { checked_at: Some(since), ..commit_of(story, ids) })
+}
+
+#[test]
+fn only_a_write_to_one_of_its_ids_overtakes_a_check_even_after_trimming() {
+    let (mut story, since) = story_at_version_5();
+    write_and_trim(&mut story, 10_000..20_000, false);
+    assert_eq!(commit_checked(&mut story, 0..10_001, since), OVERTAKEN);
+    assert_eq!(commit_checked(&mut story, 19_999..20_000, since), OVERTAKEN);
+    commit_checked(&mut story, 0..10_000, since).unwrap();
+    assert_eq!(commit_checked(&mut story, 7..8, since), OVERTAKEN);
+}
+
+#[test]
+fn a_write_that_must_only_be_unpurged_is_overtaken_by_nothing_but_a_purge_of_its_ids() {
+    let (mut story, since) = story_at_version_5();
+    write_and_trim(&mut story, 0..10, false);
+    write_and_trim(&mut story, 10..20, true);
+    let mut commit = |ids| story.commit(&Commit { unpurged_at: Some(since), ..commit_of(&story, ids) });
+    assert_eq!(commit(0..11), OVERTAKEN);
+    commit(0..10).unwrap();
+}
+
+#[test]
+fn a_write_without_hashes_counts_as_naming_every_id() {
+    let mut story = Story::new();
+    let before_upgrade = story.write_on(&[1, 2]).unwrap();
+    story.write_on(&[1, 2]).unwrap();
+    upgrade(&mut story);
+    let since = story.commit(&commit_of(&story, 0..1)).unwrap();
+    story.commit(&Commit { parts: Vec::new(), ..commit_of(&story, 0..0) }).unwrap();
+    assert!(!story.state.knows_writes_after(story.cases(), before_upgrade));
+    story.write_on(&[1, 2]).unwrap();
+    assert_eq!(commit_checked(&mut story, 1..2, since), OVERTAKEN);
+    assert_eq!(commit_of(&story, 0..IdHashes::MAX_IDS + 1).ids, None);
+}
+
+#[test]
+fn the_window_forgets_its_oldest_writes_when_it_is_full_and_then_refuses_checks_from_before() {
+    let (mut story, first) = story_at_version_5();
+    let numbers = [1, 2, 3].map(|n| write_and_trim(&mut story, n * 400_000..(n + 1) * 400_000, false));
+    assert!(tideline_codec::encode(&story.state).len() < 5 << 20);
+    assert_eq!(commit_checked(&mut story, 1..2, first), OVERTAKEN);
+    commit_checked(&mut story, 1..2, numbers[0]).unwrap();
+}
+
+#[test]
+fn the_window_forgets_a_write_at_the_second_tick() {
+    let (mut story, since) = story_at_version_5();
+    write_and_trim(&mut story, 1..2, false);
+    story.tick(1);
+    assert!(story.state.knows_writes_after(story.cases(), since));
+    story.tick(1);
+    assert_eq!(commit_checked(&mut story, 2..3, since), OVERTAKEN);
+    let last = story.cases().last_write;
+    commit_checked(&mut story, 2..3, last).unwrap();
+}
+
+/// Nodes of two releases must give an id the same hash, or one could miss a rival that the other has committed.
+#[test]
+fn the_hash_of_an_id_never_changes() {
+    let hashes = IdHashes::of([DocId::from("abc")].iter()).unwrap();
+    // These are the last bytes of BLAKE3's published digest of "abc".
+    assert!(tideline_codec::encode(&hashes).ends_with(&[0x6c, 0xd5, 0xbd, 0x9d, 0x85]));
+}
