@@ -160,7 +160,7 @@ async fn a_load_that_replaces_keeps_all_that_the_input_says_nothing_about() {
     create(&serve).await;
     // Scaling this vector to unit length a second time would change its last bits.
     let attributes = json!({"custodian": "lay", "sent": "2001-12-07", "to": ["x"]});
-    let record = |id| json!({"id": id, "text": "memo", "vector": [1, 1, 1], "attributes": attributes});
+    let record = |id| json!({"id": id, "text": "memo", "vector": [1, 6, 34], "attributes": attributes});
     commit(&serve, "write", json!({"upsert": [record("a"), record("b"), record("c")]})).await;
     commit(&serve, "patch", json!({"filter": {"and": []}, "set": {"privileged": true}})).await;
     commit(&serve, "write", json!({"delete": ["b"]})).await;

@@ -31,6 +31,10 @@ pub(crate) use log::logged_bytes;
 use crate::Settings;
 use crate::segment::Segment;
 
+/// No attribute can have this name. A patch that names none is logged under it, since it still counts as a change
+/// for a conditional write.
+const NO_ATTRIBUTE: &str = "";
+
 /// One operation on one attribute: the number of its write, the ordinal of the document, and the
 /// operation.
 type Logged = (Snapshot, u32, Arc<Operation>);
@@ -56,8 +60,10 @@ impl PatchLog {
     pub fn extend(&self, mut patches: Vec<(Snapshot, u32, &Edit)>) {
         patches.sort_unstable_by_key(|&(number, ordinal, _)| (number, ordinal));
         let mut by_attribute = BTreeMap::<&str, Vec<Logged>>::new();
+        let unset = Arc::new(Operation::Unset);
         for (number, ordinal, edit) in patches {
-            for (name, operation) in edit.operations() {
+            let is_empty = edit.operations().next().is_none();
+            for (name, operation) in edit.operations().chain(is_empty.then_some((NO_ATTRIBUTE, &unset))) {
                 by_attribute.entry(name).or_default().push((number, ordinal, operation.clone()));
             }
         }
