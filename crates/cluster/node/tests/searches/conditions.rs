@@ -127,7 +127,7 @@ async fn race(
 
 #[tokio::test(start_paused = true)]
 async fn racing_conditional_writes_succeed_or_conflict_as_the_order_of_the_successes_demands() {
-    for seed in 0..3 {
+    for seed in 0..4 {
         let cluster = cluster_with_mail(seed).await;
         begin_faults(&cluster, seed);
         let acknowledged = Cell::default();
@@ -209,13 +209,13 @@ async fn keep_tagging(
         if settled(cluster, &mut rng, send).await.is_ok() {
             tags.borrow_mut().push((id.clone(), tag));
         }
-        sleep(Duration::from_millis(100)).await;
+        sleep(Duration::from_millis(5)).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn rival_loads_insert_each_id_once_lose_no_tag_and_bring_back_nothing_that_was_purged() {
-    for seed in 0..3 {
+    for seed in 0..4 {
         let cluster = cluster_with_mail(seed).await;
         begin_faults(&cluster, seed);
         let rng = |client| SeededRng::new(&[seed, 4, client]);
