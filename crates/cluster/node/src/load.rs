@@ -21,7 +21,7 @@ use crate::preconditions::{Demands, outside, pacer, require_few_ids, require_sam
 use crate::writes::as_write_error;
 use crate::{Node, WriteTarget};
 
-/// How often a load is planned at most. From the third plan on, each writes half as many documents as the last.
+/// How often a load is planned at most. From the third plan on, each writes fewer documents than the last.
 const MAX_PLANS: u32 = 32;
 
 /// A batch of records, and what to do with those whose ids are taken.
@@ -79,8 +79,16 @@ pub struct Loader<'a> {
     /// The digest of the request, which is the same for every try although what they write may differ.
     request: Digest,
     plans: u32,
-    /// The most documents that the next plan may write.
-    most_written: usize,
+    contention: Option<Contention>,
+}
+
+/// What the last plan ran into, once a load has been overtaken twice. Reviewers who keep tagging would overtake a
+/// large write every time, but not a small one.
+struct Contention {
+    /// How many documents the plan was to write.
+    planned: usize,
+    /// Those of them that changed before it could.
+    changed: BTreeSet<DocId>,
 }
 
 /// What a load would do at one snapshot.
@@ -184,6 +192,16 @@ impl LoadPlan {
         self.revise(|document| is_postponed(document).then_some(Verdict::Pending));
     }
 
+    /// Keeps about as many documents as lay between two that changed, and if possible none of those, which are the
+    /// likeliest to change again.
+    fn avoid(&mut self, Contention { planned, changed }: &Contention) {
+        if self.documents().any(|document| !changed.contains(&document.id)) {
+            self.postpone(|document| changed.contains(&document.id));
+        }
+        let (mut places, most) = (0.., planned.div_ceil(changed.len() + 1));
+        self.postpone(|_| places.next() >= Some(most));
+    }
+
     /// The answer to a dry run.
     pub fn into_answer(self) -> Result<Loaded> {
         let verdicts = self.verdicts.into_iter().map(|(id, verdict)| Ok((id, verdict?)));
@@ -216,7 +234,7 @@ impl<'a> Loader<'a> {
         };
         let (request, load) = node.env.compute(bytes, validate).await?;
         node.log.require_version(Version::V5, "a load").await?;
-        Ok(Self { node, target, collection, load, request, plans: 0, most_written: usize::MAX })
+        Ok(Self { node, target, collection, load, request, plans: 0, contention: None })
     }
 
     pub fn schema(&self) -> &Schema {
@@ -242,8 +260,9 @@ impl<'a> Loader<'a> {
         if plan.verdicts.iter().any(|(_, verdict)| verdict.is_err()) {
             plan.postpone(|_| true);
         }
-        let mut places = 0..;
-        plan.postpone(|_| places.next() >= Some(self.most_written));
+        if let Some(contention) = &self.contention {
+            plan.avoid(contention);
+        }
         Ok(plan)
     }
 
@@ -261,8 +280,8 @@ impl<'a> Loader<'a> {
         };
         match number {
             Some(Err(conflict)) if !conflict.ids.is_empty() => {
-                // Reviewers who keep tagging would overtake a large write every time, but not a small one.
-                self.most_written = if self.plans > 1 { count.div_ceil(2) } else { usize::MAX };
+                let changed = conflict.ids.into_iter().collect();
+                self.contention = (self.plans > 1).then_some(Contention { planned: count, changed });
                 return Ok(None);
             }
             Some(number) => self.note_write(&mut plan, number?).await?,
