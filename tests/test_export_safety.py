@@ -206,5 +206,9 @@ def test_the_window_of_rank_fusion_is_not_passed_off_as_all_matches(cluster, cas
     assert f"Exported {fused} of 3000 matches" in said and "window" in said
     assert "10 of 3000 matches" in cluster.spawn("search", "cases", *flags[:2]).communicate()[1]
     assert json.loads(cluster.run("search", "cases", *flags[:2], "--json"))["cut_by_window"] == 1000
+    with pytest.raises(ValueError, match=f"only {fused} of the 3000 matches"):
+        cases.ranking(**query)
+    assert cases.ranking(**query, fusion={"rrf": {}}).cut_by_window == 1000
+    assert len(cases.ranking(**query, filter={"eq": {"custodian": "c1"}})) == 1000
     few = [*flags, "--where=custodian=c1"]
     assert "Exported 1000 of 1000" in cluster.run("export", "cases", *few, "-o", "out.csv")

@@ -155,7 +155,7 @@ def test_a_ranking_in_pages_is_the_ranking_in_one(cases, query):
 
 
 def test_an_rrf_ranking_goes_on_past_its_window(cases):
-    ranking = cases.ranking(text="price", vector=VECTOR)
+    ranking = cases.ranking(text="price", vector=VECTOR, fusion={"rrf": {}})
     sides = cases.search(text="price", k=1000).hits + cases.search(vector=VECTOR, k=1000).hits
     assert sorted(hit.id for hit in ranking) == sorted({hit.id for hit in sides})
     assert ranking.count > 1000

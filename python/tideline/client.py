@@ -59,10 +59,14 @@ class Client:
         attributes: Mapping[str, AttributeKind] | None = None,
         cluster_by: str | None = None,
         model: str | None = None,
+        token_rule: Literal[1, 2] | None = None,
     ) -> Collection:
-        """Also succeeds if the collection exists with these settings. Other settings raise `Conflict`."""
+        """Also succeeds if the collection exists with these settings. Other settings raise `Conflict`.
+
+        Token rule 2, the default, folds accents, so that `jose` finds José. Rule 1 keeps them.
+        """
         schema = given(dimensions=dimensions, metric=metric, attributes=attributes, cluster_by=cluster_by)
-        body = schema | given(model=model, shards=shards, replicas=replicas)
+        body = schema | given(model=model, token_rule=token_rule, shards=shards, replicas=replicas)
         self._transport.change("PUT", path_of("collections", name), body, repeatable=True)
         return self.collection(name)
 

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     import pyarrow
 
 DEFAULT_RRF_WINDOW = 1000
+SUM = {"sum": {"text": 1, "vector": 1}}
 TEXTS_PER_CALL = 32
 
 AttributeKind = Literal["keyword", "keywords", "integer", "date", "boolean", "text"]
@@ -195,7 +196,11 @@ class Collection:
     def ranking(
         self, *, snapshot: int | None = None, page_size: int = 10_000, **query: Unpack[Query]
     ) -> Ranking:
-        """All matches, best first, from one snapshot however long they take to read."""
+        """All matches, best first, from one snapshot however long they take to read.
+
+        Rank fusion ranks only the best hits by text and by vector. If that leaves matches out, this raises
+        `ValueError`, unless you have asked for it by naming the `fusion`.
+        """
         # A model may not give the same vector twice, and all pages must rank by one.
         if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
             query["vector"] = self.embed([sentence])[0]
@@ -203,7 +208,16 @@ class Collection:
         if query.get("text") is not None and query.get("vector") is not None and "rrf" in fusion:
             # `k` may not exceed the window, and a wider window would be another ranking.
             page_size = min(page_size, int(fusion["rrf"].get("window", DEFAULT_RRF_WINDOW)))
-        return Ranking(partial(self.search, **query), page_size, snapshot)
+        search = partial(self.search, **query)
+        ranking = Ranking(search, page_size, snapshot)
+        if ranking.cut_by_window and not query.get("fusion"):
+            matches = search(fusion=SUM, k=1, count=True, snapshot=ranking.snapshot).count
+            if matches != ranking.count:
+                raise ValueError(
+                    f"the window of rank fusion holds only {ranking.count} of the {matches} matches. "
+                    f"Give fusion={SUM} for all of them, or fusion={{'rrf': {{}}}} for those in the window"
+                )
+        return ranking
 
     def explain(self, match: str, **options: Unpack[ReportOptions]) -> Explanation:
         """How an expression is read, and which tokens each of its patterns stands for."""

@@ -156,6 +156,8 @@ class Answer(_Hits):
     profile: dict[str, Any] | None
     #: For each facet that was asked for, its values in order, and how many matches have each.
     facets: dict[str, dict[Value, int]] = field(default_factory=dict)
+    #: The window of rank fusion, if a ranking may have filled it. More documents may then match than `count`.
+    cut_by_window: int | None = None
     _describe: Callable[[], Mapping[str, Any]] = field(kw_only=True, repr=False, compare=False)
 
     @classmethod
@@ -172,6 +174,7 @@ class Answer(_Hits):
             body["receipt"],
             body.get("profile"),
             facets,
+            body.get("cut_by_window"),
             _describe=describe,
         )
 
@@ -190,6 +193,7 @@ class Ranking(_Hits):
         assert self._first.count is not None
         self.snapshot: int = self._first.snapshot
         self.count: int = self._first.count
+        self.cut_by_window: int | None = self._first.cut_by_window
 
     def __len__(self) -> int:
         return self.count

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
     Change, DocId, Document, Filter, Include, Match, Metric, Pattern, Position, Query, RankKey, Ranking, Rrf,
-    Schema, Scope, Score, Search, TextQuery, Weights, Write, analyzer,
+    Schema, Scope, Score, Search, TextQuery, TokenRule, Weights, Write, analyzer,
 };
 
 use self::attributes::{ADDED, ATTRIBUTES};
@@ -94,6 +94,7 @@ impl Adversary {
         let mut rng = SeededRng::new(&[seed]);
         let schema = Schema {
             model: None,
+            token_rule: TokenRule::V1,
             dimensions: Some(*rng.pick(&[1, 2, 3, 8, 16, 17, 33, 64, 70])),
             metric: *rng.pick(&[Metric::Dot, Metric::Cosine]),
             attributes: ATTRIBUTES.map(|(name, kind)| (name.to_owned(), kind)).into(),

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tideline_model::{AttributeKind, Change, DocId, Document, Metric, Schema, Value, Write, score};
+use tideline_model::{
+    AttributeKind, Change, DocId, Document, Metric, Schema, TokenRule, Value, Write, score,
+};
 
 use crate::embedding::{Embeddings, Role};
 use crate::rng::{SeededRng, Zipf};
@@ -150,6 +152,7 @@ impl Corpus {
             attributes: attributes.map(|(name, kind)| (name.to_owned(), kind)).into(),
             cluster_by: Some("matter".to_owned()),
             model: None,
+            token_rule: TokenRule::V1,
         }
     }
 

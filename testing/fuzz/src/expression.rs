@@ -1,6 +1,6 @@
 use std::sync::LazyLock;
 
-use tideline_model::{AttributeKind, Filter, Match, Ranking, Schema, Search, Syntax, highlights};
+use tideline_model::{AttributeKind, Filter, Match, Ranking, Schema, Search, Syntax, TokenRule, highlights};
 use tideline_postings::{DocSet, Postings};
 
 use crate::sample;
@@ -11,8 +11,13 @@ const ATTRIBUTE: &str = "subject";
 static TEXTS: LazyLock<Vec<String>> =
     LazyLock::new(|| (0..9).map(sample::text).chain(["a ".repeat(40)]).collect());
 static POSTINGS: LazyLock<Postings> = LazyLock::new(|| {
-    let mut bytes = tideline_postings::build(TEXTS.iter().map(String::as_str));
-    tideline_postings::add_attribute(&mut bytes, ATTRIBUTE, TEXTS.iter().rev().map(String::as_str));
+    let mut bytes = tideline_postings::build(TEXTS.iter().map(String::as_str), TokenRule::V1);
+    tideline_postings::add_attribute(
+        &mut bytes,
+        ATTRIBUTE,
+        TEXTS.iter().rev().map(String::as_str),
+        TokenRule::V1,
+    );
     Postings::open(bytes.into()).expect("just built")
 });
 
@@ -38,5 +43,5 @@ fn evaluate(expression: Match) {
         .matching(&expression, &DocSet::range(0..POSTINGS.documents()), &|| false)
         .expect("it was admitted");
     let search = Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) };
-    highlights(&TEXTS[8], &search, &|| false).expect("it is not cancelled");
+    highlights(&TEXTS[8], &search, TokenRule::V1, &|| false).expect("it is not cancelled");
 }

@@ -44,9 +44,9 @@ fn writer(idempotency_key: Option<&str>) -> WriteTarget<'_> {
 
 async fn report(node: &Node, request: ReportRequest) -> Result<()> {
     let report = request.report()?;
-    let ReportResult { snapshot, chain, figures } =
-        node.searcher.report(COLLECTION, report.clone(), Options::default()).await?;
-    let receipt = Receipt::for_report(COLLECTION, &request, snapshot, chain, std::time::UNIX_EPOCH);
+    let result = node.searcher.report(COLLECTION, report.clone(), Options::default()).await?;
+    let receipt = Receipt::for_report(COLLECTION, &request, &result, std::time::UNIX_EPOCH);
+    let ReportResult { snapshot, figures, .. } = result;
     let (_, again) = receipt.report().expect("a receipt's request can be read");
     assert_eq!(again, Report { snapshot: Some(snapshot), ..report }, "a receipt keeps the report");
     serde_json::to_vec(&request.findings(&again, figures).into_response(receipt)).expect("an answer is JSON");

@@ -56,7 +56,7 @@ impl Record {
         let history = self.history()?;
         let chains = self.chains();
         for Counted { report, reported, began_ms } in &self.reports {
-            let ReportResult { snapshot, chain, figures } = reported;
+            let ReportResult { snapshot, chain, figures, .. } = reported;
             let context = |why| format!("the report at {began_ms} ms, at snapshot {snapshot}, {why}");
             self.check_snapshot(report.snapshot, *began_ms, (*snapshot, *chain), &chains).map_err(context)?;
             let expected = history.report(report, *snapshot);

@@ -149,7 +149,17 @@ impl From<SearchResponse> for Answer {
         let hits = hits.into_iter().map(Hit::from).collect();
         let chain = receipt.chain.parse().unwrap_or_default();
         let statistics = receipt.statistics.map(Into::into);
-        Self { snapshot, chain, hits, count, details, statistics, profile: profile.unwrap_or_default() }
+        let token_rule = receipt.token_rule.unwrap_or_default();
+        Self {
+            snapshot,
+            chain,
+            token_rule,
+            hits,
+            count,
+            details,
+            statistics,
+            profile: profile.unwrap_or_default(),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{AttributeKind, Metric, Schema, Snapshot};
+use tideline_model::{AttributeKind, Metric, Schema, Snapshot, TokenRule};
 use utoipa::ToSchema;
 
 use crate::json::{UniqueMap, object};
@@ -36,6 +36,12 @@ pub struct CollectionSettings {
     /// be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
+    /// How texts are turned into tokens. Rule 2 folds accents and rule 1 keeps them. Left out, it is
+    /// 2 for a new collection once every node supports that, and fits an existing collection of
+    /// either rule. A seal leaves it out for rule 1.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 2)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_rule: Option<TokenRule>,
 }
 object!(CollectionSettings);
 
@@ -61,14 +67,33 @@ pub struct RaiseReplicas {
 object!(RaiseReplicas);
 
 impl CollectionSettings {
+    /// The settings as a seal has them. They don't name the first token rule, so in a request they
+    /// leave the choice to the cluster.
     pub fn new(schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Self {
-        let Schema { dimensions, metric, attributes, cluster_by, model } = schema;
-        Self { dimensions, metric, shards, replicas, attributes: UniqueMap(attributes), cluster_by, model }
+        let Schema { dimensions, metric, attributes, cluster_by, model, token_rule } = schema;
+        let token_rule = token_rule.unless_first();
+        Self {
+            dimensions,
+            metric,
+            shards,
+            replicas,
+            attributes: UniqueMap(attributes),
+            cluster_by,
+            model,
+            token_rule,
+        }
     }
 
     pub fn into_schema(self) -> Schema {
-        let Self { dimensions, metric, attributes, cluster_by, model, .. } = self;
-        Schema { dimensions, metric, attributes: attributes.0, cluster_by, model }
+        let Self { dimensions, metric, attributes, cluster_by, model, token_rule, .. } = self;
+        Schema {
+            dimensions,
+            metric,
+            attributes: attributes.0,
+            cluster_by,
+            model,
+            token_rule: token_rule.unwrap_or_default(),
+        }
     }
 }
 
@@ -90,6 +115,10 @@ pub struct CollectionBody {
     pub cluster_by: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
+    /// How texts are turned into tokens. Rule 2 folds accents and rule 1 keeps them.
+    #[schema(value_type = u32)]
+    #[serde(default)]
+    pub token_rule: TokenRule,
     /// The number of the collection's last write, or of its creation if it has had none.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,

@@ -328,7 +328,8 @@ impl Seal {
 
     /// The digest of the fields that a seal without a version signs.
     fn first_message(&self) -> Digest {
-        let CollectionSettings { dimensions, metric, attributes, cluster_by, model, .. } = &self.settings;
+        let CollectionSettings { dimensions, metric, attributes, cluster_by, model, token_rule, .. } =
+            &self.settings;
         let Self {
             collection, created, last_write, through, chain, holds, signers, sealed_at, signer, ..
         } = self;
@@ -339,7 +340,11 @@ impl Seal {
             true => serde_json::to_vec(&values),
             false => serde_json::to_vec(&(values, &self.lost)),
         };
-        let values = values.expect("plain data");
+        let mut values = values.expect("plain data");
+        // The rule follows the JSON, where no other value can end up. As a field it could pass for a model.
+        values.extend(
+            token_rule.iter().flat_map(|&rule| format!("token_rule={}", u32::from(rule)).into_bytes()),
+        );
         // The model is a separate, optional field, so that seals without one have the same digest
         // as before models existed.
         Digest::of_fields(

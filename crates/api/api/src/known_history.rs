@@ -114,8 +114,11 @@ fn chain_digest(chain: &str) -> String {
 
 /// Attributes can be added, so an old seal may have only some of these.
 fn settings_digests(collection: &str, schema: &Schema) -> Vec<String> {
-    let Schema { dimensions, metric, attributes, cluster_by, model } = schema;
-    let fixed = serde_json::json!([dimensions, metric, cluster_by, model]);
+    let Schema { dimensions, metric, attributes, cluster_by, model, token_rule } = schema;
+    let fixed = match token_rule.unless_first() {
+        None => serde_json::json!([dimensions, metric, cluster_by, model]),
+        Some(rule) => serde_json::json!([dimensions, metric, cluster_by, model, rule]),
+    };
     let all = [fixed].into_iter().chain(attributes.iter().map(|attribute| serde_json::json!(attribute)));
     let digest = |json: &str| Digest::of_fields(["tideline setting", collection, json].map(str::as_bytes));
     all.map(|setting| digest(&setting.to_string()).to_string()).collect()

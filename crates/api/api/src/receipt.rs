@@ -10,8 +10,8 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Answer, Details, Digest, Error, Filter, RankKey, Report, Result, Search, Snapshot, StatedStatistics,
-    Subject, Syntax, score,
+    Answer, Details, Digest, Error, Filter, RankKey, Report, ReportResult, Result, Search, Snapshot,
+    StatedStatistics, Subject, Syntax, TokenRule, score,
 };
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
@@ -49,6 +49,10 @@ pub struct Receipt {
     /// for the first version, and for a search without such expressions.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<u32>,
+    /// The collection's token rule. It is absent for the first.
+    #[schema(value_type = Option<u32>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_rule: Option<TokenRule>,
     /// The statistics that the text was scored with. They are absent if the search had no text, and
     /// in the earliest receipts of keys with a filter.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -106,6 +110,7 @@ impl Receipt {
                 Some(filter) if filter.has_match() => Some(SYNTAX),
                 _ => None,
             },
+            token_rule: answer.token_rule.unless_first(),
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
             count: answer.count,
@@ -119,18 +124,18 @@ impl Receipt {
     pub fn for_report(
         collection: &str,
         request: &ReportRequest,
-        snapshot: Snapshot,
-        chain: Digest,
+        result: &ReportResult,
         asked_at: SystemTime,
     ) -> Self {
         Self {
             kind: Some(request.kind()),
+            token_rule: result.token_rule.unless_first(),
             syntax: Some(if request.filters().any(FilterBody::has_lookalikes) {
                 SYNTAX_AS_WRITTEN
             } else {
                 SYNTAX
             }),
-            ..Self::of_request(collection, request, snapshot, chain, asked_at)
+            ..Self::of_request(collection, request, result.snapshot, result.chain, asked_at)
         }
     }
 
@@ -202,6 +207,15 @@ impl Receipt {
         }
     }
 
+    /// Fails unless the receipt was issued under the rule of this collection. Two collections with
+    /// the same writes have the same chain, whatever their rules.
+    pub fn check_token_rule(&self, of_collection: TokenRule) -> Result<()> {
+        let [own, other] = [self.token_rule.unwrap_or_default(), of_collection].map(u32::from);
+        let why =
+            format!("receipt: it was issued under token rule {own}, but the collection has rule {other}");
+        if own == other { Ok(()) } else { Err(Error::invalid(why)) }
+    }
+
     pub fn is_for_findings(&self, findings: &Findings) -> bool {
         findings.digest().to_string() == self.digest
     }
@@ -247,8 +261,10 @@ impl Receipt {
         // signatures stay valid.
         let syntax = self.syntax.map(|syntax| format!("syntax={syntax}"));
         let kind = self.kind.map(|kind| format!("kind={}", kind.name()));
+        let rule = self.token_rule.map(|rule| format!("token_rule={}", u32::from(rule)));
+        let later = [syntax, kind, rule];
         Digest::of_fields(
-            fields.into_iter().chain(syntax.as_deref()).chain(kind.as_deref()).map(str::as_bytes),
+            fields.into_iter().chain(later.iter().flatten().map(String::as_str)).map(str::as_bytes),
         )
     }
 }

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Number, Value};
 use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse, UniqueMap};
-use tideline_model::{Document, Hit, Include, RankKey, Search, highlights};
+use tideline_model::{Document, Hit, Include, RankKey, Search, TokenRule, highlights};
 
 /// A receipt, and the hits that were saved with it.
 pub struct SavedAnswer {
@@ -112,10 +112,15 @@ fn added_field<'a>(saved: &'a Value, read: &Value) -> Option<&'a str> {
 }
 
 /// Fails if the hit shows any content that is not the document's. Content that was left out is no forgery.
-pub(crate) fn check_content(saved: &HitBody, document: &Document, search: &Search) -> Result<()> {
+pub(crate) fn check_content(
+    saved: &HitBody,
+    document: &Document,
+    search: &Search,
+    rule: TokenRule,
+) -> Result<()> {
     let include = Include { text: true, attributes: true, vector: true, highlights: true };
     let highlights = match saved.highlights {
-        Some(_) => highlights(&document.text, search, &|| false)?,
+        Some(_) => highlights(&document.text, search, rule, &|| false)?,
         None => Vec::new(),
     };
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };

@@ -48,6 +48,7 @@ pub async fn verify(
         "the archive does not know the receipt's key, which may be newer"
     );
     let keys = trusted.map_or(Ok(Ok(KeyTrust::Unchecked)), |list| trust_in(list, receipt, seal))?;
+    receipt.check_token_rule(manifest.schema().token_rule)?;
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
     let corpus = SnapshotReader { archive, manifest: &manifest, receipt, scope: None, readings };
@@ -113,7 +114,7 @@ impl SnapshotReader<'_> {
         let visit = |analyzed: &Analyzed| {
             hit_collector.add(analyzed);
             if let Some(hit) = saved.get(&analyzed.document.id).filter(|_| forgery.is_none()) {
-                forgery = check_content(hit, &analyzed.document, &search).err();
+                forgery = check_content(hit, &analyzed.document, &search, analyzed.rule).err();
             }
         };
         let counts = self.read(visit).await?;
@@ -162,6 +163,7 @@ impl SnapshotReader<'_> {
 
     async fn read(&self, mut visit: impl FnMut(&Analyzed)) -> Result<DocumentCounts> {
         let mut counts = DocumentCounts::default();
+        let rule = self.manifest.schema().token_rule;
         for reading in 0..self.readings {
             let mut replay = Replay::new(self.scope.as_ref());
             let sort = |change: Change| {
@@ -170,7 +172,7 @@ impl SnapshotReader<'_> {
                 }
                 match replay.take(change) {
                     Some(ReplayedVersion::Present(document)) => {
-                        visit(&document.into());
+                        visit(&Analyzed::new(document, rule));
                         counts.present += 1;
                     }
                     Some(ReplayedVersion::Purged) => counts.purged += 1,

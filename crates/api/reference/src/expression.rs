@@ -3,14 +3,16 @@
 
 use std::collections::BTreeSet;
 
-use tideline_model::{Document, Match, Pattern, Value, analyzer};
+use tideline_model::{Match, Pattern, Value, analyzer};
+
+use crate::Analyzed;
 
 /// The positions of the first and the last token of one occurrence of a phrase or a proximity.
 type Span = (usize, usize);
 
 /// Whether the document matches the expression. `tokens` are those of the document's text or,
 /// inside a prefix such as `subject:`, those of that attribute.
-pub fn holds(expression: &Match, tokens: &[String], document: &Document) -> bool {
+pub fn holds(expression: &Match, tokens: &[String], document: &Analyzed) -> bool {
     match expression {
         Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {
             !occurrences(expression, tokens).is_empty()
@@ -32,9 +34,9 @@ pub fn holds(expression: &Match, tokens: &[String], document: &Document) -> bool
 }
 
 /// The tokens of a `text` attribute. A document that lacks the attribute has none.
-pub fn tokens_of(attribute: &str, document: &Document) -> Vec<String> {
-    match document.attributes.get(attribute) {
-        Some(Value::Text(text)) => analyzer::tokens(text),
+pub fn tokens_of(attribute: &str, document: &Analyzed) -> Vec<String> {
+    match document.document.attributes.get(attribute) {
+        Some(Value::Text(text)) => document.rule.tokens(text),
         _ => Vec::new(),
     }
 }

@@ -33,7 +33,7 @@ pub fn passes(filter: &Filter, document: &Analyzed) -> bool {
             let shared = related.values.as_ref().expect("`Relatives` has collected them");
             passes(&related.to, document) || values(&related.by).any(|value| shared.contains(&value.key()))
         }
-        Filter::Match(expression) => holds(expression, &document.tokens, &document.document),
+        Filter::Match(expression) => holds(expression, &document.tokens, document),
     }
 }
 

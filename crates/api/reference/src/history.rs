@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tideline_model::{Change, DocId, Document, Edit, Figures, Report, Search, Snapshot, Statistics, Write};
+use tideline_model::{
+    Change, DocId, Document, Edit, Figures, Report, Search, Snapshot, Statistics, TokenRule, Write,
+};
 
 use crate::{Analyzed, Expected, StatisticsCollector};
 
@@ -15,9 +17,15 @@ pub struct History {
     /// For each id, what each write left under it: a document, or `None` after a delete.
     versions: BTreeMap<DocId, BTreeMap<Snapshot, Option<Analyzed>>>,
     patches: BTreeMap<DocId, BTreeMap<Snapshot, Arc<Edit>>>,
+    rule: TokenRule,
 }
 
 impl History {
+    /// An empty history of a collection with this token rule. The default has the first.
+    pub fn new(rule: TokenRule) -> Self {
+        Self { rule, ..Self::default() }
+    }
+
     /// Records a validated write under its number. Writes may be recorded in any order, and more
     /// than once.
     pub fn apply(&mut self, number: Snapshot, write: &Write) {
@@ -27,7 +35,10 @@ impl History {
             match change {
                 Change::Patch(patch) => _ = patches.insert(number, patch.edit.clone()),
                 Change::ErasedPatch { .. } => {}
-                _ => _ = versions.insert(number, change.document().cloned().map(Analyzed::from)),
+                _ => {
+                    _ = versions
+                        .insert(number, change.document().cloned().map(|it| Analyzed::new(it, self.rule)))
+                }
             }
             // This write may have changed the version that a later patch starts from, so every
             // patch from here on is applied again.

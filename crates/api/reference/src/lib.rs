@@ -32,7 +32,7 @@ pub use report::{HitFamilies, ReportCounter, report};
 use tideline_model::score::{self, Bm25};
 use tideline_model::{
     Details, DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Sort, Statistics, TextQuery,
-    analyzer,
+    TokenRule,
 };
 
 use crate::facets::Facets;
@@ -43,15 +43,15 @@ use crate::sort::SortPosition;
 pub struct Analyzed {
     pub document: Document,
     pub tokens: Vec<String>,
-}
-
-impl From<Document> for Analyzed {
-    fn from(document: Document) -> Self {
-        Self { tokens: analyzer::tokens(&document.text), document }
-    }
+    /// The rule of its collection, which its `text` attributes are analyzed by too.
+    pub rule: TokenRule,
 }
 
 impl Analyzed {
+    pub fn new(document: Document, rule: TokenRule) -> Self {
+        Self { tokens: rule.tokens(&document.text), document, rule }
+    }
+
     /// Whether the document is in the scope. A search with a scope ignores all other documents in
     /// every pass, the one for statistics included.
     pub fn is_in(&self, scope: Option<&Scope>) -> bool {

@@ -79,7 +79,7 @@ impl<'a> ReportCounter<'a> {
 
     fn count_tokens(&mut self, document: &Analyzed) {
         for (Expandable { attribute, pattern }, counts) in &mut self.expansions {
-            let in_attribute = attribute.as_ref().map(|name| tokens_of(name, &document.document));
+            let in_attribute = attribute.as_ref().map(|name| tokens_of(name, document));
             let held = BTreeSet::from_iter(in_attribute.as_ref().unwrap_or(&document.tokens));
             for token in held.into_iter().filter(|token| fits(pattern, token)) {
                 *counts.entry(token.clone()).or_default() += 1;
@@ -137,6 +137,6 @@ fn terms_that_hit(terms: &TermReport, document: &Analyzed) -> BTreeSet<usize> {
     if !is_searched(terms, document) {
         return BTreeSet::new();
     }
-    let hits = |&term: &usize| holds(&terms.terms[term], &document.tokens, &document.document);
+    let hits = |&term: &usize| holds(&terms.terms[term], &document.tokens, document);
     (0..terms.terms.len()).filter(hits).collect()
 }

@@ -2,11 +2,14 @@
 //! patterns against the reference's.
 
 use proptest::prelude::*;
-use tideline_model::{Document, Filter, Match, Pattern};
-use tideline_reference::passes;
+use tideline_model::{Document, Filter, Match, Pattern, TokenRule};
+use tideline_reference::{Analyzed, passes};
 
 fn holds(expression: Match, text: &str) -> bool {
-    passes(&Filter::Match(expression), &Document { text: text.into(), ..Document::default() }.into())
+    passes(
+        &Filter::Match(expression),
+        &Analyzed::new(Document { text: text.into(), ..Document::default() }, TokenRule::V1),
+    )
 }
 
 #[test]

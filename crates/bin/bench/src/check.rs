@@ -121,7 +121,7 @@ fn expected_answers(corpus: &Corpus, samples: &[Sample]) -> Vec<Vec<RankKey>> {
         let document = validated(&schema, corpus.document(number));
         let contenders = screen.searches_for(&document);
         if !contenders.is_empty() {
-            let document = Analyzed::from(document);
+            let document = Analyzed::new(document, schema.token_rule);
             contenders.into_iter().for_each(|search| collectors[search].add(&document));
         }
     };
@@ -140,7 +140,7 @@ fn revisable_documents(corpus: &Corpus, sample: &Sample) -> impl Iterator<Item =
     corpus.revisable().map(move |number| {
         let revision = sample.revisions.get(&Corpus::id(number));
         let document = revision.map_or_else(|| corpus.document(number), |&it| corpus.revision(it));
-        Analyzed::from(validated(&schema, document))
+        Analyzed::new(validated(&schema, document), schema.token_rule)
     })
 }
 

@@ -129,7 +129,17 @@ impl<'a> Coordinator<'a> {
         }
         let hits = self.hits(keys, search).await?;
         let details = Details { sorts, facets };
-        Ok(Answer { snapshot: self.snapshot, chain, hits, count, details, statistics, ..Answer::default() })
+        let token_rule = self.collection.schema.token_rule;
+        Ok(Answer {
+            snapshot: self.snapshot,
+            chain,
+            token_rule,
+            hits,
+            count,
+            details,
+            statistics,
+            ..Answer::default()
+        })
     }
 
     pub async fn winners(&self, search: &Search) -> Result<Winners> {

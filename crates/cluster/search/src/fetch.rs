@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tideline_index::View;
 use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, Pacer, RankKey, Result, Search, ShardId, Snapshot,
-    highlights_in_steps,
+    TokenRule, highlights_in_steps,
 };
 use tideline_protocol::Task;
 use tideline_scheduler::{Phase, timed};
@@ -73,11 +73,12 @@ impl Reservation {
 async fn highlighted(
     mut hits: Vec<Hit>,
     search: Search,
+    rule: TokenRule,
     mut reservation: Reservation,
     mut pace: Pacer,
 ) -> Result<Vec<Hit>> {
     for hit in &mut hits {
-        let marked = highlights_in_steps(text_of(hit), &search, &mut pace).await?;
+        let marked = highlights_in_steps(text_of(hit), &search, rule, &mut pace).await?;
         reservation.grow(HIGHLIGHT_BYTES * marked.len())?;
         hit.highlights = marked;
     }
@@ -124,7 +125,8 @@ impl Coordinator<'_> {
         if !search.include.highlights {
             return Ok(hits);
         }
-        let work = highlighted(hits, search, reservation, Pacer::within(&self.room));
+        let rule = self.collection.schema.token_rule;
+        let work = highlighted(hits, search, rule, reservation, Pacer::within(&self.room));
         timed(Phase::Highlight, in_turns(&self.searcher.env, work)).await
     }
 

@@ -84,7 +84,7 @@ impl Collection {
 
     /// Whether a repeated request to create the collection should succeed. It does if `spec` describes the
     /// collection either as it is now or as it was created.
-    pub(crate) fn satisfies(&self, spec: &CollectionSpec) -> bool {
+    pub fn satisfies(&self, spec: &CollectionSpec) -> bool {
         let mut created = (*self.schema).clone();
         created.attributes.retain(|name, _| !self.added_attributes.contains(name));
         (*self.schema == spec.schema || created == spec.schema)

@@ -3,7 +3,7 @@
 //! A node can't decode a command that is newer than its program, so it is too late to refuse one when it is
 //! applied. The sender must check [`Command::since`] first, as `tideline_consensus::Log` does.
 
-use tideline_model::{Error, ErrorCode, Snapshot, Version};
+use tideline_model::{Error, ErrorCode, Snapshot, TokenRule, Version};
 
 use crate::{ClusterState, Command, NodeState, Outcome};
 
@@ -14,6 +14,11 @@ impl Command {
     /// The cluster version that this command needs. A field that changes what an older command does counts too.
     pub fn since(&self) -> Version {
         match self {
+            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
+                if !spec.schema.token_rule.is_first() =>
+            {
+                Version::V5
+            }
             Command::BeginRestore { origin, .. } if !origin.lost.is_empty() => Version::V4,
             Command::RestoreKeys { .. } => Version::V4,
             Command::Commit(commit) | Command::Purge(commit) if commit.ids.is_some() => Version::V5,
@@ -99,6 +104,12 @@ impl ClusterState {
             ErrorCode::Conflict,
             format!("needs cluster version {version}: first upgrade or remove {named}"),
         ))
+    }
+
+    /// The token rule of a new collection that names none: the newest that every node has.
+    pub fn default_token_rule(&self) -> TokenRule {
+        let has_second = self.version >= Version::V5 || self.require_support_for(Version::V5).is_ok();
+        if has_second { TokenRule::V2 } else { TokenRule::V1 }
     }
 
     pub(crate) fn raise_version(&mut self, at: Snapshot, version: Version) -> Outcome {

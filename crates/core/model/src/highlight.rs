@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::{Filter, Held, Match, Pacer, Pattern, Result, Search, TokenTest, analyzer, run_steps};
+use crate::{Filter, Held, Match, Pacer, Pattern, Result, Search, TokenRule, TokenTest, analyzer, run_steps};
 
 /// A text is analyzed in pieces of about this size.
 const PIECE_BYTES: usize = 4 << 10;
@@ -17,7 +17,8 @@ const TEST_EFFORT: usize = 10;
 /// A token, and the bytes of the text that it came from.
 type Token = (String, Range<usize>);
 
-/// The byte ranges of `text` to highlight, ascending and disjoint.
+/// The byte ranges of `text` to highlight, ascending and disjoint. The search must have been
+/// validated for a collection with this `rule`.
 ///
 /// They cover each term of the query, and each word or phrase that a `match` filter asks for and
 /// doesn't negate. The sides of a `W/n` are highlighted wherever they occur, whether or not they
@@ -25,16 +26,22 @@ type Token = (String, Range<usize>);
 pub fn highlights(
     text: &str,
     search: &Search,
+    rule: TokenRule,
     is_cancelled: &impl Fn() -> bool,
 ) -> Result<Vec<Range<usize>>> {
-    run_steps(highlights_in_steps(text, search, &mut Pacer::default()), is_cancelled)
+    run_steps(highlights_in_steps(text, search, rule, &mut Pacer::default()), is_cancelled)
 }
 
 /// Like [`highlights`], for a caller that does its own pausing and cancelling.
 ///
 /// The work grows with the text's tokens times the filter's words. A text may have tens of millions
 /// of tokens, so only those of one piece are kept, and as many more as the longest phrase has.
-pub async fn highlights_in_steps(text: &str, search: &Search, pace: &mut Pacer) -> Result<Vec<Range<usize>>> {
+pub async fn highlights_in_steps(
+    text: &str,
+    search: &Search,
+    rule: TokenRule,
+    pace: &mut Pacer,
+) -> Result<Vec<Range<usize>>> {
     let terms = search.query.text().map_or(&[][..], |query| &query.terms);
     let mut phrases = Vec::new();
     if let Some(filter) = &search.filter {
@@ -50,7 +57,7 @@ pub async fn highlights_in_steps(text: &str, search: &Search, pace: &mut Pacer) 
         end = piece.end;
         pace.spend(BYTE_EFFORT * piece.len()).await;
         let mut held_for_piece = pace.room.held();
-        for (token, bytes) in tokens_of(text, piece, &mut held_for_piece)? {
+        for (token, bytes) in tokens_of(text, piece, rule, &mut held_for_piece)? {
             let is_term = terms.binary_search_by(|term| term.term.as_str().cmp(&token)).is_ok();
             recent.push(token, bytes.start);
             let starts = [recent.first_start(&phrases, pace).await, is_term.then_some(bytes.start)];
@@ -65,10 +72,10 @@ pub async fn highlights_in_steps(text: &str, search: &Search, pace: &mut Pacer) 
 }
 
 /// Some texts can't be cut anywhere, so even the tokens of a piece must be reserved.
-fn tokens_of(text: &str, piece: Range<usize>, held: &mut Held) -> Result<Vec<Token>> {
+fn tokens_of(text: &str, piece: Range<usize>, rule: TokenRule, held: &mut Held) -> Result<Vec<Token>> {
     held.add(analyzer::memory_for_marks(&text[piece.clone()]))?;
     let mut tokens = Ok(Vec::new());
-    analyzer::for_each_token(&text[piece.clone()], |token, bytes| {
+    rule.for_each_token(&text[piece.clone()], |token, bytes| {
         let Ok(found) = &mut tokens else { return };
         match held.add(2 * size_of::<Token>() + token.len()) {
             Ok(()) => found.push((token.to_owned(), piece.start + bytes.start..piece.start + bytes.end)),

@@ -38,6 +38,7 @@ mod value;
 mod version;
 mod wildcards;
 
+pub use analyzer::TokenRule;
 pub use counts::{Counts, partition_point};
 pub use date::Date;
 pub use digest::Digest;

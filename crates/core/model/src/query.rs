@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Details, Digest, Document, Edit, Facet, Filter, RankKey, Scope, Snapshot, Sort, StatedStatistics, Value,
-    analyzer,
+    Details, Digest, Document, Edit, Facet, Filter, RankKey, Scope, Snapshot, Sort, StatedStatistics,
+    TokenRule, Value, analyzer,
 };
 
 /// A search. Once it is validated and has a snapshot, there is exactly one right answer to it.
@@ -158,6 +158,15 @@ impl Query {
             Query::Rrf(rrf) => Some(&rrf.text),
         }
     }
+
+    pub(crate) fn text_mut(&mut self) -> Option<&mut TextQuery> {
+        match self {
+            Query::Ranked(Ranking::Text(text) | Ranking::Sum { text, .. }) | Query::Rrf(Rrf { text, .. }) => {
+                Some(text)
+            }
+            Query::Ranked(Ranking::Listing | Ranking::Sorted(_) | Ranking::Vector(_)) => None,
+        }
+    }
 }
 
 impl From<Ranking> for Query {
@@ -181,6 +190,8 @@ pub struct Answer {
     pub snapshot: Snapshot,
     /// The hash chain of the collection's writes up to the snapshot.
     pub chain: Digest,
+    /// The rule of the collection that was searched.
+    pub token_rule: TokenRule,
     pub hits: Vec<Hit>,
     pub count: Option<u64>,
     pub details: Details,

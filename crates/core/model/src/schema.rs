@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorCode, Result};
+use crate::{Error, ErrorCode, Result, TokenRule};
 
 /// What a collection's documents look like. Attributes can be added later, but nothing else can
 /// change.
@@ -21,6 +21,8 @@ pub struct Schema {
     /// The embedding model that the vectors come from. With one, nodes can embed texts for this
     /// collection.
     pub model: Option<String>,
+    #[serde(default, skip_serializing_if = "TokenRule::is_first")]
+    pub token_rule: TokenRule,
 }
 
 impl Schema {

@@ -2,7 +2,9 @@
 //! test here fails, the change is wrong: don't update the expectation.
 
 use tideline_model::analyzer::{for_each_token, tokens};
-use tideline_model::{Change, Digest, DocId, Document, Edit, Operation, Patch, Salt, Snapshot, Value, Write};
+use tideline_model::{
+    Change, Digest, DocId, Document, Edit, Operation, Patch, Salt, Snapshot, TokenRule, Value, Write,
+};
 
 #[test]
 fn tokens_of_examples() {
@@ -37,6 +39,42 @@ fn tokens_of_every_character() {
     assert_eq!(
         hasher.finalize().to_string(),
         "cb8d0d961cd3db57fcd69f9a9c9b939cf7a48b5c1dc9450570966978773eb4a5"
+    );
+}
+
+#[test]
+fn tokens_of_examples_by_the_second_rule() {
+    let examples = [
+        ("José MUÑOZ Mu\u{308}ller Nguyễn İstanbul", "jose munoz muller nguyen istanbul"),
+        ("Wałęsa SØREN Đặng Ħal Straße", "walesa soren dang hal strasse"),
+        ("Ωμέγα ἀρχή προϊόν", "ωμεγα αρχη προιον"),
+        ("عَقْد عقـــد مُحَمَّدٌ هٰذا ـــ", "عقد عقد محمد هذا"),
+        ("שָׁלוֹם בְּרֵאשִׁ֖ית \u{fb2a}", "שלום בראשית ש"),
+        // These are letters and vowels of their own, and stay.
+        ("æ œ þ ð ı", "æ œ þ ð ı"),
+        ("мой ёж за\u{301}мок", "мой ёж за\u{301}мок"),
+        ("أحمد إلى آمن مدرسة", "أحمد إلى آمن مدرسة"),
+        ("अनुबंध ガス สัญญา 계약", "अनुबंध ガ ス สั ญ ญ า 계 약"),
+    ];
+    for (text, expected) in examples {
+        assert_eq!(TokenRule::V2.tokens(text).join(" "), expected, "of {text:?}");
+    }
+}
+
+#[test]
+fn tokens_of_every_character_by_the_second_rule() {
+    let mut hasher = blake3::Hasher::new();
+    for c in char::MIN..=char::MAX {
+        TokenRule::V2.for_each_token(
+            &format!("{c} A{c}e {c}\u{301}\u{323} й{c} \u{640}{c}\u{64e}"),
+            |token, bytes| {
+                hasher.update(token.as_bytes()).update(&[0xff, bytes.start as u8, bytes.end as u8]);
+            },
+        );
+    }
+    assert_eq!(
+        hasher.finalize().to_string(),
+        "08f7abdb0626801d4186b732a3b271ec5e5d8b0b622689542fcb2326e5b96d82"
     );
 }
 

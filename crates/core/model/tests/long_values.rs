@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use tideline_model::{
-    Filter, Like, Match, Pacer, Pattern, Ranking, Search, Steps, highlights_in_steps, run_steps,
+    Filter, Like, Match, Pacer, Pattern, Ranking, Search, Steps, TokenRule, highlights_in_steps, run_steps,
 };
 
 /// The result of the work, and how many steps it took.
@@ -39,7 +39,7 @@ fn the_test_of_one_long_word_or_keyword_takes_many_steps() {
     let marked = async move {
         let filter = Some(Filter::Match(Match::parse(&pattern()).unwrap()));
         let search = Search { filter, ..Search::top(1, Ranking::Listing) };
-        highlights_in_steps(&word(), &search, &mut Pacer::default()).await.unwrap().len() == 1
+        highlights_in_steps(&word(), &search, TokenRule::V1, &mut Pacer::default()).await.unwrap().len() == 1
     };
     for (fits, steps) in [in_steps(wildcard), in_steps(like), in_steps(marked)] {
         assert!(fits && steps > 100, "{fits} after {steps} steps");
@@ -52,7 +52,9 @@ fn a_long_text_is_highlighted_in_many_steps_even_if_it_has_no_spaces() {
         let (found, steps) = in_steps(async move {
             let filter = Some(Filter::Match(Match::parse(phrase).unwrap()));
             let search = Search { filter, ..Search::top(1, Ranking::Listing) };
-            highlights_in_steps(&unit.repeat(50_000), &search, &mut Pacer::default()).await.unwrap()
+            highlights_in_steps(&unit.repeat(50_000), &search, TokenRule::V1, &mut Pacer::default())
+                .await
+                .unwrap()
         });
         assert!(found.into_iter().eq((0..50_000).map(|n| n * unit.len()..n * unit.len() + marked)));
         assert!(steps > 20, "{steps} steps");

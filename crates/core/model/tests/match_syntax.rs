@@ -5,8 +5,8 @@ use std::cell::Cell;
 
 use proptest::prelude::*;
 use tideline_model::{
-    ErrorCode, Filter, Match, Pattern, Ranking, Schema, Search, Syntax, TextQuery, analyzer, highlights,
-    looks_like_expression,
+    ErrorCode, Filter, Match, Pattern, Ranking, Schema, Search, Syntax, TextQuery, TokenRule, analyzer,
+    highlights, looks_like_expression,
 };
 
 /// Each example is a source and its canonical spelling. Checks that the source is written back with
@@ -208,8 +208,11 @@ fn highlights_mark_terms_and_wanted_phrases() {
         filter: Some(Filter::Match(expression)),
         ..Search::top(1, Ranking::Text(TextQuery::new("café fixing")))
     };
-    let marked: Vec<&str> =
-        highlights(text, &search, &|| false).unwrap().into_iter().map(|bytes| &text[bytes]).collect();
+    let marked: Vec<&str> = highlights(text, &search, TokenRule::V1, &|| false)
+        .unwrap()
+        .into_iter()
+        .map(|bytes| &text[bytes])
+        .collect();
     assert_eq!(marked, ["CAFÉ", "rigged", "price  fixing", "list"]);
 }
 
@@ -218,14 +221,20 @@ fn highlights_skip_what_must_be_far_away_and_what_is_asked_of_an_attribute() {
     let text = "jeff@comcast.net applies for the draft bid";
     let expression = Match::parse("*@comcast.net AND apply~ NOT W/1 draft AND subject:bid").unwrap();
     let search = Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) };
-    assert_eq!(highlights(text, &search, &|| false), Ok(vec![0..16, 17..24]));
+    assert_eq!(highlights(text, &search, TokenRule::V1, &|| false), Ok(vec![0..16, 17..24]));
 }
 
 #[test]
 fn highlights_are_the_same_however_often_a_word_is_asked_for() {
     let marked = |source: &str| {
         let filter = Some(Filter::Match(Match::parse(source).unwrap()));
-        highlights("a a b c a", &Search { filter, ..Search::top(1, Ranking::Listing) }, &|| false).unwrap()
+        highlights(
+            "a a b c a",
+            &Search { filter, ..Search::top(1, Ranking::Listing) },
+            TokenRule::V1,
+            &|| false,
+        )
+        .unwrap()
     };
     assert_eq!(marked(&("a OR ".repeat(100) + "\"a b\"")), [0..1, 2..5, 8..9]);
 }
@@ -237,7 +246,7 @@ fn highlighting_stops_within_a_document_once_it_is_cancelled() {
     for search in [Search { filter, ..Search::top(1, Ranking::Listing) }, by_text] {
         let asked = Cell::new(0);
         let is_cancelled = || asked.replace(asked.get() + 1) >= 10;
-        let error = highlights(&"a ".repeat(100_000), &search, &is_cancelled).unwrap_err();
+        let error = highlights(&"a ".repeat(100_000), &search, TokenRule::V1, &is_cancelled).unwrap_err();
         assert_eq!((error.code, asked.get()), (ErrorCode::Incomplete, 11));
     }
 }
@@ -259,7 +268,7 @@ proptest! {
         occurrences.dedup_by(|next, kept| (next.start < kept.end).then(|| kept.end = kept.end.max(next.end)).is_some());
         let filter = Some(Filter::Match(Match::parse(&format!("\"{}\"", phrases.join("\" OR \""))).unwrap()));
         let search = Search { filter, ..Search::top(1, Ranking::Listing) };
-        prop_assert_eq!(highlights(&text, &search, &|| false), Ok(occurrences));
+        prop_assert_eq!(highlights(&text, &search, TokenRule::V1, &|| false), Ok(occurrences));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //! with one counting sort. That takes much memory, so long texts are sorted in batches: see `runs`.
 
 use foldhash::HashMap;
-use tideline_model::analyzer;
+use tideline_model::TokenRule;
 
 use crate::dictionary::term_key;
 use crate::list::UnpackedPostings;
@@ -15,25 +15,34 @@ const BATCH_TERMS: usize = 1 << 16;
 
 /// Builds the index of some texts. Each text's ordinal is its position among them. Pass `""` for a
 /// document without text.
-pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
-    build_in_batches(texts, BATCH_TOKENS)
+pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>, rule: TokenRule) -> Vec<u8> {
+    build_in_batches(texts, rule, BATCH_TOKENS)
 }
 
 /// The result is the same for every `batch_tokens`.
-pub(crate) fn build_in_batches<'a>(texts: impl IntoIterator<Item = &'a str>, batch_tokens: usize) -> Vec<u8> {
+pub(crate) fn build_in_batches<'a>(
+    texts: impl IntoIterator<Item = &'a str>,
+    rule: TokenRule,
+    batch_tokens: usize,
+) -> Vec<u8> {
     let mut index = Vec::new();
-    append_index(&mut index, texts, batch_tokens);
+    append_index(&mut index, texts, rule, batch_tokens);
     index
 }
 
-fn append_index<'a>(out: &mut Vec<u8>, texts: impl IntoIterator<Item = &'a str>, batch_tokens: usize) {
+fn append_index<'a>(
+    out: &mut Vec<u8>,
+    texts: impl IntoIterator<Item = &'a str>,
+    rule: TokenRule,
+    batch_tokens: usize,
+) {
     let mut tokens = Tokens::default();
     let mut runs = Runs::default();
     let mut lengths = Vec::new();
     let mut has_many_terms = false;
     for text in texts {
         let mut length = 0usize;
-        analyzer::for_each_token(text, |token, _| {
+        rule.for_each_token(text, |token, _| {
             if tokens.stream.len() >= batch_tokens || tokens.numbers.len() >= BATCH_TERMS {
                 has_many_terms |=
                     tokens.numbers.len() >= BATCH_TERMS && tokens.stream.len() < 2 * BATCH_TERMS;
@@ -58,8 +67,13 @@ fn append_index<'a>(out: &mut Vec<u8>, texts: impl IntoIterator<Item = &'a str>,
 
 /// Adds a `text` attribute to an index that [`build`] returned. There must be one value for each
 /// document, with `""` for none. Attributes must be added in ascending order of their names.
-pub fn add_attribute<'a>(index: &mut Vec<u8>, name: &str, values: impl IntoIterator<Item = &'a str>) {
-    append_attribute(index, name, Layout::Sparse, |out| append_index(out, values, BATCH_TOKENS));
+pub fn add_attribute<'a>(
+    index: &mut Vec<u8>,
+    name: &str,
+    values: impl IntoIterator<Item = &'a str>,
+    rule: TokenRule,
+) {
+    append_attribute(index, name, Layout::Sparse, |out| append_index(out, values, rule, BATCH_TOKENS));
 }
 
 #[derive(Clone, Copy, Default)]

@@ -9,7 +9,7 @@ mod script;
 use std::collections::BTreeMap;
 
 use script::{CLOSINGS, CONCEPTS, COUNSEL, FILLERS, MATTERS, PEOPLE, ROUTINE, Thread};
-use tideline_model::{AttributeKind, Date, Document, Metric, Schema, Value, analyzer};
+use tideline_model::{AttributeKind, Date, Document, Metric, Schema, TokenRule, Value, analyzer};
 
 use crate::SeededRng;
 
@@ -45,6 +45,7 @@ pub fn schema() -> Schema {
         attributes: attributes.map(|(name, kind)| (name.to_owned(), kind)).into(),
         cluster_by: Some("matter".to_owned()),
         model: Some(MODEL.to_owned()),
+        token_rule: TokenRule::V2,
     }
 }
 

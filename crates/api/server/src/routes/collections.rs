@@ -1,5 +1,7 @@
 //! The routes that create, describe, change and drop collections.
 
+use std::sync::Arc;
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
@@ -7,8 +9,8 @@ use tideline_api::{
     AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, RaiseReplicas, Secret, TextRole,
     parse,
 };
-use tideline_model::{Error, Result};
-use tideline_state::{Collection, CollectionSpec};
+use tideline_model::{Error, ErrorCode, Result, Schema};
+use tideline_state::{ClusterState, Collection, CollectionSpec};
 
 use super::Shared;
 use crate::App;
@@ -46,13 +48,40 @@ pub async fn create(
     check_name(&name)?;
     let shards = settings.shards;
     let replicas = settings.replicas;
+    let names_rule = settings.token_rule.is_some();
     let mut schema = settings.into_schema();
     if schema.model.is_some() && schema.dimensions.is_none() {
         let trial = app.models.embed(&schema, &["dimensions".to_owned()], TextRole::Document).await?;
         schema.dimensions = Some(trial[0].len() as u32);
     }
     let spec = CollectionSpec { name, schema, shards, replicas };
-    Ok(json(&described(&app, &*app.node.create_collection(spec).await?)))
+    let collection = match names_rule {
+        true => app.node.create_collection(spec).await?,
+        false => create_with_any_rule(&app, spec).await?,
+    };
+    Ok(json(&described(&app, &collection)))
+}
+
+/// Creates the collection with the cluster's default token rule, or finds it with either rule.
+async fn create_with_any_rule(app: &App, spec: CollectionSpec) -> Result<Arc<Collection>> {
+    let with_rule =
+        |token_rule| CollectionSpec { schema: Schema { token_rule, ..spec.schema.clone() }, ..spec.clone() };
+    let existing = |cluster_state: &ClusterState| {
+        let found = cluster_state.collection(&spec.name).ok()?;
+        found.satisfies(&with_rule(found.schema.token_rule)).then(|| found.clone())
+    };
+    spec.schema.check()?;
+    let cluster_state = app.node.log.read_index().await?;
+    if let Some(found) = existing(&cluster_state) {
+        return Ok(found);
+    }
+    match app.node.create_collection(with_rule(cluster_state.default_token_rule())).await {
+        // Another request may have created it meanwhile, with the other rule.
+        Err(error) if error.code == ErrorCode::Conflict => {
+            existing(&app.node.log.cluster_state()).ok_or(error)
+        }
+        outcome => outcome,
+    }
 }
 
 /// Add attributes to a collection
@@ -150,6 +179,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         attributes: schema.attributes.clone(),
         cluster_by: schema.cluster_by.clone(),
         model: schema.model.clone(),
+        token_rule: schema.token_rule,
         snapshot: collection.last_write,
         holds: collection.holds.keys().cloned().collect(),
         last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),

@@ -72,8 +72,8 @@ async fn report(
         Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
     let key = deadline.cover(app.node.signer.key()).await?;
-    let findings = request.findings(&report, reported.figures);
-    let mut receipt = Receipt::for_report(name, &request, reported.snapshot, reported.chain, asked_at);
+    let mut receipt = Receipt::for_report(name, &request, &reported, asked_at);
+    let findings = request.findings(&report.read_under(reported.token_rule)?, reported.figures);
     receipt.asked_by = caller.name().map(str::to_owned);
     send(app, findings, receipt, move |receipt, findings| {
         Receipt { digest: findings.digest().to_string(), ..receipt }.signed(&key)

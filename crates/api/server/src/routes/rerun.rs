@@ -125,6 +125,7 @@ async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: O
     )
     .await?;
     check_chain(receipt, answer.chain)?;
+    receipt.check_token_rule(answer.token_rule)?;
     receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
 }
 
@@ -144,7 +145,8 @@ async fn findings_again(
     )
     .await?;
     check_chain(receipt, reported.chain)?;
-    let findings = request.findings(report, reported.figures);
+    receipt.check_token_rule(reported.token_rule)?;
+    let findings = request.findings(&report.clone().read_under(reported.token_rule)?, reported.figures);
     receipt.is_for_findings(&findings).then_some(findings).ok_or(mismatch)
 }
 

@@ -3,7 +3,7 @@
 //! snapshot that has changed.
 
 use tideline_api::{DocumentBody, HitBody, Receipt, SearchRequest, SearchResponse};
-use tideline_model::{Answer, DocId, Document, Hit, RankKey, Search, Snapshot, highlights};
+use tideline_model::{Answer, DocId, Document, Hit, RankKey, Search, Snapshot, TokenRule, highlights};
 
 use super::expected::ExpectedCollection;
 use super::{Breach, Verdict};
@@ -74,7 +74,7 @@ fn compare(search: &Search, answer: SearchResponse, collection: &ExpectedCollect
     let is_receipt_right = is_receipt_for(&answer.receipt, &read, search, collection);
     for (rank, (hit, key)) in answer.hits.into_iter().zip(&expected.hits).enumerate() {
         let document = collection.history.document(&key.id, answer.snapshot).expect("the reference found it");
-        if !is_exact(hit.clone(), key, document, search) {
+        if !is_exact(hit.clone(), key, document, search, collection.schema.token_rule) {
             return Err((Breach::WrongAnswer, format!("hit {rank} is {hit:?} instead of {key:?}")));
         }
     }
@@ -107,11 +107,12 @@ fn is_receipt_for(
         && named.is_ok_and(|named| named == Search { snapshot: Some(answer.snapshot), ..search.clone() })
 }
 
-fn is_exact(hit: HitBody, key: &RankKey, document: &Document, search: &Search) -> bool {
+fn is_exact(hit: HitBody, key: &RankKey, document: &Document, search: &Search, rule: TokenRule) -> bool {
     let score = hit.score;
     let include = search.include;
     let Hit { key: got, document: included, highlights: marked } = hit.into();
-    let spans = include.highlights.then(|| highlights(&document.text, search, &|| false).ok()).flatten();
+    let spans =
+        include.highlights.then(|| highlights(&document.text, search, rule, &|| false).ok()).flatten();
     let included = Document { id: key.id.clone(), ..*included.unwrap_or_default() };
     let mut wanted = Document { id: key.id.clone(), ..Document::default() };
     if include.text {

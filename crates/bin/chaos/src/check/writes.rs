@@ -8,8 +8,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use tideline_api::{PatchResponse, WriteResponse};
-use tideline_model::{ErrorCode, Snapshot};
+use tideline_api::{CollectionBody, PatchResponse, WriteResponse};
+use tideline_model::{ErrorCode, Schema, Snapshot};
+use tideline_reference::History;
 
 use super::expected::{AcknowledgedWrites, Body, ExpectedCollections, PurgeTimes};
 use super::{Breach, CheckReport, patches};
@@ -38,7 +39,12 @@ impl Writes {
     pub fn learn(&mut self, Exchange { request, reply, sent_us, ended_us, expected_error, .. }: Exchange) {
         match request {
             ApiCall::Create { collection, settings } => {
-                self.truth.entry(collection).or_default().schema = settings.into_schema();
+                let truth = self.truth.entry(collection).or_default();
+                // The request names no token rule, so the cluster's version decides.
+                let chosen = reply.success().map(|made: CollectionBody| made.token_rule);
+                let token_rule = chosen.unwrap_or(truth.schema.token_rule);
+                truth.schema = Schema { token_rule, ..settings.into_schema() };
+                truth.history = History::new(token_rule);
             }
             // The load uses the attributes only after this reply, so a later error that calls one
             // of them unknown is a breach.

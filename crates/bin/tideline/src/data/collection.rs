@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use tideline_client::{Client, CollectionBody, CollectionSettings};
-use tideline_model::{AttributeKind, Metric, Schema};
+use tideline_model::{AttributeKind, Metric, Schema, TokenRule};
 
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
@@ -74,6 +74,10 @@ pub struct Create {
     /// used with --scope
     #[arg(long, value_name = "ATTRIBUTE")]
     cluster_by: Option<String>,
+    /// How texts are turned into words: rule 2 folds accents, so that `jose` finds José, and rule 1 keeps them
+    /// [default: 2]
+    #[arg(long, value_name = "NUMBER", value_parser = token_rule)]
+    token_rule: Option<TokenRule>,
     /// The number of shards [default: one for each node, but at least 4 and at most 32]
     #[arg(long)]
     shards: Option<u32>,
@@ -127,11 +131,28 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 async fn create(arguments: Create) -> Result<()> {
-    let Create { name, dimensions, model, metric, attributes, cluster_by, shards, replicas, output } =
-        arguments;
-    let schema = Schema { dimensions, metric, attributes: each_once(attributes)?, cluster_by, model };
+    let Create {
+        name,
+        dimensions,
+        model,
+        metric,
+        attributes,
+        cluster_by,
+        token_rule,
+        shards,
+        replicas,
+        output,
+    } = arguments;
+    let schema = Schema {
+        dimensions,
+        metric,
+        attributes: each_once(attributes)?,
+        cluster_by,
+        model,
+        ..Schema::default()
+    };
     let name = &name;
-    let settings = &CollectionSettings::new(schema, shards, replicas);
+    let settings = &CollectionSettings { token_rule, ..CollectionSettings::new(schema, shards, replicas) };
     let create = |node: Client| async move { node.create_collection(name, settings).await };
     output.print(output.connection.failover()?.change(create).await?)
 }
@@ -154,12 +175,13 @@ fn print_rows(collections: &[CollectionBody]) -> std::io::Result<()> {
         let word = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
         let vectors = it.dimensions.map_or("none".to_owned(), |size| format!("{size} {}", word(&it.metric)));
         let attributes = it.attributes.iter().map(|(name, kind)| format!("{name}:{}", word(kind)));
-        let [shards, replicas] = [it.shards, it.replicas].map(|number| number.to_string());
+        let [rule, shards, replicas] =
+            [it.token_rule.into(), it.shards, it.replicas].map(|number| number.to_string());
         let attributes = attributes.collect::<Vec<_>>().join(",");
-        [it.name.clone(), vectors, shards, replicas, it.snapshot.to_string(), attributes]
+        [it.name.clone(), vectors, rule, shards, replicas, it.snapshot.to_string(), attributes]
     };
     print_table(
-        ["NAME", "VECTORS", "SHARDS", "REPLICAS", "SNAPSHOT", "ATTRIBUTES"],
+        ["NAME", "VECTORS", "TOKEN RULE", "SHARDS", "REPLICAS", "SNAPSHOT", "ATTRIBUTES"],
         collections.iter().map(row),
     )
 }
@@ -167,6 +189,10 @@ fn print_rows(collections: &[CollectionBody]) -> std::io::Result<()> {
 fn attribute(text: &str) -> Result<(String, AttributeKind)> {
     let (name, kind) = text.rsplit_once(':').context("expected NAME:KIND, such as custodian:keyword")?;
     Ok((name.to_owned(), spelled(kind)?))
+}
+
+fn token_rule(text: &str) -> Result<TokenRule> {
+    TokenRule::try_from(text.parse::<u32>()?).map_err(anyhow::Error::msg)
 }
 
 /// Parses the name of an enum's variant, as it is written in the API's JSON.

@@ -80,8 +80,13 @@ impl Remote {
         if found.as_ref().is_err_and(|failure| failure.code() == Some(ErrorCode::NotFound)) {
             return Ok(None);
         }
-        let CollectionBody { name, dimensions, metric, attributes, cluster_by, model, .. } = found?;
-        Ok(Some(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by, model } }))
+        let CollectionBody { name, dimensions, metric, attributes, cluster_by, model, token_rule, .. } =
+            found?;
+        Ok(Some(Self {
+            nodes,
+            name,
+            schema: Schema { dimensions, metric, attributes, cluster_by, model, token_rule },
+        }))
     }
 
     /// The collection as it is now.

@@ -163,7 +163,13 @@ async fn winners_come_with_their_documents_on_a_faulty_network() {
                 assert_eq!(hit.document.as_deref(), Some(document));
                 assert_eq!(
                     hit.highlights,
-                    tideline_model::highlights(&document.text, &search, &|| false).unwrap()
+                    tideline_model::highlights(
+                        &document.text,
+                        &search,
+                        tideline_model::TokenRule::V1,
+                        &|| false
+                    )
+                    .unwrap()
                 );
             }
         }

@@ -47,7 +47,12 @@ impl Coordinator<'_> {
             }
         };
         let (chain, figures) = futures::try_join!(self.chain(), figures)?;
-        Ok(ReportResult { snapshot: self.snapshot, chain, figures })
+        Ok(ReportResult {
+            snapshot: self.snapshot,
+            chain,
+            token_rule: self.collection.schema.token_rule,
+            figures,
+        })
     }
 
     async fn expansions(&self, expression: &Match, within: Option<Filter>) -> Result<Vec<Expansion>> {

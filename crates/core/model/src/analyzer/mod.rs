@@ -2,14 +2,17 @@
 //!
 //! Tokens decide scores, so these rules must never change. In ASCII text, a token is a maximal run
 //! of letters and digits, in lower case. `unicode.rs` has the rule for all other text, which gives
-//! the same result on ASCII.
+//! the same result on ASCII. That is the first [`TokenRule`], which the free functions here apply.
+//! The second also folds accents, as `accents.rs` describes.
 
+mod accents;
 mod unicode;
 
 use std::borrow::Cow;
 use std::ops::Range;
 
 use itertools::Either;
+use serde::{Deserialize, Serialize};
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 /// A run of combining marks counts once it fills a piece of this size.
@@ -17,42 +20,102 @@ const MARKS_PIECE_BYTES: usize = 1024;
 /// What normalization takes for each byte of such a run. The worst that has been measured is 26.
 const MARKS_FACTOR: usize = 28;
 
+/// How a collection's texts are turned into tokens. It is written as its number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub enum TokenRule {
+    /// Keeps accents. It is the rule of whatever names none, since that is older than the second.
+    #[default]
+    V1 = 1,
+    /// Folds accents on Latin and Greek letters, the vowel marks of Arabic and Hebrew, and the
+    /// tatweel. It needs cluster version 5.
+    V2 = 2,
+}
+
+impl TokenRule {
+    pub fn is_first(&self) -> bool {
+        *self == Self::V1
+    }
+
+    /// The rule as a receipt or a seal names it. They leave the first out, so that earlier programs
+    /// can read them.
+    pub fn unless_first(self) -> Option<Self> {
+        (!self.is_first()).then_some(self)
+    }
+
+    /// Like [`for_each_token`], by this rule.
+    pub fn for_each_token(self, text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
+        let bytes = text.as_bytes();
+        let mut scratch = String::new();
+        let mut end = 0;
+        while end < bytes.len() {
+            // An ASCII separator always ends a token. So each stretch between two separators can be
+            // analyzed on its own, by the cheapest rule that covers the bytes in it.
+            let start = end;
+            let mut seen = 0;
+            while let Some(kind @ 1..) = bytes.get(end).map(|&byte| BYTE_KINDS[usize::from(byte)]) {
+                seen |= kind;
+                end += 1;
+            }
+            if seen == PLAIN {
+                visit(&text[start..end], start..end);
+            } else if seen & BEYOND_ASCII != 0 {
+                unicode::split(text, start..end, &[], &mut |token, bytes| match &*self.fold(token) {
+                    "" => {}
+                    folded => visit(folded, bytes),
+                });
+            } else if seen != 0 {
+                scratch.clear();
+                scratch.push_str(&text[start..end]);
+                scratch.make_ascii_lowercase();
+                visit(&scratch, start..end);
+            }
+            end += 1;
+        }
+    }
+
+    /// Like [`tokens`], by this rule.
+    pub fn tokens(self, text: &str) -> Vec<String> {
+        let mut tokens = Vec::new();
+        self.for_each_token(text, |token, _| tokens.push(token.to_owned()));
+        tokens
+    }
+
+    /// What a token of the first rule is under this one. It is empty if the token is dropped.
+    pub fn fold(self, token: &str) -> Cow<'_, str> {
+        match !self.is_first() && !token.is_ascii() && token.chars().any(unicode::may_fold) {
+            true => accents::fold(token).collect(),
+            false => token.into(),
+        }
+    }
+}
+
+impl From<TokenRule> for u32 {
+    fn from(rule: TokenRule) -> Self {
+        rule as u32
+    }
+}
+
+impl TryFrom<u32> for TokenRule {
+    type Error = String;
+
+    fn try_from(number: u32) -> Result<Self, String> {
+        let rule = [Self::V1, Self::V2].into_iter().find(|&rule| rule as u32 == number);
+        rule.ok_or_else(|| format!("this program has the token rules 1 and 2, and not {number}"))
+    }
+}
+
 /// Calls `visit` with each token and the range of bytes in `text` that it came from.
 ///
 /// The ranges ascend. A range is repeated only when one character gives several tokens, as `½`
 /// does.
-pub fn for_each_token(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
-    let bytes = text.as_bytes();
-    let mut scratch = String::new();
-    let mut end = 0;
-    while end < bytes.len() {
-        // An ASCII separator always ends a token. So each stretch between two separators can be
-        // analyzed on its own, by the cheapest rule that covers the bytes in it.
-        let start = end;
-        let mut seen = 0;
-        while let Some(kind @ 1..) = bytes.get(end).map(|&byte| BYTE_KINDS[usize::from(byte)]) {
-            seen |= kind;
-            end += 1;
-        }
-        if seen == PLAIN {
-            visit(&text[start..end], start..end);
-        } else if seen & BEYOND_ASCII != 0 {
-            unicode::split(text, start..end, &[], &mut visit);
-        } else if seen != 0 {
-            scratch.clear();
-            scratch.push_str(&text[start..end]);
-            scratch.make_ascii_lowercase();
-            visit(&scratch, start..end);
-        }
-        end += 1;
-    }
+pub fn for_each_token(text: &str, visit: impl FnMut(&str, Range<usize>)) {
+    TokenRule::V1.for_each_token(text, visit)
 }
 
 /// The tokens of `text`, in order. [`for_each_token`] yields the same without allocating for each.
 pub fn tokens(text: &str) -> Vec<String> {
-    let mut tokens = Vec::new();
-    for_each_token(text, |token, _| tokens.push(token.to_owned()));
-    tokens
+    TokenRule::V1.tokens(text)
 }
 
 /// Folds the case of `text` and normalizes its characters as tokens are normalized, but keeps its
@@ -129,6 +192,8 @@ mod tests {
     const TRICKY: &str =
         "[a-cA-C1 .<=\u{301}\u{338}\u{ad}\u{200b}éßİ½™東京ｶﾞ\u{1100}\u{1161}\u{11a8}ก\u{e31}]{0,24}";
 
+    const MARKED: &str = "[aOØйω اعשק\u{301}\u{323}\u{345}\u{5b8}\u{640}\u{64e}\u{654}\u{93c}]{0,12}";
+
     proptest! {
             #[test]
             fn the_ascii_shortcut_changes_nothing(text in prop_oneof![TRICKY, any::<String>()]) {
@@ -143,6 +208,14 @@ mod tests {
             fn a_cut_changes_no_token(text in prop_oneof![TRICKY, any::<String>()], least in 0..40usize) {
                 let (before, after) = text.split_at(cut_from(&text, least));
                 prop_assert_eq!([tokens(before), tokens(after)].concat(), tokens(&text));
+            }
+
+            #[test]
+            fn the_second_rule_folds_each_token_of_the_first(text in prop_oneof![MARKED, TRICKY, any::<String>()]) {
+                let folded = tokens(&text).into_iter().map(|token| accents::fold(&token).collect::<String>());
+                let folded: Vec<_> = folded.filter(|token| !token.is_empty()).collect();
+                prop_assert_eq!(TokenRule::V2.tokens(&text), folded.clone());
+                prop_assert_eq!(TokenRule::V2.tokens(&folded.join(" ")), folded);
             }
 
             #[test]
@@ -169,6 +242,14 @@ mod tests {
         for c in char::MIN..=char::MAX {
             for token in tokens(&format!("{c} a{c}e {c}\u{301} 가{c} 東{c}")) {
                 assert_eq!(tokens(&token), [token.as_str()], "with {c:?}");
+                let folded = TokenRule::V2.fold(&token);
+                if folded != token && !folded.is_empty() {
+                    assert_eq!(
+                        [tokens(&folded), TokenRule::V2.tokens(&folded)],
+                        [[&*folded]; 2],
+                        "with {c:?}"
+                    );
+                }
             }
         }
     }

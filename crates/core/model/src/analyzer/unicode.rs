@@ -16,6 +16,8 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
 
+use super::accents;
+
 type Visit<'a> = dyn FnMut(&str, Range<usize>) + 'a;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,6 +40,8 @@ struct CharacterInfo {
     ends_syllable: bool,
     /// Its folded form when it stands alone, if that form is a single character.
     folded: Option<char>,
+    /// Whether the second rule may change a token that has it.
+    may_fold: bool,
 }
 
 impl CharacterInfo {
@@ -64,6 +68,7 @@ impl CharacterInfo {
             is_attached: classify(first) == Class::Mark,
             ends_syllable: matches!(first, '\u{1161}'..='\u{11ff}'),
             folded: folded.next().filter(|_| folded.next().is_none()),
+            may_fold: accents::may_fold(c),
         }
     }
 }
@@ -163,7 +168,12 @@ pub fn ends_any_token(c: char) -> bool {
 /// Whether `c` prolongs a run of combining marks, or is dropped from one.
 pub fn continues_marks(c: char) -> bool {
     let CharacterInfo { class, is_attached, .. } = CharacterInfo::of(c);
-    is_attached || class == Class::Invisible
+    is_attached || class == Class::Invisible || c == accents::TATWEEL
+}
+
+/// [`accents::may_fold`], from the cache.
+pub fn may_fold(c: char) -> bool {
+    CharacterInfo::of(c).may_fold
 }
 
 fn continues_cluster(cluster: &str, c: char) -> bool {

@@ -9,7 +9,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Filter, Match, Pattern, Scope, Snapshot};
+use crate::{Digest, Filter, Match, Pattern, Scope, Snapshot, TokenRule};
 
 pub use families::{FamilySet, Partition, SegmentFamilies, ShardTerms, TermShare};
 pub use terms::{GroupCounts, Split, TermCounts, TermReport, TermTable};
@@ -51,6 +51,8 @@ pub struct ReportResult {
     pub snapshot: Snapshot,
     /// The hash chain of the collection's writes up to the snapshot.
     pub chain: Digest,
+    /// The rule of the collection that was counted.
+    pub token_rule: TokenRule,
     pub figures: Figures,
 }
 

@@ -71,8 +71,9 @@ impl FilterValidator<'_> {
                 let to = self.validate(related.to, depth + 1).map_err(|error| under("related.to", error))?;
                 Filter::related(related.by, to)
             }
-            Filter::Match(expression) => {
+            Filter::Match(mut expression) => {
                 self.clauses += expression.validate(self.schema).map_err(|error| error.within(".match"))?;
+                expression.bring_under(self.schema.token_rule).map_err(|error| error.within(".match"))?;
                 Filter::Match(expression)
             }
         };

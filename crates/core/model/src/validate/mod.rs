@@ -8,6 +8,7 @@ mod attributes;
 mod edit;
 mod filter;
 mod report;
+mod tokens;
 
 use std::collections::BTreeSet;
 
@@ -101,12 +102,17 @@ impl Schema {
         Ok(document)
     }
 
-    /// Checks a search, gives the values in its filter their types, and scales its vector under
-    /// `cosine`.
+    /// Checks a search, brings its words under the token rule, gives the values in its filter their
+    /// types, and scales its vector under `cosine`.
     pub fn validate_search(&self, mut search: Search) -> Result<Search> {
         within_limits("k", search.k, 1, Search::MAX_K)?;
         search.scope = self.validate_scope(search.scope)?;
-        search.query.text().map_or(Ok(()), TextQuery::check)?;
+        if let Some(text) = search.query.text_mut() {
+            text.check()?;
+            if !self.token_rule.is_first() {
+                *text = text.under(self.token_rule);
+            }
+        }
         match &mut search.query {
             Query::Ranked(Ranking::Listing | Ranking::Text(_)) => {}
             Query::Ranked(Ranking::Sorted(sort)) => {

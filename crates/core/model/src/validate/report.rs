@@ -21,7 +21,8 @@ impl Schema {
         if within.as_ref().is_some_and(|filter| !filter.all_related().is_empty()) {
             return Err(Error::invalid("within: it can't hold `related`"));
         }
-        Ok(Report { subject, within, scope: self.validate_scope(report.scope)?, ..report })
+        Report { subject, within, scope: self.validate_scope(report.scope)?, ..report }
+            .read_under(self.token_rule)
     }
 
     fn validate_terms(&self, report: TermReport) -> Result<TermReport> {

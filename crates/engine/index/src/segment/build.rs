@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_kernels::Isa;
-use tideline_model::{Change, Digest, Document, Schema, Snapshot, Value};
+use tideline_model::{Change, Digest, Document, Schema, Snapshot, TokenRule, Value};
 use tideline_postings::Postings;
 use tideline_vectors::Builder;
 
@@ -68,7 +68,7 @@ fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segme
     rows.patches = PatchRows::new(patches.map(|patch| (&patch.edit, patch.salt)));
     let documents: Vec<&Document> = changes.into_iter().filter_map(|(_, change)| change.document()).collect();
     rows.columns = columns(&documents);
-    let body = body(&documents, &mut rows);
+    let body = body(&documents, schema.token_rule, &mut rows);
     Some(Segment::in_memory(rows, body))
 }
 
@@ -110,8 +110,8 @@ fn columns(documents: &[&Document]) -> BTreeMap<String, Column> {
 
 /// Builds the inverted index of the documents' texts, and of each `text` attribute that one of them
 /// has.
-fn postings(documents: &[&Document]) -> Vec<u8> {
-    let mut index = tideline_postings::build(documents.iter().map(|document| document.text.as_str()));
+fn postings(documents: &[&Document], rule: TokenRule) -> Vec<u8> {
+    let mut index = tideline_postings::build(documents.iter().map(|document| document.text.as_str()), rule);
     let attributes = documents.iter().flat_map(|document| &document.attributes);
     let names = attributes.filter(|(_, value)| matches!(value, Value::Text(_))).map(|(name, _)| name);
     for name in BTreeSet::from_iter(names) {
@@ -119,14 +119,14 @@ fn postings(documents: &[&Document]) -> Vec<u8> {
             Some(Value::Text(text)) => text.as_str(),
             _ => "",
         });
-        tideline_postings::add_attribute(&mut index, name, values);
+        tideline_postings::add_attribute(&mut index, name, values, rule);
     }
     index
 }
 
-fn body(documents: &[&Document], rows: &mut Rows) -> Body {
+fn body(documents: &[&Document], rule: TokenRule, rows: &mut Rows) -> Body {
     // The postings come first, since building them takes the most memory.
-    let postings = bytes::Bytes::from(postings(documents));
+    let postings = bytes::Bytes::from(postings(documents, rule));
     let mut vectors = Vec::new();
     let mut records = Vec::new();
     for document in documents {

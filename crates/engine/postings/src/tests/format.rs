@@ -6,7 +6,7 @@ use proptest::prelude::ProptestConfig;
 use proptest::proptest;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tideline_model::{Digest, ErrorCode, Match, Pattern, TextQuery};
+use tideline_model::{Digest, ErrorCode, Match, Pattern, TextQuery, TokenRule};
 use tideline_runtime::{Disk, RealDisk};
 
 use super::{Corpus, WORDS, random_set, random_text, seeded};
@@ -48,7 +48,7 @@ let set = random_set(rng, corpus.all());
         let mut fates: Vec<Vec<u32>> = inputs.iter().map(|corpus| vec![DROPPED; corpus.texts.len()]).collect();
         (0..).zip(&kept).for_each(|(new, &(input, old))| fates[input][old] = new);
         let plan: Vec<_> = inputs.iter().zip(&fates).map(|(corpus, fate)| (&corpus.postings, &fate[..])).collect();
-        let afresh = build(kept.iter().map(|&(input, old)| inputs[input].texts[old].as_str()));
+        let afresh = build(kept.iter().map(|&(input, old)| inputs[input].texts[old].as_str()), TokenRule::V1);
         assert!(merge(&plan, || ()).unwrap() == afresh);
     }
 
@@ -78,9 +78,9 @@ let mut fates = inputs.each_ref().map(|input| vec![DROPPED; input.len()]);
 /// Builds an index of documents that each have a text, a subject and a title.
 fn with_attributes(documents: &[[String; 3]]) -> Vec<u8> {
     let values = |place: usize| documents.iter().map(move |document| document[place].as_str());
-    let mut bytes = build(values(0));
-    add_attribute(&mut bytes, "subject", values(1));
-    add_attribute(&mut bytes, "title", values(2));
+    let mut bytes = build(values(0), TokenRule::V1);
+    add_attribute(&mut bytes, "subject", values(1), TokenRule::V1);
+    add_attribute(&mut bytes, "title", values(2), TokenRule::V1);
     bytes
 }
 
@@ -111,7 +111,7 @@ fn long_terms_with_one_beginning_stay_apart() {
 
 fn sample() -> Vec<u8> {
     let texts: Vec<String> = (0..300).map(|n| format!("{} b c{}", "a ".repeat(n % 4), n % 7)).collect();
-    build(texts.iter().map(String::as_str))
+    build(texts.iter().map(String::as_str), TokenRule::V1)
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn damaged_bytes_do_not_open() {
 fn later_damage_is_named_and_never_changes_an_answer() {
     let mut rng = seeded(1);
     let texts: Vec<String> = (0..9_000).map(|_| random_text(&mut rng)).collect();
-    let bytes = build(texts.iter().map(String::as_str));
+    let bytes = build(texts.iter().map(String::as_str), TokenRule::V1);
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("postings"), &bytes).unwrap();
     let map = RealDisk::open(folder.path().into()).unwrap().map("postings").unwrap();

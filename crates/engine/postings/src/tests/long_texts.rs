@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tideline_model::TokenRule;
 
 use crate::build::build_in_batches;
 use crate::{DROPPED, Postings, merge};
@@ -16,7 +17,7 @@ fn texts(random: &mut impl Rng, count: usize, most_tokens: usize) -> Vec<String>
 }
 
 fn at_once<'a>(texts: impl IntoIterator<Item = &'a String>) -> Vec<u8> {
-    build_in_batches(texts.into_iter().map(String::as_str), usize::MAX)
+    build_in_batches(texts.into_iter().map(String::as_str), TokenRule::V1, usize::MAX)
 }
 
 #[test]
@@ -25,7 +26,10 @@ fn batches_give_the_same_index() {
     for (count, most_tokens) in [(1, 2000), (5, 1), (20, 700), (3000, 6)] {
         let texts = texts(&mut random, count, most_tokens);
         for batch_tokens in [1, 2, 128, 1000] {
-            assert!(build_in_batches(texts.iter().map(String::as_str), batch_tokens) == at_once(&texts));
+            assert!(
+                build_in_batches(texts.iter().map(String::as_str), TokenRule::V1, batch_tokens)
+                    == at_once(&texts)
+            );
         }
     }
 }

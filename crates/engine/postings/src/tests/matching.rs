@@ -8,7 +8,7 @@ use proptest::proptest;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use tideline_model::{ErrorCode, Match, Pattern, analyzer};
+use tideline_model::{ErrorCode, Match, Pattern, TokenRule, analyzer};
 
 use super::{Corpus, WORDS, random_set, random_text, seeded};
 use crate::{Condition, DocSet, Matcher, Pacer, Postings, run_steps};
@@ -135,8 +135,8 @@ let within = random_set(rng, corpus.all());
         let rng = &mut seeded(seed);
         let subjects = Corpus::random(rng, 300);
         let texts = Vec::from_iter(subjects.all().map(|_| random_text(rng)));
-        let mut bytes = crate::build(texts.iter().map(String::as_str));
-        crate::add_attribute(&mut bytes, "subject", subjects.texts.iter().map(String::as_str));
+        let mut bytes = crate::build(texts.iter().map(String::as_str), TokenRule::V1);
+        crate::add_attribute(&mut bytes, "subject", subjects.texts.iter().map(String::as_str), TokenRule::V1);
         let checksum = crc32fast::hash(&bytes);
         let postings = Postings::open_untrusted(bytes.into(), checksum).unwrap();
         let inner = random_expression(rng, 2);
@@ -185,7 +185,7 @@ fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some:
 fn a_large_mapped_index_matches_as_listing_every_span_does() {
     let rng = &mut seeded(7);
     let texts = Vec::from_iter((0..30_000).map(|_| random_text(rng)));
-    let bytes = crate::build(texts.iter().map(String::as_str));
+    let bytes = crate::build(texts.iter().map(String::as_str), TokenRule::V1);
     let checksum = crc32fast::hash(&bytes);
     let postings = Postings::open_mapped(bytes.into(), checksum).unwrap();
     let tokens = Vec::from_iter(texts.iter().map(|text| analyzer::tokens(text)));
@@ -219,7 +219,7 @@ fn the_greatest_distance_does_not_reach_into_the_next_document() {
 #[test]
 fn nested_proximity_in_enormous_documents_lists_no_spans() {
     let texts = ["b", "c", "b", "c", "b"].map(|last| "a ".repeat(1_500_000) + last);
-    let bytes = crate::build(texts.iter().map(String::as_str));
+    let bytes = crate::build(texts.iter().map(String::as_str), TokenRule::V1);
     let corpus = Corpus {
         texts: texts.into(),
         tokens: Vec::new(),

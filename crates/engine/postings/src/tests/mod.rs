@@ -12,7 +12,7 @@ use std::ops::Range;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_model::analyzer;
+use tideline_model::{TokenRule, analyzer};
 
 use crate::{DocSet, Postings};
 
@@ -26,7 +26,7 @@ struct Corpus {
 
 impl Corpus {
     fn of(texts: Vec<String>) -> Self {
-        let bytes = crate::build(texts.iter().map(String::as_str));
+        let bytes = crate::build(texts.iter().map(String::as_str), TokenRule::V1);
         let tokens = texts.iter().map(|text| analyzer::tokens(text)).collect();
         let checksum = crc32fast::hash(&bytes);
         let is_mapped = bytes.len().is_multiple_of(2);

@@ -24,7 +24,7 @@ async fn added_attributes_are_restored_and_a_collection_can_be_put_as_it_was_or_
         let more = adversary.attributes_to_add();
         client.add_attributes("cases", more.clone()).await.unwrap();
         adversary.add_attributes(&more);
-        record.schema = adversary.schema().clone();
+        record.schema.attributes.clone_from(&adversary.schema().attributes);
     }
     let put =
         async |schema| client.create_collection("cases", &CollectionSettings::new(schema, None, None)).await;

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tideline_client::{Client, CollectionSettings, Failure, PatchRequest, SearchOptions};
 use tideline_corpus::Adversary;
 use tideline_model::{
-    Answer, Change, Document, Edit, Filter, Hit, Include, Patch, Ranking, Schema, Search, Snapshot, Write,
-    highlights,
+    Answer, Change, Document, Edit, Filter, Hit, Include, Patch, Ranking, Schema, Search, Snapshot,
+    TokenRule, Write, highlights,
 };
 use tideline_reference::History;
 
@@ -25,12 +25,12 @@ pub struct Record {
 impl Record {
     pub async fn create(client: &Client, name: &str, schema: &Schema, shards: u32, replicas: u32) -> Self {
         let settings = CollectionSettings::new(schema.clone(), Some(shards), Some(replicas));
-        let created = with_retries(|| client.create_collection(name, &settings)).await.unwrap().snapshot;
+        let created = with_retries(|| client.create_collection(name, &settings)).await.unwrap();
         Self {
             name: name.to_owned(),
-            schema: schema.clone(),
-            history: History::default(),
-            snapshots: vec![created],
+            schema: Schema { token_rule: created.token_rule, ..schema.clone() },
+            history: History::new(created.token_rule),
+            snapshots: vec![created.snapshot],
         }
     }
 
@@ -65,6 +65,7 @@ impl Record {
         let mut request = PatchRequest::new((&filter).into(), &edit);
         request.snapshot = at;
         request.idempotency_key = Some(self.next_key());
+        let filter = self.schema.validate_filter(filter).unwrap();
         let listing = Search { filter: Some(filter), ..Search::top(Search::MAX_K, Ranking::Listing) };
         let chosen = self.history.search(&listing, at.unwrap_or(self.latest())).hits;
         let reply = with_retries(|| client.patch(&self.name, &request)).await.unwrap();
@@ -104,7 +105,12 @@ impl Record {
         assert_eq!(answer.count, search.count.then_some(expected.count), "{search:?}");
         assert_eq!(answer.details, expected.details, "{search:?}");
         for hit in &answer.hits {
-            check_content(hit, self.document(hit.key.id.as_str(), answer.snapshot).unwrap(), &search);
+            check_content(
+                hit,
+                self.document(hit.key.id.as_str(), answer.snapshot).unwrap(),
+                &search,
+                self.schema.token_rule,
+            );
         }
     }
 
@@ -118,14 +124,14 @@ async fn ask(client: &Client, collection: &str, search: &Search) -> Result<Answe
     with_retries(|| client.search(collection, search, &options)).await
 }
 
-fn check_content(hit: &Hit, stored: &Document, search: &Search) {
+fn check_content(hit: &Hit, stored: &Document, search: &Search, rule: TokenRule) {
     let Include { text, attributes, vector, .. } = search.include;
     let got = *hit.document.clone().unwrap_or_default();
     assert_eq!(got.text, if text { &*stored.text } else { "" });
     assert_eq!(got.attributes, if attributes { stored.as_returned().attributes } else { Default::default() });
     assert_eq!(got.vector.as_ref(), stored.vector.as_ref().filter(|_| vector));
     let spans = if search.include.highlights {
-        highlights(&stored.text, search, &|| false).unwrap()
+        highlights(&stored.text, search, rule, &|| false).unwrap()
     } else {
         Vec::new()
     };
