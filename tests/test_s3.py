@@ -1,6 +1,5 @@
 """Archives on an S3 store that is busy, slow or strict, or whose answers get lost."""
 
-import itertools
 import os
 import socket
 import subprocess
@@ -154,13 +153,25 @@ def test_a_backup_finishes_and_erases_although_the_first_answer_to_each_change_i
     assert case.found() == ["b"]
 
 
-def test_a_backup_outlasts_more_refusals_than_the_library_would(case, bucket):
+def test_a_backup_names_a_bucket_whose_old_versions_keep_what_it_has_erased(case, bucket):
+    versioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    bucket.send("PUT", f"/{bucket.name}?versioning", content=versioning).raise_for_status()
     case.write("a")
-    requests = itertools.count()
-    done = bucket.backup(
-        case, lambda _, forward: refusal(503, "SlowDown") if next(requests) < 11 else forward()
-    )
-    assert done.returncode == 0, done.stderr
+    assert bucket.backup(case, lambda _, forward: forward()).stderr == ""
+    case.purge("a")
+    assert "old versions" in bucket.backup(case, lambda _, forward: forward()).stderr
+
+
+def test_a_store_that_allows_no_deletion_takes_backups_until_one_has_to_erase(case, bucket):
+    def refuse(request, forward):
+        return refusal(403, "AccessDenied") if request.command in ("POST", "DELETE") else forward()
+
+    for name in "ab":
+        case.write(name)
+        assert bucket.backup(case, refuse).returncode == 0
+    case.purge("a")
+    done = bucket.backup(case, refuse)
+    assert done.returncode == 1 and "can't delete" in done.stderr
 
 
 def test_an_upload_may_take_longer_than_a_store_may_be_silent(case, bucket):

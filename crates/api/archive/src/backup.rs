@@ -35,6 +35,8 @@ pub struct BackupSummary {
     pub replaced: u64,
     /// How many earlier files of idempotency keys the store would not delete.
     pub undeleted_keys: u64,
+    /// Whether the store keeps old versions of the files that were replaced, purged content included.
+    pub keeps_old_versions: bool,
 }
 
 struct Backup<'a> {
@@ -284,7 +286,11 @@ impl Backup<'_> {
                 u64::from(self.archive.delete(self.collection, name).await.is_err());
         }
         self.delete_unlisted(files.into_keys(), &manifest.runs).await?;
-        Ok(BackupSummary { last_write: manifest.seal.last_write, ..self.copied })
+        Ok(BackupSummary {
+            last_write: manifest.seal.last_write,
+            keeps_old_versions: claim.keeps_old_versions(),
+            ..self.copied
+        })
     }
 
     /// Deletes the files that a failed backup has added. Without a lock they are left to the next

@@ -64,10 +64,11 @@ fn builder() -> AmazonS3Builder {
     let given = AmazonS3Builder::from_env();
     let endpoint = given.get_config_value(&S3Endpoint).or_else(|| given.get_config_value(&Endpoint));
     let is_plain = endpoint.is_some_and(|url| url.to_ascii_lowercase().starts_with("http://"));
-    let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
+    // Each pause is drawn at random, up to `base` times the last. With the default of 2 they hardly grow.
+    let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, base: 4.0, ..BackoffConfig::default() };
     let builder = AmazonS3Builder::new()
         .with_client_options(ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE))
-        .with_retry(RetryConfig { backoff, max_retries: 10_000, retry_timeout: RETRY_FOR })
+        .with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: RETRY_FOR })
         .with_http_connector(Connector);
     // A bucket with Object Lock takes no put without a checksum.
     let defaults =
@@ -128,7 +129,8 @@ impl Link {
         let is_hopeless = !self.has_answered.load(Relaxed) && tries >= TRIES_BEFORE_AN_ANSWER;
         // The library repeats any request after an error of the kind `Request`, and none after `Unknown`. Each
         // of ours may be repeated, since a manifest is read back if its put seems to have failed.
-        Err(HttpError::new(if is_hopeless { HttpErrorKind::Unknown } else { HttpErrorKind::Request }, error))
+        let kind = if is_hopeless { HttpErrorKind::Unknown } else { HttpErrorKind::Request };
+        Err(HttpError::new(kind, std::io::Error::other(anyhow::Error::new(error).root_cause().to_string())))
     }
 }
 
@@ -140,6 +142,9 @@ impl HttpService for Link {
 
 #[cfg(test)]
 mod tests {
+    use object_store::ObjectStoreExt;
+    use tokio::time::Instant;
+
     use super::*;
 
     /// A store that answers after this time.
@@ -153,6 +158,32 @@ mod tests {
                 Ok(HttpResponse::new(String::new().into()))
             })
         }
+    }
+
+    /// A store that answers 503 until this moment.
+    #[derive(Clone, Debug)]
+    struct Busy(Instant);
+
+    impl HttpService for Busy {
+        fn call<'a: 'b, 'b>(&'a self, _: HttpRequest) -> BoxFuture<'b, Result<HttpResponse, HttpError>> {
+            let mut answer = HttpResponse::new(String::new().into());
+            *answer.status_mut() = if Instant::now() < self.0 { 503 } else { 404 }.try_into().unwrap();
+            Box::pin(async { Ok(answer) })
+        }
+    }
+
+    impl HttpConnector for Busy {
+        fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+            Ok(HttpClient::new(self.clone()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_outlasts_a_store_that_is_busy_for_over_a_minute() {
+        let store = builder().with_http_connector(Busy(Instant::now() + Duration::from_secs(100)));
+        let store = store.with_endpoint("http://127.0.0.1:1").with_bucket_name("evidence");
+        let store = store.with_access_key_id("dummy").with_secret_access_key("dummy").build().unwrap();
+        assert_eq!(status(&store.get(&"absent".into()).await.unwrap_err()), Some(404));
     }
 
     #[tokio::test(start_paused = true)]

@@ -52,6 +52,14 @@ pub(crate) struct Claim {
     condition: PutMode,
 }
 
+impl Claim {
+    /// Whether the archive is in a bucket that keeps old versions of what is replaced or deleted.
+    pub fn keeps_old_versions(&self) -> bool {
+        let PutMode::Update(UpdateVersion { version, .. }) = &self.condition else { return false };
+        version.as_ref().is_some_and(|version| version != "null")
+    }
+}
+
 impl Archive {
     /// Opens an archive. `location` is a folder, or `s3://bucket/prefix` with the usual `AWS_*`
     /// environment variables.

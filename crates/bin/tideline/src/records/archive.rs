@@ -49,14 +49,7 @@ pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> 
     }
     for name in collections {
         match tideline_archive::backup(&client, &name, &archive).await {
-            Ok(BackupSummary { last_write, files, bytes, replaced, undeleted_keys }) => {
-                println!(
-                    "{name}: up to write {last_write}; wrote {files} files of {bytes} bytes, replacing {replaced}"
-                );
-                if undeleted_keys > 0 {
-                    eprintln!("{name}: could not delete {undeleted_keys} files of earlier idempotency keys");
-                }
-            }
+            Ok(summary) => print_backed_up(&name, summary),
             Err(error) => {
                 eprintln!("{name}: {error:#}");
                 failed.push(name);
@@ -65,6 +58,19 @@ pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> 
     }
     ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
     Ok(())
+}
+
+fn print_backed_up(name: &str, summary: BackupSummary) {
+    let BackupSummary { last_write, files, bytes, replaced, undeleted_keys, keeps_old_versions } = summary;
+    println!("{name}: up to write {last_write}; wrote {files} files of {bytes} bytes, replacing {replaced}");
+    if replaced > 0 && keeps_old_versions {
+        eprintln!(
+            "{name}: the bucket keeps old versions of the replaced files, with any purged content, until you delete them"
+        );
+    }
+    if undeleted_keys > 0 {
+        eprintln!("{name}: could not delete {undeleted_keys} files of earlier idempotency keys");
+    }
 }
 
 /// Restores each collection in turn. It goes on past one whose name is taken, since that may be one which an

@@ -1,6 +1,6 @@
 //! Purges, holds, restores, and the keys that sign receipts or let clients in.
 
-use tideline_model::Grant;
+use tideline_model::{Grant, Version};
 use tideline_signature::{PublicKey, SecretKey};
 
 use super::*;
@@ -181,4 +181,33 @@ fn a_cluster_makes_100_000_keys_and_no_more() {
     let mut state = ClusterState::default();
     let is_made = |number: &u64| state.apply(Snapshot(*number), &api_key(&number.to_string(), "")).is_ok();
     assert_eq!((1..=100_001).filter(is_made).count(), 100_000);
+}
+
+/// Until then the table must be stored as release 0.6.0 stores it, with two values for each key.
+#[test]
+fn keys_have_their_chains_from_version_5_on_also_when_they_are_restored() {
+    let mut story = Story::with_nodes([(0, 0)]);
+    let (node, replaces) = (NodeId(1), story.state.incarnation(NodeId(1)));
+    story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V5 }).unwrap();
+    for version in [Version::V4, Version::V5] {
+        story.log(&Command::RaiseVersion(version)).unwrap();
+        story.create(Some(1), None).unwrap();
+        story.write_on(&[1]).unwrap();
+        let chain = std::num::NonZero::new(u64::from_be_bytes(*story.cases().chain.0.first_chunk().unwrap()));
+        let page = |story: &Story| story.keys.page(&story.state, story.cases().id, None, 9);
+        let [key] = page(&story)[..] else { panic!("one key") };
+        assert_eq!(key.chain, chain.filter(|_| version == Version::V5));
+
+        story.log(&Command::DropCollection(story.cases().id)).unwrap();
+        story.log(&beginning(&story, origin())).unwrap();
+        let (collection, keys) = (story.cases().id, vec![KeptKey { chain, ..key }]);
+        story.log(&Command::RestoreKeys { collection, salts: Vec::new(), keys }).unwrap();
+        assert_eq!(page(&story)[0].chain, key.chain);
+        story.log(&Command::DropCollection(collection)).unwrap();
+
+        let stored = tideline_codec::encode(&story.keys);
+        assert_eq!(tideline_codec::decode::<IdempotencyTable>(&stored).unwrap(), story.keys);
+        // In MessagePack, these begin a list of three whose first item has 16 bytes.
+        assert_eq!(stored.windows(3).any(|bytes| bytes == [0x93, 0xc4, 16]), version == Version::V5);
+    }
 }
