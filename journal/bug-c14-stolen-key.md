@@ -20,7 +20,7 @@ an old answer off as a later one. Where the list has no history, `verify` fails 
 **What can't be cured.** A list from before the rotation shows the stolen key as one in use. A list from 0.3.0 or earlier has nothing by
 which to tell an invented old backup from an honest one, and those must go on verifying, so the verdict is then `VERIFIED ONLY IF`, with exit
 code 0. The same goes for the list of a cluster that restored an archive without `key_ends`, for which
-`a_retired_key_s_forgery_is_refuted_after_the_restore_of_an_archive_without_ends` is expected to fail. [A second rotation](bug-c-second-rotation.md) has an entry of its own.
+Such a verdict has since got [an exit code of its own](verdict-exit-codes.md), which `a_retired_key_s_forgery_is_left_open_after_the_restore_of_an_archive_without_ends` checks. [A second rotation](bug-c-second-rotation.md) has an entry of its own.
 
 **Tests.** `a_retired_key_vouches_only_for_what_it_could_have_signed`, `a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old`,
 `later_writes_and_rotations_let_a_retired_key_invent_nothing`, `a_key_that_came_with_an_archive_invents_no_older_one` and

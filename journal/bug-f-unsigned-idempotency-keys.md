@@ -1,4 +1,4 @@
-# F: `verify` accepts changes to an archive's idempotency keys (open)
+# F: `verify` accepts changes to an archive's idempotency keys
 
 **How it shows.** The file `idempotency-keys` is replaced or deleted, and `verify` still passes. No verdict or answer is wrong. But after a restore, a write that is sent again with its key may be applied again, or not at all.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The keys are fetched after the seal is made, so neither it nor its cover can sign them.
 
-**Not fixed,** and no cure was built. The file is replaced just before the manifest, and a restore tells its user to delete a damaged one. A digest in the manifest would therefore
-refuse an intact archive after an interrupted backup. A cure needs a second file that is named by its digest, and a signature that is asked for after the keys.
+**Fix.** A digest in the manifest alone would have refused an intact archive after an interrupted backup, since the file was replaced just before the manifest. So the file is named by its digest,
+and [the seal is signed again](signed-archives.md) after the keys.
 
-**Test.** `test_a_change_to_the_idempotency_keys_of_an_archive_is_not_verified` is expected to fail.
+**Test.** `test_a_change_to_the_idempotency_keys_of_an_archive_is_not_verified`.

@@ -20,4 +20,4 @@ So the seal says it in its time, which is signed and which no program parses: it
 **Test.** `test_a_change_to_an_unsigned_part_of_a_manifest_is_not_verified` was expected to fail, and now passes. The tests' forgers now make seals that need no cover, so that each is still refused for its own reason.
 
 **Cost.** A manifest has one more field, which earlier programs skip. Editing `shards` in a new archive now stops its restore: use `--shards`. Archives that exist gain the cover at their next backup.
-[The idempotency keys](bug-f-unsigned-idempotency-keys.md) are still unsigned.
+[The idempotency keys](bug-f-unsigned-idempotency-keys.md) stayed unsigned until [one signature](signed-archives.md) replaced the cover.
