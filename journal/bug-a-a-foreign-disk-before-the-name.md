@@ -12,7 +12,7 @@ own marks, the foreign ones or none.
 **A cure that failed.** A recovery waited if some node had a name and most voters had logs without it. Two voters with disks from before the name then no longer recovered from the third,
 the healthy voters remembered the foreign node's last commit, and it did nothing if the foreign disk had no name either.
 
-**Fix.** The voters [compare what their logs hold](../docs/explanation/safety/voters.md#without-a-name), and drop a report that most of them speak against before anything of it is remembered.
+**Fix.** The voters compare what their logs hold, and drop a report that most of them speak against before anything of it is remembered.
 Beside voters of an earlier program, a node compares eras, and the nodes' starts with those in the leader's state. A log that one seed founded alone waits for most of the configured seeds.
 [What is left](bug-a-earlier-programs-take-a-foreign-log.md) has a file of its own.
 
@@ -21,3 +21,5 @@ Beside voters of an earlier program, a node compares eras, and the nodes' starts
 **Cost.** A new call, `Outline`, which adds a round trip to each step of a recovery below version 4. There a restarted voter serves only after its survey. If half of the voters or more have gone back with
 their marks to before version 4, and further than the last one's log reaches (usually 10,000 entries), that one must be forced. To the nodes it is just a foreign disk.
 Beside running voters of an earlier program, a log from before every node's latest start is set aside and fetched again.
+
+**Since then,** no cluster runs below version 4, and [the comparison of logs is gone](founding-with-an-id.md), with the tests that staged earlier programs.

@@ -10,7 +10,7 @@
 
 **Cause.** A node compared logs only in its own recovery, and answered anyone else's. And it compared its log with its marks only by the cluster's name.
 
-**Fix.** Both parts apply only [without a name](../docs/explanation/safety/voters.md#without-a-name).
+**Fix.** Both parts apply only without a name.
 
 - Before a node reserves an era or grants a fence for an earlier program, it surveys the voters itself (`must_hold_back`). It gives no answer if its own log or an earlier program's doesn't fit the others.
   Nor does it while an earlier program's log is ahead of those of a running majority. In an honest cluster their next leader soon ends that.
@@ -32,3 +32,5 @@
 - A leader of an earlier program that restarts at once waits until the others have elected another, or for ten seconds if they can't.
 - If all voters but one have old disks from an earlier era, and no marks of the later one, a restarted earlier program no longer gets them past [the comparison](bug-a-a-foreign-disk-before-the-name.md). They must be forced.
 - The last voter of a cluster that shrank must be forced if it has lost its marks, or has old ones.
+
+**Since then,** no cluster runs below version 4, and [the comparison of logs is gone](founding-with-an-id.md), with the tests that staged earlier programs.

@@ -1,4 +1,4 @@
-# A: Below version 4, earlier programs and lone voters still take a foreign log (open)
+# A: Below version 4, earlier programs and lone voters still take a foreign log
 
 This is what [the comparison of logs](bug-a-a-foreign-disk-before-the-name.md) and [its sequel](bug-a-earlier-programs-fence-for-a-foreign-log.md) leave. The cluster may serve the other
 one's collections, and lose its log. In each case the nodes of this program see just what they see in some honest cluster, so to wait would stop that one.
@@ -25,3 +25,5 @@ one's collections, and lose its log. In each case the nodes of this program see 
 1. `restarted_voters_of_an_earlier_program_take_no_foreign_log`.
 2. `restarted_voters_take_no_foreign_log_of_their_own_era_from_an_earlier_program` and `an_earlier_program_mixes_no_worse_foreign_log_with_the_cluster_s`.
 3. `both_folders_of_a_lone_voter_go_not_on_alone_in_another_cluster`.
+
+**Since then,** no cluster runs below version 4, and [the comparison of logs is gone](founding-with-an-id.md), with the tests that staged earlier programs. Only the third case is left, and only if the node gets both folders.

@@ -1,4 +1,4 @@
-# A: A former leader refuses its own log during an upgrade (open)
+# A: A former leader refuses its own log during an upgrade
 
 **How it shows.** In the middle of an upgrade from `bcd56c1`, a former leader once said that its log was another cluster's, and advised an empty disk. The disk was good. The other nodes serve.
 
@@ -15,3 +15,5 @@ and to accept the one would give the other's disk to this cluster.
 **Tests.** `a_former_leader_is_not_told_to_empty_its_disk`. `a_former_leader_that_missed_a_start_of_every_node_rejoins_voters_of_an_earlier_program` is expected to fail.
 
 **Cost.** None.
+
+**Since then,** no cluster runs below version 4, and [the comparison of logs is gone](founding-with-an-id.md), with the tests that staged earlier programs. That ends this bug.

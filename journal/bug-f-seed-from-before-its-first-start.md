@@ -5,7 +5,7 @@ for a collection that existed, and acknowledged a write that the real cluster ne
 
 **Cause.** Such a copy still has `marks/may-found`, and its configuration names no other node.
 
-**Not fixed, and no fix is possible.** Its files are bit for bit those of the seed's first start, and it hears the same silence. Whatever refuses this start refuses that one. To ask
-an operator at each founding would only move the permission from a file to a command line, which a copy of the machine has too.
+**Fix.** We first wrote that none is possible: the files are bit for bit those of the first start, and to ask an operator would only move the permission to a command line, which a copy of the machine has too.
+But a request from outside is in no copy. A lone seed now [founds only when it is asked](founding-with-an-id.md#the-lone-seed).
 
-**Test.** `a_lone_seed_on_a_copy_from_before_its_first_start_founds_nothing_while_all_are_away` is expected to fail.
+**Test.** `a_lone_seed_on_a_copy_from_before_its_first_start_founds_nothing_while_all_are_away`, and the simulation's scenario `founding`.

@@ -67,6 +67,8 @@ pub enum Scenario {
     RefusedDrops,
     /// Machines are replaced or go back whole, disks are mixed up, and two voters lose entries at once.
     LostDisks,
+    /// Seeds lose power and folders while they found the cluster, and one later returns from before its first start.
+    Founding,
     /// Nodes get the folders of an earlier cluster on the same machines.
     ForeignDisks,
     /// The seeds lose their votes, and after a power cut they start first, on old disks or new machines.
@@ -93,17 +95,21 @@ pub fn run(seed: u64, scenario: Scenario) -> Result<Summary, String> {
 }
 
 fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
-    let rng = SeededRng::new(&[seed, 0]);
-    let mut cluster = match scenario {
-        Scenario::ForeignDisks => return incidents::foreign_disks(seed),
-        Scenario::FormerVoters => return incidents::former_voters(seed),
-        Scenario::Shrinking => return incidents::shrinking(seed),
-        Scenario::FoundDisks => return incidents::found_disks(seed),
-        Scenario::AbsentWitness => return incidents::absent_witness(seed),
-        Scenario::LateWitness => return incidents::late_witness(seed),
-        Scenario::Shortages => shortages::limited_cluster(rng),
-        _ => Cluster::new(rng, Settings::small()),
-    };
+    let rng = || SeededRng::new(&[seed, 0]);
+    match scenario {
+        Scenario::Founding => incidents::founding(seed),
+        Scenario::ForeignDisks => incidents::foreign_disks(seed),
+        Scenario::FormerVoters => incidents::former_voters(seed),
+        Scenario::Shrinking => incidents::shrinking(seed),
+        Scenario::FoundDisks => incidents::found_disks(seed),
+        Scenario::AbsentWitness => incidents::absent_witness(seed),
+        Scenario::LateWitness => incidents::late_witness(seed),
+        Scenario::Shortages => simulate_random_faults(seed, scenario, shortages::limited_cluster(rng())),
+        _ => simulate_random_faults(seed, scenario, Cluster::new(rng(), Settings::small())),
+    }
+}
+
+fn simulate_random_faults(seed: u64, scenario: Scenario, mut cluster: Cluster) -> Result<Summary, String> {
     let mut shortages = (scenario == Scenario::Shortages).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
     let mut growth =
         (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));

@@ -43,6 +43,11 @@ fn pass_first_seeds(scenario: Scenario) {
 }
 
 #[test]
+fn seeds_found_one_cluster_and_never_a_second() {
+    pass_first_seeds(Scenario::Founding);
+}
+
+#[test]
 fn foreign_disks_are_named_and_do_no_harm() {
     pass_first_seeds(Scenario::ForeignDisks);
 }

@@ -301,6 +301,11 @@ impl Client {
         perform(self.request(Method::DELETE, &["v1", "cluster", "nodes", node])).await
     }
 
+    /// Has the node that this client talks to, which must be the only seed, found its cluster.
+    pub async fn found_cluster(&self) -> Result<()> {
+        perform(self.request(Method::POST, &["v1", "cluster", "found"])).await
+    }
+
     /// Lets the node that this client talks to, which must be a voter, resume from the best log
     /// among a bare majority. Acknowledged writes may be lost.
     pub async fn force_recovery(&self) -> Result<()> {

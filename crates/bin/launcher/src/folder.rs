@@ -140,6 +140,12 @@ impl ClusterFolder {
         &self.nodes
     }
 
+    /// Whether this node is the only seed of a cluster that is yet to be founded, and so must be asked to found it.
+    pub fn must_be_asked_to_found(&self, index: usize) -> bool {
+        let file = &self.nodes[index];
+        file.seeds.len() == 1 && file.marks.join(MAY_FOUND).exists()
+    }
+
     pub fn config_path(&self, index: usize) -> PathBuf {
         self.path.join(format!("n{}/node.toml", self.nodes[index].node.id))
     }

@@ -129,7 +129,7 @@ impl LocalCluster {
         self.processes.iter().map(|process| process.client.clone()).collect()
     }
 
-    /// Waits until every running node is ready. It fails at once if one of them exits.
+    /// Waits until every running node is ready, and has a lone seed found its new cluster. It fails at once if one of them exits.
     pub async fn wait_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + READY_WITHIN;
         for index in 0..self.nodes.len() {
@@ -138,6 +138,10 @@ impl LocalCluster {
                 let Err(failure) = client.ready().await else { break };
                 if let Some((node, status)) = self.reap().pop() {
                     bail!("{} ended with {status}{}", node.name, node.log_tail());
+                }
+                if self.folder.must_be_asked_to_found(index) {
+                    // If this fails, the next probe gives the reason.
+                    client.found_cluster().await.ok();
                 }
                 let node = &self.nodes[index];
                 ensure!(

@@ -19,7 +19,8 @@ pub struct Config {
     /// when the seeds are gone, and a seed without marks learns that the cluster has been founded.
     pub peers: BTreeMap<NodeId, String>,
     /// Whether whoever made the cluster has said that it is yet to be founded. A seed on a new machine looks just
-    /// like one that starts for the first time, so without this word it founds nothing.
+    /// like one that starts for the first time, so without this word it founds nothing. A lone seed whose cluster
+    /// can grow also waits for [`crate::Log::found`].
     pub may_found: bool,
     /// How many voters the cluster should grow to: 3 or 5, or 1 if its only voter must stay alone.
     /// See [`tideline_state::plan_voters`].

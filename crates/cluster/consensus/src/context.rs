@@ -21,6 +21,9 @@ use crate::store::marks::Objection;
 use crate::tail::LogTail;
 use crate::types::Membership;
 
+const NAMELESS: &str = "a cluster with an id, which this one lacks because it is below version 4. If this lasts, stop \
+                        all nodes and run `tideline migrate`";
+
 /// Each task of the log holds this. The fields that change have locks of their own.
 pub struct Context {
     pub me: NodeId,
@@ -88,7 +91,12 @@ impl Context {
                  old disks. To go on without them, force a recovery: see \"A log that has gone back\" in the runbook"
             )
         };
-        self.tail.witness.misplaced.get().cloned().or_else(|| self.tail.objection().map(objected))
+        let cluster_state = self.tail.cluster_state();
+        let is_nameless = cluster_state.position() > Snapshot(0) && cluster_state.cluster_id().is_none();
+        let misplaced = self.tail.witness.misplaced.get().cloned();
+        misplaced
+            .or_else(|| self.tail.objection().map(objected))
+            .or_else(|| is_nameless.then(|| NAMELESS.into()))
     }
 
     /// Adds the members of a Raft configuration to the contacts, and tells the network their addresses.

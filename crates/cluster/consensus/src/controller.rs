@@ -68,8 +68,7 @@ impl Controller<'_> {
         let cluster_state = self.context.tail.cluster_state();
         let tick = self.tick(&cluster_state);
         let moves = self.moves(&cluster_state, announcement).await;
-        // The first reign names the cluster, so it doesn't wait for another command.
-        let is_needed = tick.is_some() || !moves.is_empty() || cluster_state.cluster_id().is_none();
+        let is_needed = tick.is_some() || !moves.is_empty();
         for command in opening.filter(|_| is_needed).into_iter().chain(tick).chain(moves) {
             tracing::info!(?command, "upkeep");
             if let Err(error) = self.raft.client_write(Proposal::Decoded(Arc::new(command))).await {

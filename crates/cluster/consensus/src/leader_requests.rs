@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot, Version};
-use tideline_state::{ClusterState, Command, Outcome, Refusal, Ticket};
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_state::{ClusterState, Command, Outcome, Ticket};
 use tideline_transport::NoReply;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -50,7 +50,7 @@ struct PendingRequest {
 
 impl Log {
     /// Commits a command and returns its outcome. This node's cluster state is then at least as new as the
-    /// one that gave the outcome. A refusal is final. Before version 4 the command may be applied more than once.
+    /// one that gave the outcome. A refusal is final.
     ///
     /// This fails with `no_quorum`, `disk_full`, `memory_full`, `overloaded` or `conflict` only if the command
     /// is surely not in the log. In any other case it fails with `outcome_unknown`.
@@ -61,25 +61,31 @@ impl Log {
     /// Like [`Self::commit`] for several commands, at about the cost of one. They are not atomic: each is
     /// accepted or refused alone, and after `outcome_unknown` any of them may have taken effect.
     pub async fn commit_all(&self, commands: Vec<Command>) -> Result<Vec<Outcome>> {
+        self.require_identity().await?;
         for command in &commands {
             self.require_version_for(command).await?;
         }
+        self.submit(commands).await
+    }
+
+    /// Gives each command a ticket, and takes them to the leader.
+    pub(crate) async fn submit(&self, commands: Vec<Command>) -> Result<Vec<Outcome>> {
         let count = commands.len();
         let awaited = self.tickets.issue(&self.context, count);
-        let log_knows_tickets = self.cluster_state().version() >= Version::V4;
-        let commands = if log_knows_tickets { awaited.wrap(commands) } else { commands };
-        let commands: Vec<_> = commands.into_iter().map(Arc::new).collect();
-        let pending = PendingRequest::new(LeaderRequest::Commit(commands.clone()), Some(awaited.first));
-        let outcomes = self.run_pending(&pending).await?;
+        let request = LeaderRequest::Commit(awaited.wrap(commands).into_iter().map(Arc::new).collect());
+        let outcomes = self.run(&PendingRequest::new(request, Some(awaited.first))).await?;
         assert_eq!(outcomes.len(), count, "each command has an outcome");
-        if log_knows_tickets {
-            return Ok(outcomes);
+        Ok(outcomes)
+    }
+
+    /// A node commits nothing until its data folder says whose it is. So it can't register before then, and is
+    /// given no data that might later be taken for another cluster's.
+    async fn require_identity(&self) -> Result<()> {
+        if self.cluster_state().cluster_id().is_none() {
+            self.read_index().await?;
         }
-        let has_other_tries = pending.unsure.into_inner() > 0;
-        let judge = |(outcome, command): (Outcome, Arc<Command>)| {
-            outcome.map_err(|refusal| doubted(refusal, &command, has_other_tries))
-        };
-        Ok(outcomes.into_iter().zip(commands).map(judge).collect())
+        let voter = self.voter.get().ok_or_else(|| self.no_quorum())?;
+        voter.record_identity().await.map_err(|error| Error::disk("recording the node's cluster", &error))
     }
 
     /// A linearizable read: returns a cluster state that includes every command that was committed before this call.
@@ -95,9 +101,10 @@ impl Log {
     pub(crate) async fn keep_reading(self: Arc<Self>, mut readers: mpsc::Receiver<ReadWaiter>) {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
+            let read = PendingRequest::new(LeaderRequest::Read, None);
             let cluster_state = tokio::select! {
                 biased;
-                read = self.run(LeaderRequest::Read) => read.map(|_| self.cluster_state()),
+                read = self.run(&read) => read.map(|_| self.cluster_state()),
                 never = self.keep_challenging() => match never {},
             };
             batch.drain(..).for_each(|reader| _ = reader.send(cluster_state.clone()));
@@ -119,15 +126,9 @@ impl Log {
         Ok((outcome, self.context.tail.update_from(position)))
     }
 
-    pub(crate) async fn run(&self, request: LeaderRequest) -> Result<Vec<Outcome>> {
-        let is_commit = matches!(request, LeaderRequest::Commit(_));
-        let awaited = is_commit.then(|| self.tickets.issue(&self.context, 1));
-        self.run_pending(&PendingRequest::new(request, awaited.as_ref().map(|it| it.first))).await
-    }
-
     /// Takes a request to the leader, and starts again whenever a new leader becomes known. The attempts that
     /// are under way then go on, since a voter that relays one has often reached the new leader already.
-    async fn run_pending(&self, pending: &PendingRequest) -> Result<Vec<Outcome>> {
+    async fn run(&self, pending: &PendingRequest) -> Result<Vec<Outcome>> {
         self.require_a_log()?;
         let mut leaders = self.context.liveness.leader.subscribe();
         let mut earlier_races = FuturesUnordered::new();
@@ -303,28 +304,6 @@ impl Log {
             format!("node {} is waiting for {reason}", self.context.config.me.name),
         )
     }
-}
-
-/// Turns the refusal of a command that has no ticket into an unknown outcome, if a late copy may overturn it.
-///
-/// The network itself may have made such a copy. That is rare, so it counts only where it would do lasting harm.
-fn doubted(refusal: Refusal, command: &Command, has_other_tries: bool) -> Refusal {
-    use Command::{Commit, DropCollection, Purge, RemoveNode};
-    let is_doubtful = match &refusal {
-        // The state never goes back to one that would accept these.
-        Refusal::Expired | Refusal::Outdated | Refusal::Overtaken(_) => false,
-        Refusal::TooFewCopies(_) => has_other_tries,
-        Refusal::Other(error) => {
-            let is_lasting = matches!(
-                (command, error.code),
-                (DropCollection(_) | Purge(_) | RemoveNode(_), ErrorCode::Conflict)
-                    | (Commit(_) | Purge(_), ErrorCode::Overloaded)
-            );
-            is_lasting || has_other_tries
-        }
-    };
-    let unknown = Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {refusal}"));
-    if is_doubtful { unknown.into() } else { refusal }
 }
 
 impl PendingRequest {

@@ -10,7 +10,6 @@
 //! - `liveness` is what a node knows about who leads and who is alive. That travels through the same tree.
 //! - `leader_requests` and `routes` take commits and reads to the leader.
 //! - `witness` is what every node remembers of the log, so that it notices if the log goes back.
-//! - `kinship` tells another cluster's log from this one's while they have no names.
 //! - `controller` is the leader's loop that moves votes and replicas off failed nodes, and `room` is what
 //!   it knows about full disks. `spare` keeps it from letting go of a last copy.
 //!
@@ -23,7 +22,6 @@ mod context;
 mod export;
 mod follow;
 mod keys;
-mod kinship;
 mod leader_requests;
 mod liveness;
 pub mod message;
@@ -55,7 +53,7 @@ use tideline_runtime::Env;
 use tideline_state::{ClusterState, Command};
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use config::{Config, Settings};
 pub use room::RoomCheck;
@@ -72,7 +70,9 @@ use voter::Voter;
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
 const JOIN_RETRY: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a force waits for a node that has just started to read its log, and how often it looks.
+/// How long a request to found the cluster holds, and waits for the cluster to serve.
+const FOUNDING_LIMIT: Duration = Duration::from_secs(15);
+/// How long an operator's request waits for a node that has just started to read its log, and how often it looks.
 const OPENING_LIMIT: Duration = Duration::from_secs(10);
 const OPENING_POLL: Duration = Duration::from_millis(20);
 
@@ -235,12 +235,7 @@ impl Log {
 
     /// Fails if this node is not ready, and [`Self::force_recovery`] would still do nothing for it.
     pub async fn require_forcible(&self) -> Result<(), Error> {
-        let opened = async {
-            while self.voter.get().is_none() && self.context.impasse().is_none() {
-                sleep(OPENING_POLL).await;
-            }
-        };
-        _ = timeout(OPENING_LIMIT, opened).await;
+        self.until_opened().await;
         let Some(waiting_for) = self.waiting_for() else { return Ok(()) };
         let reason = match self.voter.get().filter(|voter| !voter.is_misplaced()) {
             Some(voter) => voter.why_force_is_void().map(String::from),
@@ -248,6 +243,35 @@ impl Log {
         };
         let refusal = |reason| Error::new(ErrorCode::Conflict, format!("this node was not forced: {reason}"));
         reason.map(refusal).map_or(Ok(()), Err)
+    }
+
+    /// Has a lone seed found its cluster, and returns once that serves. Only an operator may ask for this, and only
+    /// for a cluster that has never existed. If it fails, the request lapses.
+    pub async fn found(&self) -> Result<(), Error> {
+        self.until_opened().await;
+        let refusal =
+            |reason| Error::new(ErrorCode::Conflict, format!("this node founded no cluster: {reason}"));
+        if let Some(impasse) = self.context.impasse() {
+            return Err(refusal(format!("it is waiting for {impasse}")));
+        }
+        let voter = self.voter.get().ok_or_else(|| self.no_quorum())?;
+        let deadline = Instant::now() + FOUNDING_LIMIT;
+        voter.ask_to_found(deadline).map_err(|reason| refusal(reason.into()))?;
+        let mut changes = self.changes();
+        let joined = changes.wait_for(|cluster_state| cluster_state.node(self.context.me).is_some());
+        timeout_at(deadline, joined).await.map(drop).map_err(|_| self.no_quorum())?;
+        // A seed that has been found by its cluster meanwhile has joined that one.
+        voter.has_founded().then_some(()).ok_or_else(|| refusal("it has rejoined one that exists".into()))
+    }
+
+    /// Waits a while for the log to be read from disk.
+    async fn until_opened(&self) {
+        let opened = async {
+            while self.voter.get().is_none() && self.context.impasse().is_none() {
+                sleep(OPENING_POLL).await;
+            }
+        };
+        _ = timeout(OPENING_LIMIT, opened).await;
     }
 
     /// Answers a call to `Service::Log`.
@@ -293,12 +317,7 @@ impl Log {
                 LogRequest::Serves(shard) => {
                     Some(encode(&self.serving_check.get().is_some_and(|serves| serves(shard))))
                 }
-                LogRequest::Recover(request) => {
-                    Some(encode(&self.voter.get()?.answer_other(from, request).await?))
-                }
-                LogRequest::Outline(process, indexes) => {
-                    Some(encode(&self.voter.get()?.outline(process, &indexes)?))
-                }
+                LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
             }
         };
@@ -370,11 +389,6 @@ impl Log {
         {
             self.context.env.failures.report("join", &error);
             sleep(ANNOUNCE_INTERVAL).await;
-        }
-        // A new log begins at version 1, which this program no longer supports.
-        while let Err(error) = self.require_version(self.versions().oldest, "this program").await {
-            tracing::debug!(%error, "the cluster's version is not raised yet");
-            sleep(CUT_OFF_AFTER).await;
         }
     }
 

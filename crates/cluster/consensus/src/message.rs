@@ -1,6 +1,5 @@
 //! The messages of the log service. The comment on each request names the type of its reply.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tideline_routing::ForwardedCall;
 use tideline_state::{ClusterId, Command, IdempotencyHash, Outcome, ShardRef, Ticket};
 
 use crate::liveness::{Announcement, Edition, ProcessId};
-use crate::recovery::{RecoveryRequest, VoterReport};
+use crate::recovery::{RecoveryRequest, Tip, VoterReport};
 use crate::store::marks::Objection;
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
@@ -36,8 +35,7 @@ pub enum LogRequest {
         request: LeaderRequest,
         position: Snapshot,
     },
-    /// Like `Lead`, for one process only. It is a variant of its own so that an earlier program, to which the
-    /// leader may go back, drops it.
+    /// Like `Lead`, for one process only.
     LeadOnce { binding: Binding, request: LeaderRequest, position: Snapshot },
     /// Tells the receiver which members the sender's log names, and their addresses. The reply is `()`.
     Meet(Membership),
@@ -51,7 +49,7 @@ pub enum LogRequest {
         request: LeaderRequest,
         position: Snapshot,
     },
-    /// The reply is an `Option<Vec<KeptKey>>`. This needs cluster version 4.
+    /// The reply is an `Option<Vec<KeptKey>>`.
     Keys(KeysWanted),
     /// A call to any service that goes through a relay. The node's router handles it.
     Forward(ForwardedCall),
@@ -61,14 +59,9 @@ pub enum LogRequest {
     Object(Option<ClusterId>, Objection),
     /// Tells a node of another cluster that the sender knows it as one of its own voters. The reply is `()`.
     Claim,
-    /// Asks what the receiver's log holds at these indexes. The reply is an `Outline`. Only the named process gives
-    /// it, since a later one may have another disk.
-    Outline(ProcessId, BTreeSet<u64>),
-    /// Asks whether the receiver can take a replica of this shard. The reply is a `bool`. Programs up to
-    /// 0.4.0 drop this.
+    /// Asks whether the receiver can take a replica of this shard. The reply is a `bool`.
     HasRoom(ShardRef),
-    /// Asks whether the receiver's replica of this shard is serving. The reply is a `bool`. Programs up to 0.4.0
-    /// drop this.
+    /// Asks whether the receiver's replica of this shard is serving. The reply is a `bool`.
     Serves(ShardRef),
 }
 
@@ -77,7 +70,7 @@ pub enum LogRequest {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Binding {
     pub process: ProcessId,
-    /// The ticket of the request's first command. Before version 4 the commands carry none themselves.
+    /// The ticket of the request's first command.
     pub ticket: Ticket,
 }
 
@@ -162,14 +155,21 @@ pub struct RecoveryReply {
     pub report: VoterReport,
     /// It gives the recovering node the addresses of the voters.
     pub membership: Membership,
-    #[serde(default)]
+    /// It is `None` while the node belongs to no cluster.
     pub cluster: Option<ClusterId>,
     /// Only a member of the Raft group sends one, and only for a survey.
     #[serde(default)]
     pub roll: Option<Arc<Roll>>,
-    /// The process to ask for a [`LogRequest::Outline`], which release 0.4 and earlier ones drop.
-    #[serde(default)]
-    pub outlined_by: Option<ProcessId>,
+}
+
+impl RecoveryReply {
+    /// Whether the report may count in a recovery of `cluster`. A node that names no cluster must have nothing of one.
+    pub fn may_be_of(&self, cluster: Option<ClusterId>) -> bool {
+        match self.cluster {
+            Some(_) => self.cluster == cluster,
+            None => self.report.tip.max(self.report.witnessed) <= Some(Tip::FOUNDED),
+        }
+    }
 }
 
 /// What voters ask of each other: Raft's own messages, and a few that replace a late leader sooner.

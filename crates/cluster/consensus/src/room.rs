@@ -1,6 +1,6 @@
 //! What the leader knows about nodes whose disks or memory can't take a replica.
 //!
-//! It asks only the targets of moves. A node that doesn't answer, as an earlier program doesn't, is taken to have room.
+//! It asks only the targets of moves. A node that doesn't answer is taken to have room, so that a lost message ends no move.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -39,10 +39,9 @@ async fn is_safe(context: &Context, cluster_state: &ClusterState, command: &Comm
     {
         return true;
     }
-    // A live node that doesn't answer, as an earlier program doesn't, is judged by its reports alone.
     let if_serving = |node: NodeId| async move {
         let serves = context.liveness.seems_alive(node)
-            && context.ask(node, LogRequest::Serves(shard_ref), ASK_TIMEOUT).await.unwrap_or(true);
+            && context.ask(node, LogRequest::Serves(shard_ref), ASK_TIMEOUT).await.unwrap_or(false);
         serves.then_some(node)
     };
     let serving = join_all(shard.replicas.iter().map(|replica| if_serving(replica.node))).await;

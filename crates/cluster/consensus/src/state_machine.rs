@@ -13,7 +13,6 @@ use tideline_model::Snapshot;
 use tideline_runtime::Env;
 use tideline_state::KeptKey;
 
-use crate::kinship::may_be_unrelated;
 use crate::message::KeysWanted;
 use crate::recovery::Tip;
 use crate::store::Store;
@@ -147,9 +146,6 @@ impl RaftStateMachine<Types> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
         let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
         let contents = self.env.blocking(move || raft_snapshot::read_contents(&file)).await?;
-        if may_be_unrelated(&self.state.contents.cluster_state, &contents.cluster_state) {
-            self.store.keep_copy().await;
-        }
         self.state = State { meta: meta.clone(), contents };
         self.store.save_snapshot(&snapshot).await;
         self.publish(self.state.contents.cluster_state.position(), Vec::new());

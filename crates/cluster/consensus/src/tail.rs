@@ -5,8 +5,8 @@
 //! back, and the node objects.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -77,6 +77,8 @@ pub struct LogTail {
     /// It changes only while `recent` is locked, so that the two always agree.
     cluster_state: watch::Sender<Arc<ClusterState>>,
     recent: Mutex<Recent>,
+    /// The cluster that the node's folders name, or else the first that it has joined.
+    cluster: OnceLock<ClusterId>,
     pub witness: Witness,
 }
 
@@ -137,6 +139,7 @@ impl LogTail {
             settings: settings.clone(),
             cluster_state: watch::Sender::default(),
             recent: Mutex::default(),
+            cluster: OnceLock::new(),
             witness: Witness::default(),
         }
     }
@@ -155,8 +158,12 @@ impl LogTail {
 
     /// The cluster to which this node belongs, if it knows.
     pub fn cluster_id(&self) -> Option<ClusterId> {
-        let marked = self.witness.before.get().and_then(|mark| mark.identity.cluster);
-        marked.or_else(|| self.cluster_state.borrow().cluster_id())
+        self.cluster.get().copied()
+    }
+
+    /// Makes this node one of `cluster` for as long as it runs. Returns false if it belongs to another.
+    pub fn join(&self, cluster: ClusterId) -> bool {
+        *self.cluster.get_or_init(|| cluster) == cluster
     }
 
     pub fn is_foreign(&self, cluster: Option<ClusterId>) -> bool {
@@ -197,18 +204,14 @@ impl LogTail {
     pub fn check_confirmed(&self, head: Snapshot, position: Snapshot) -> bool {
         let Some(before) = self.witness.before.get() else { return false };
         let (lineage, cluster_state) = self.whole();
-        // Without both names, only the logs can tell whether this node's folders are of the leader's cluster.
-        let is_named = before.identity.cluster.and(cluster_state.cluster_id()).is_some();
-        if !is_named && self.witness.is_log_in_doubt.load(SeqCst) {
+        if cluster_state.cluster_id().is_none() {
             return false;
         }
         let lacks_mark = head < before.moment.position || cluster_state.contradicts(before.moment);
         if head < position || lineage == before.lineage && lacks_mark {
             self.object(lineage);
         }
-        let is_usable = self.objection().is_none()
-            && lineage >= before.lineage
-            && !self.is_foreign(cluster_state.cluster_id());
+        let is_usable = self.objection().is_none() && lineage >= before.lineage;
         self.witness.is_reassured.fetch_or(is_usable, SeqCst);
         is_usable
     }
@@ -328,7 +331,8 @@ impl LogTail {
         );
         let mut recent = self.recent.lock();
         let before = self.cluster_state();
-        if !self.accepts(&mut recent, cluster_state.cluster_id(), lineage) {
+        let cluster = cluster_state.cluster_id();
+        if !self.accepts(&mut recent, cluster, lineage) || cluster.is_some_and(|it| !self.join(it)) {
             return;
         }
         if cluster_state.contradicts(before.moment()) || before.contradicts(cluster_state.moment()) {

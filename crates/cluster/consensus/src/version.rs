@@ -4,7 +4,6 @@ use tideline_model::{Error, ErrorCode, Result, Version, VersionRange};
 use tideline_state::Command;
 
 use crate::Log;
-use crate::message::LeaderRequest;
 
 impl Log {
     /// The versions that this node's program supports.
@@ -23,7 +22,7 @@ impl Log {
         }
         // Checking first keeps commands that would only be refused out of the log.
         self.read_index().await?.require_support_for(version).map_err(|error| error.within(feature))?;
-        let outcome = self.run(LeaderRequest::Commit(vec![Command::RaiseVersion(version).into()])).await;
+        let outcome = self.submit(vec![Command::RaiseVersion(version)]).await;
         // The raise may or may not have taken effect, but the feature itself has not been used. So the
         // client's outcome is not unknown.
         let outcome = outcome.map_err(|error| match error.code {

@@ -24,8 +24,6 @@ pub struct Witness {
     pub misplaced: OnceLock<String>,
     /// Whether the cluster state of a confirmed leader has been found to include `before`.
     pub is_reassured: AtomicBool,
-    /// Whether the node started as a voter, with a log that has yet to be compared with those of the others.
-    pub is_log_in_doubt: AtomicBool,
     /// Whether the node's mark is on disk.
     pub has_marked: AtomicBool,
     /// The last node that answered for another cluster.

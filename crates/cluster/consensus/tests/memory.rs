@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 use tideline_consensus::{Config, Log, Settings};
-use tideline_model::{CollectionId, Digest, ErrorCode, NodeId, ShardId, Snapshot, Version};
+use tideline_model::{CollectionId, Digest, ErrorCode, NodeId, ShardId, Snapshot};
 use tideline_runtime::{Disk, Env, MemoryDisk, RealDisk};
 use tideline_state::{CollectionSpec, Command, Commit, IdBits, IdempotencyHash, NodeSpec, PartCopies};
 use tideline_transport::LocalHub;
@@ -108,9 +108,6 @@ async fn a_voter_that_its_keys_have_filled_takes_none_from_an_archive() {
     const LIMIT_BYTES: u64 = 40_000;
     let _turn = TURN.lock().await;
     let (log, env) = lone_voter(MemoryDisk::default(), LIMIT_BYTES).await;
-    let register = Command::Register { node: ME, replaces: None, nonce: 0, supports: Version::V4 };
-    log.commit(register).await.unwrap().unwrap();
-    log.require_version(Version::V4, "the test").await.unwrap();
     let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
     let created = log.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await.unwrap().unwrap();
     let collection = CollectionId(created.0);

@@ -149,8 +149,7 @@ impl Node {
     pub async fn raise_replicas(&self, name: &str, replicas: u32) -> Result<Arc<Collection>> {
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(name)?.id;
-        // A request that changes nothing must not raise the cluster's version, because after that no node can
-        // go back to the earlier program.
+        // A request that changes nothing needs no entry of the log.
         if cluster_state.would_raise_replicas(collection, replicas)? {
             self.commit(Command::RaiseReplicas { collection, replicas }).await?;
         }
@@ -180,7 +179,7 @@ impl Node {
 
     pub async fn drop_collection(&self, name: &str) -> Result<()> {
         let collection = self.collection(name).await?;
-        // Before version 4, only a command that was never sent is refused for sure.
+        // Checking first keeps a command that would only be refused out of the log.
         collection.require_no_hold()?;
         self.commit(Command::DropCollection(collection.id)).await.map(drop)
     }
@@ -227,7 +226,6 @@ impl Node {
     }
 
     pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {
-        self.searcher.require_version_for(key.grant.access_filter.as_ref().map(|it| it.filter())).await?;
         self.commit(Command::CreateKey(key)).await.map(drop)
     }
 

@@ -41,8 +41,8 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use tideline_consensus::Log;
 use tideline_model::{
-    Answer, DocId, Document, Error, ErrorCode, Filter, Grant, NodeId, Report, ReportResult, Result, Search,
-    ShardId, Snapshot, Subject, Version,
+    Answer, DocId, Document, Error, ErrorCode, Grant, NodeId, Report, ReportResult, Result, Search, ShardId,
+    Snapshot,
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -254,7 +254,6 @@ impl Searcher {
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
-            self.require_version_for(search.filter.as_ref()).await?;
             // The large steps are boxed, since thousands of requests may wait before they come to them.
             let mut coordinator =
                 Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?;
@@ -299,10 +298,6 @@ impl Searcher {
         let work = async {
             // A report takes seconds by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;
-            self.require_version_for(report.within.as_ref()).await?;
-            if let Subject::Terms(terms) = &report.subject {
-                self.require_version_for(terms.filter.as_ref()).await?;
-            }
             let mut coordinator =
                 Box::pin(Coordinator::begin(self, &trace, collection, report.snapshot)).await?;
             Box::pin(coordinator.check_snapshot(grant.as_ref())).await?;
@@ -311,14 +306,6 @@ impl Searcher {
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
         self.supervise(&trace, options, work).await
-    }
-
-    /// Fails with `conflict` if some node of the cluster is too old to read the filter.
-    pub async fn require_version_for(&self, filter: Option<&Filter>) -> Result<()> {
-        if !filter.is_some_and(Filter::has_like_as_written) {
-            return Ok(());
-        }
-        self.log.require_version(Version::V4, "a `like` with characters such as ＊ and ？").await
     }
 
     /// The document as it was at `snapshot` or is now, and the snapshot that was read.

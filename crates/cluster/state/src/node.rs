@@ -66,11 +66,6 @@ impl NodeState {
         self.incarnation.is_some() && self.nonce == nonce || self.earlier_nonces.contains(&nonce)
     }
 
-    /// Whether the latest start of `other`, which is this node in another cluster state, is one of its recent ones.
-    pub fn remembers_start_of(&self, other: &Self) -> bool {
-        other.incarnation.is_some() && self.started_with(other.nonce)
-    }
-
     pub(crate) fn remember_nonce(&mut self) {
         if self.earlier_nonces.len() == Self::EARLIER_NONCES {
             self.earlier_nonces.remove(0);

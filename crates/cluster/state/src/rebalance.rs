@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{NodeId, Snapshot, Version};
+use tideline_model::{NodeId, Snapshot};
 
 use crate::placement::crowding;
 use crate::{ClusterState, Command, Move, Placer, ReplicaAssignment, ShardRef, ShardState};
@@ -28,16 +28,13 @@ pub enum Health {
 /// Returns the set of voters to change to next. At most one voter that is dead or leaving is replaced, and
 /// the set grows to `count`, or else to three or two, if there are enough live nodes. If nobody can replace a voter
 /// that has left, the set shrinks.
-///
-/// Before version 4 a lone voter stays alone. If it came back with an old disk, an earlier program would
-/// believe that it was still the only voter, and would never ask the others.
 pub fn plan_voters(
     state: &ClusterState,
     health: impl Fn(NodeId) -> Health,
     voters: &BTreeSet<NodeId>,
     count: usize,
 ) -> BTreeSet<NodeId> {
-    if voters.len() == 1 && (count == 1 || state.version() < Version::V4) {
+    if voters.len() == 1 && count == 1 {
         return voters.clone();
     }
     let is_unfit = |&&id: &&NodeId| health(id) == Health::Dead || is_leaving(state, id);
@@ -647,6 +644,9 @@ mod tests {
             plan_voters(&state, with(Health::Dead, &[3, 4, 5, 6]), &ids(&[1, 2, 3]), 5),
             ids(&[1, 2, 3])
         );
-        assert_eq!(plan_voters(&state, |_| Health::Alive, &ids(&[1]), 3), ids(&[1]));
+        assert_eq!(
+            [1, 3].map(|count| plan_voters(&state, |_| Health::Alive, &ids(&[1]), count).len()),
+            [1, 3]
+        );
     }
 }

@@ -49,7 +49,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V5 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V4, newest: Version::V5 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

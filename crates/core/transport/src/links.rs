@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::Stream;
@@ -30,8 +30,6 @@ pub(crate) struct Links {
     pub peers: Mutex<HashMap<NodeId, Peer>>,
     /// The size of the frames that are waiting to be sent, in all streams together.
     pub queued_bytes: Arc<AtomicUsize>,
-    /// Whether every peer can put a frame together from pieces, which came with version 4.
-    pub may_split: Arc<AtomicBool>,
     pub handshake: Handshake,
 }
 
@@ -68,7 +66,7 @@ impl Links {
     pub fn accept(&self, from: NodeId) -> (Arc<StreamEnd>, impl Stream<Item = Batch> + use<>) {
         let end = StreamEnd::new(self.queued_bytes.clone());
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
-        (end.clone(), end.batches(self.may_split.clone()))
+        (end.clone(), end.batches())
     }
 
     /// Drops the idle connections. A call that is under way keeps its connection open until it ends.

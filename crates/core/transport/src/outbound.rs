@@ -3,7 +3,6 @@
 
 use std::error::Error;
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,12 +55,7 @@ impl TlsNetwork {
         let listener = Mutex::new(Some(listener));
         let runtime = Handle::current();
         let handshake = Handshake::new(VersionRange::SUPPORTED);
-        let links = Arc::new(Links {
-            peers: Mutex::default(),
-            queued_bytes: Arc::default(),
-            may_split: Arc::default(),
-            handshake,
-        });
+        let links = Arc::new(Links { peers: Mutex::default(), queued_bytes: Arc::default(), handshake });
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
@@ -145,7 +139,7 @@ impl TlsNetwork {
         let end = StreamEnd::new(self.links.queued_bytes.clone());
         let its_end = end.clone();
         let mut connection = self.connection(to, peer, Service::Search)?;
-        let request = self.with_headers(end.clone().batches(self.links.may_split.clone()));
+        let request = self.with_headers(end.clone().batches());
         let batches = async move { connection.frames(request).await.map(Response::into_inner) };
         self.runtime.spawn(async move { its_end.listen(to, batches, &*handler).await });
         Some(end)
@@ -173,7 +167,6 @@ impl Network for TlsNetwork {
 
     fn refuse_peers_older_than(&self, version: Version) {
         self.links.handshake.withdraw_versions_before(version);
-        self.links.may_split.fetch_or(version >= Version::V4, Relaxed);
     }
 
     fn is_moving_backlog(&self, peer: NodeId) -> bool {

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::mem::{replace, take};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -167,15 +167,15 @@ impl StreamEnd {
     }
 
     /// Returns the batches to send. Each takes the frames that are waiting, so batches grow with the load,
-    /// and no timer delays them. Large frames are split once `may_split` is set.
-    pub fn batches(self: Arc<Self>, may_split: Arc<AtomicBool>) -> impl Stream<Item = Batch> + Send {
-        futures::stream::unfold((SenderGuard(self), may_split), |(outlet, may_split)| async move {
+    /// and no timer delays them. Large frames are split into pieces.
+    pub fn batches(self: Arc<Self>) -> impl Stream<Item = Batch> + Send {
+        futures::stream::unfold(SenderGuard(self), |outlet| async move {
             if outlet.0.waiting_bytes().await? < BATCH_BYTES {
                 // A packet costs far more than the frames in it. Yielding lets this thread first run the tasks that
                 // are ready, which may add frames for the same peer. On an idle node it takes no time.
                 tokio::task::yield_now().await;
             }
-            Some((outlet.0.take(may_split.load(Relaxed)), (outlet, may_split)))
+            Some((outlet.0.take(), outlet))
         })
     }
 
@@ -195,7 +195,7 @@ impl StreamEnd {
     }
 
     /// Removes the next batch from the queue.
-    fn take(&self, may_split: bool) -> Batch {
+    fn take(&self) -> Batch {
         let mut queue = self.queue.lock();
         let mut batch = Batch { is_receipt: take(&mut queue.owes_receipt), ..Batch::default() };
         let mut bytes = 0;
@@ -203,7 +203,7 @@ impl StreamEnd {
             && let Some(mut frame) = queue.frames.pop_front()
         {
             let longest = if queue.is_mid_frame { PIECE_BYTES } else { BATCH_BYTES };
-            let was_mid_frame = replace(&mut queue.is_mid_frame, may_split && frame.len() > longest);
+            let was_mid_frame = replace(&mut queue.is_mid_frame, frame.len() > longest);
             if queue.is_mid_frame {
                 batch.frame_bytes = if was_mid_frame { 0 } else { frame.len() as u64 };
                 batch.piece = frame.split_to(PIECE_BYTES);
@@ -274,7 +274,7 @@ mod tests {
     fn batches_of(lengths: &[usize]) -> Vec<Batch> {
         let sender = StreamEnd::new(Arc::default());
         lengths.iter().for_each(|&length| sender.push(vec![0; length].into()).unwrap());
-        Vec::from_iter(std::iter::from_fn(|| Some(sender.take(true)).filter(|it| *it != Batch::default())))
+        Vec::from_iter(std::iter::from_fn(|| Some(sender.take()).filter(|it| *it != Batch::default())))
     }
 
     #[tokio::test]
@@ -318,7 +318,7 @@ mod tests {
     async fn the_frames_of_ready_tasks_share_a_batch_and_no_time_passes() {
         let end = StreamEnd::new(Arc::default());
         let began = Instant::now();
-        let mut batches = Box::pin(end.clone().batches(Arc::default()));
+        let mut batches = Box::pin(end.clone().batches());
         for _ in 0..1000 {
             end.push(Bytes::new()).unwrap();
             let same_end = end.clone();
@@ -336,12 +336,12 @@ mod tests {
         sent.iter().for_each(|frame| sender.push(frame.clone()).unwrap());
         let (mut arrived, mut assembly) = (Vec::new(), Assembly::default());
         while arrived.len() < sent.len() {
-            let batch = sender.take(true);
+            let batch = sender.take();
             let bytes = batch.piece.len() + batch.frames.iter().map(Bytes::len).sum::<usize>();
             tokio::time::advance(Duration::from_micros(bytes as u64)).await;
             assert!(Duration::from_micros(bytes as u64) < MOVING_FOR, "no sign of life during {bytes} bytes");
             receiver.note_arrival(&batch);
-            sender.note_arrival(&receiver.take(true));
+            sender.note_arrival(&receiver.take());
             assembly.take(batch, |frame| arrived.push(frame), |_, _| Some(Held::default()));
             assert!(sender.is_moving_backlog() && receiver.is_moving_backlog());
         }
@@ -356,7 +356,7 @@ mod tests {
         let frame = Bytes::from(vec![0; 1 << 20]);
         (0..1000).for_each(|_| end.push(frame.clone()).unwrap());
         assert_eq!(end.queue.lock().frames.len(), MAX_QUEUED_BYTES / 2 / frame.len());
-        assert_eq!(end.take(false).frames.len(), 1);
+        assert_eq!(end.take().piece.len(), PIECE_BYTES);
         end.close();
         assert!(end.push(frame).is_err());
     }
@@ -368,13 +368,13 @@ mod tests {
         let mut streams = Vec::new();
         let ends = Vec::from_iter((0..100).map(|_| StreamEnd::new(all_bytes.clone())));
         for end in &ends {
-            streams.push(end.clone().batches(Arc::default()));
+            streams.push(end.clone().batches());
             (0..5000).for_each(|_| end.push(frame.clone()).unwrap());
             assert!(end.queue.lock().bytes >= BATCH_BYTES);
         }
         let held = || ends.iter().map(|end| end.queue.lock().frames.len() * frame.len()).sum::<usize>();
         assert!(held() <= MAX_QUEUED_BYTES + ends.len() * BATCH_BYTES);
-        ends[0].take(false);
+        ends[0].take();
         drop(streams);
         assert_eq!((held(), all_bytes.load(Relaxed)), (0, 0));
     }

@@ -42,12 +42,12 @@ pub fn foreign_disks(seed: u64) -> Outcome<Summary> {
         }
         run.settle()?;
     }
-    lend_a_nameless_disk(&mut run, &earlier)?;
+    lend_a_disk_without_identity(&mut run, &earlier)?;
     run.end()
 }
 
-/// A foreign disk that doesn't say whose it is may be refused or taken into use, but nothing on it may be served.
-fn lend_a_nameless_disk(run: &mut Run, earlier: &BTreeMap<NodeId, Folders>) -> Outcome {
+/// A voter's log still says whose the disk is. Any other disk may be taken into use, but nothing on it may be served.
+fn lend_a_disk_without_identity(run: &mut Run, earlier: &BTreeMap<NodeId, Folders>) -> Outcome {
     let id = *run.rng.pick(&run.cluster.ids());
     let (data, marks) = (earlier[&id].data.copy(), run.folders(id).marks);
     data.remove("identity").expect("a copy has no faults");

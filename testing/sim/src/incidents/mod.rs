@@ -5,9 +5,11 @@
 
 mod disks;
 mod forced;
+mod founding;
 mod run;
 mod voters;
 
 pub use disks::{absent_witness, foreign_disks};
 pub use forced::{found_disks, late_witness};
+pub use founding::founding;
 pub use voters::{former_voters, shrinking};

@@ -20,6 +20,9 @@ pub const MARKING_MS: u64 = 2_500;
 /// How often an operator repeats a command that has had no effect yet.
 const RETRY_MS: u64 = 2_000;
 
+/// What a lone seed says while it has no cluster.
+pub const ASKS_TO_FOUND: &str = "tideline cluster found";
+
 pub type Outcome<T = ()> = Result<T, String>;
 
 /// A node's two folders. The default is a new machine's.
@@ -36,6 +39,12 @@ pub struct Shape {
     pub replicas: u32,
 }
 
+impl Shape {
+    fn voters(self) -> usize {
+        self.seeds.max(3) as usize
+    }
+}
+
 pub struct Run {
     pub cluster: Cluster,
     pub clients: Clients,
@@ -48,6 +57,15 @@ pub struct Run {
 impl Run {
     /// Founds a cluster, and returns once it has its collection and all its voters.
     pub fn begin(seed: u64, shape: Shape) -> Outcome<Self> {
+        let mut run = Self::before_founding(seed, shape);
+        run.finish_founding(shape)?;
+        run.cluster.machines.values_mut().for_each(|machine| machine.may_found = false);
+        run.pass(MARKING_MS)?;
+        Ok(run)
+    }
+
+    /// Starts the nodes of a new cluster. No time has passed when it returns.
+    pub fn before_founding(seed: u64, shape: Shape) -> Self {
         tracing::info!(?shape, "cluster");
         let rng = |purpose| SeededRng::new(&[seed, purpose]);
         let network = SimulatedNetwork::new(rng(7));
@@ -58,16 +76,24 @@ impl Run {
         faults.spare_the_shape();
         let clients = Clients::new(seed, shape.replicas);
         let mut run = Self { cluster, clients, rng: rng(9), faults, faulty_until_ms: None };
-        let voters = shape.seeds.max(3);
-        run.cluster.machines.values_mut().for_each(|machine| machine.voters = voters as usize);
+        run.cluster.machines.values_mut().for_each(|machine| machine.voters = shape.voters());
         run.restart_all();
-        run.until("the cluster is not founded", |run| {
-            run.clients.created && run.voters().len() as u32 == voters.min(shape.nodes)
+        run
+    }
+
+    /// Asks a lone seed to found the cluster, as often as an operator would have to, and waits for the rest.
+    pub fn finish_founding(&mut self, shape: Shape) -> Outcome {
+        let mut due_ms = 0;
+        self.until("the cluster is not founded", |run| {
+            if shape.seeds == 1 && run.cluster.now_ms >= due_ms && run.says(NodeId(1), ASKS_TO_FOUND) {
+                due_ms = run.cluster.now_ms + RETRY_MS;
+                let process = run.cluster.machines[&NodeId(1)].process.as_ref().expect("it has just spoken");
+                let log = process.node.log.clone();
+                process.runtime.spawn(async move { log.found().await });
+            }
+            run.clients.created && run.voters().len() == shape.voters().min(shape.nodes as usize)
         })?;
-        run.settle()?;
-        run.cluster.machines.values_mut().for_each(|machine| machine.may_found = false);
-        run.pass(MARKING_MS)?;
-        Ok(run)
+        self.settle()
     }
 
     /// Requires that the cluster recovers, and checks all that the clients have seen.

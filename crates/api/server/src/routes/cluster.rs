@@ -100,6 +100,17 @@ pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> Handle
     Ok(json(&Done {}))
 }
 
+/// Found a cluster that has a single seed
+///
+/// Send this to the seed, once, when the cluster is new. Several seeds found their cluster by
+/// themselves. Any other node, and one that belongs to a cluster already, refuses with `conflict`.
+#[utoipa::path(post, path = "/v1/cluster/found", responses((status = 200, body = Done)))]
+pub async fn found(State(app): Shared) -> HandlerResult {
+    app.node.log.found().await?;
+    tracing::info!("an operator had this node found its cluster");
+    Ok(json(&Done {}))
+}
+
 /// Force recovery without the voters that are gone
 ///
 /// Lets this voter resume from the best log among a bare majority of the voters. If one of those

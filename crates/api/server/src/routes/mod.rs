@@ -90,6 +90,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(cluster::usage))
         .routes(routes!(cluster::drain, cluster::stop_draining))
         .routes(routes!(cluster::remove_node))
+        .routes(routes!(cluster::found))
         .routes(routes!(cluster::force_recovery))
         .routes(routes!(health::live))
         .routes(routes!(health::ready))

@@ -1,15 +1,20 @@
-//! The commands that change a cluster's members: `drain`, `remove` and `force-recovery`.
+//! The commands that change a cluster's members: `found`, `drain`, `remove` and `force-recovery`.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::ClusterBody;
-use tideline_model::Version;
 use tideline_state::SAFE_VOTERS;
 
 use crate::connection::ConnectionArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Found {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
 
 #[derive(clap::Args)]
 pub struct Drain {
@@ -42,6 +47,13 @@ pub struct ForceRecovery {
     connection: ConnectionArguments,
 }
 
+pub async fn found(Found { connection }: Found) -> Result<()> {
+    connection.client()?.found_cluster().await?;
+    println!("The cluster is founded. Never run this command for it again, whatever happens to its nodes");
+    println!("Next: tideline status --url {}", connection.url);
+    Ok(())
+}
+
 pub async fn drain(Drain { node, cancel, connection }: Drain) -> Result<()> {
     let client = connection.client()?;
     client.set_draining(&node, !cancel).await?;
@@ -71,9 +83,7 @@ fn is_vote_moving(cluster: &ClusterBody, node: &str) -> bool {
     let voters = || cluster.nodes.iter().filter(|status| status.voter);
     let has_heir = cluster.nodes.iter().any(|status| !status.voter && status.alive && !status.draining);
     let can_move = has_heir || ![1, SAFE_VOTERS].contains(&voters().count());
-    cluster.version >= Version::V4.0
-        && can_move
-        && voters().any(|status| status.name == node && status.draining)
+    can_move && voters().any(|status| status.name == node && status.draining)
 }
 
 pub async fn remove(Remove { node, connection }: Remove) -> Result<()> {

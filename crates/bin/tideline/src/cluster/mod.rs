@@ -14,6 +14,8 @@ pub enum Command {
     Up(up::Arguments),
     /// Write the configurations and certificates of a new cluster, for a list of hosts
     Init(setup::Init),
+    /// Found a new cluster that has a single seed, once that node is running
+    Found(membership::Found),
     /// Write the configurations and certificates for more hosts of an existing cluster
     Add(setup::Arguments),
     /// Move a node's replicas to other nodes, and wait until they have moved
@@ -33,6 +35,7 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Up(arguments) => up::run(arguments).await,
         Command::Init(arguments) => setup::init(arguments),
+        Command::Found(arguments) => membership::found(arguments).await,
         Command::Add(arguments) => setup::add(arguments),
         Command::Drain(arguments) => membership::drain(arguments).await,
         Command::Remove(arguments) => membership::remove(arguments).await,

@@ -33,9 +33,14 @@ pub struct Init {
 
 pub fn init(Init { arguments: Arguments { folder, hosts }, insecure }: Init) -> Result<()> {
     let security = if insecure { Security::Insecure } else { Security::KeysAndTls };
-    explain(&ClusterFolder::found(&folder, &hosts, security)?, 0);
+    let written = ClusterFolder::found(&folder, &hosts, security)?;
+    explain(&written, 0);
     if !insecure {
         explain_keys(&folder);
+    }
+    if let [lone] = written.nodes() {
+        println!("Once the node is running, found the cluster:");
+        println!("  tideline cluster found --url {}", lone.node.url);
     }
     Ok(())
 }

@@ -11,13 +11,19 @@
 //! 4. The best of the voters' logs becomes the **recovery target**. Until its own log reaches the target, the
 //!    node helps no candidate whose log is behind it, not even itself.
 //!
+//! The seeds of a new cluster first agree on its id, as `founding` describes.
+//!
 //! This module only decides, and does no IO. `voter::recover` sends the requests.
 //! `docs/explanation/safety/voters.md` has the argument, and `tests/model` checks it.
+
+mod founding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Lineage, NodeId};
+use tideline_model::{Lineage, NodeId, Version};
+
+pub use founding::Founding;
 
 /// Each recovery uses one era, and this is far more than a cluster will ever need. A forced recovery skips to
 /// the first era of the next lineage.
@@ -56,6 +62,8 @@ pub struct Tip {
 impl Tip {
     /// The entry that names the founding voters.
     pub const FIRST: Tip = Tip { term: 0, leader: NodeId(0), index: 0 };
+    /// The last of the entries that the seeds write themselves. It and the one before hold the [`Founding`].
+    pub const FOUNDED: Tip = Tip { index: 2, ..Tip::FIRST };
 
     /// A tip that only the logs of a later lineage reach.
     pub fn end_of(lineage: Lineage) -> Self {
@@ -130,6 +138,12 @@ pub struct VoterReport {
     /// Where the node's log ended before its disk lost some of it, if its marks show that.
     #[serde(default)]
     pub forgotten: Option<Tip>,
+    /// What the first entries of the node's log say, if it still has them.
+    #[serde(default)]
+    pub founding: Option<Founding>,
+    /// The newest version with which the node's program can found a cluster.
+    #[serde(default)]
+    pub supports: Version,
 }
 
 /// The reports of the nodes that have answered one round.
@@ -138,8 +152,10 @@ pub type VoterReports = BTreeMap<NodeId, VoterReport>;
 /// What a recovering node does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RecoveryStep {
-    /// Found the cluster: write the log's first entry, which is the same on every seed, and then survey again.
-    Found,
+    /// Draw the id of a new cluster at this version, and then do the same as for `Found`.
+    Draw(Version),
+    /// Write the log's first entries, and then survey again.
+    Found(Founding),
     /// Go on to this round.
     Ask(RecoveryRequest),
     /// Don't run Raft, because the best log doesn't name this node as a member, and the voters don't need it.
@@ -176,8 +192,7 @@ impl Recovery {
     pub fn next(&self, request: RecoveryRequest, reports: &VoterReports) -> Option<RecoveryStep> {
         let mine = reports.get(&self.me).filter(|report| report.has_done(request))?;
         if request == RecoveryRequest::Survey && self.is_founding(reports) {
-            return (self.may_found(reports) && mine.integrity == Integrity::Lost)
-                .then_some(RecoveryStep::Found);
+            return self.founding_step(reports);
         }
         let best = best_log(reports)?;
         let is_member = best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me));
@@ -241,7 +256,7 @@ impl Recovery {
     /// Whether there is evidence that even the best log of a voter lacks an entry that may have been committed.
     pub fn has_gone_back(&self, reports: &VoterReports) -> bool {
         let Some(best) = best_log(reports) else {
-            return self.witnessed.is_some() || reports.values().any(|it| it.forgotten > Some(Tip::FIRST));
+            return self.witnessed.is_some() || reports.values().any(|it| it.forgotten > Some(Tip::FOUNDED));
         };
         let tip = best_of_voters(best, reports);
         // If some node has recorded a later change of members than the best log has, these may all be former
@@ -263,22 +278,6 @@ impl Recovery {
     fn latest_lineage(&self, reports: &VoterReports) -> Lineage {
         let tips = reports.values().flat_map(|report| [report.tip, report.witnessed, report.forgotten]);
         tips.fold(self.witnessed, Option::max).map(Tip::lineage).unwrap_or_default()
-    }
-
-    /// Whether no node that answered has ever been part of a cluster, and some seed still lacks the first entry.
-    fn is_founding(&self, reports: &VoterReports) -> bool {
-        let is_new = |report: &VoterReport| {
-            let known = report.tip.max(report.witnessed).max(report.forgotten);
-            report.committed_membership.is_none() && known <= Some(Tip::FIRST)
-        };
-        let is_empty = |seed| reports.get(seed).is_some_and(|report| report.integrity == Integrity::Lost);
-        reports.values().all(is_new) && self.seeds.iter().any(is_empty)
-    }
-
-    /// Seeds on new machines look just like those that start for the first time. Only their peers know better.
-    fn may_found(&self, reports: &VoterReports) -> bool {
-        let peers = self.peers.iter().filter(|_| !self.forced);
-        self.seeds.contains(&self.me) && self.seeds.iter().chain(peers).all(|node| reports.contains_key(node))
     }
 }
 

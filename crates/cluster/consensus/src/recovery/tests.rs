@@ -28,6 +28,8 @@ fn report(voters: u32, integrity: Integrity, index: u64) -> VoterReport {
         learners,
         witnessed: None,
         forgotten: None,
+        founding: None,
+        supports: Version::V5,
     }
 }
 
@@ -101,21 +103,45 @@ fn a_voter_that_has_not_done_what_was_asked_does_not_count() {
     }
 }
 
+/// A seed that has written the first entries with this id, and done nothing else.
+fn founder(cluster: u64) -> VoterReport {
+    let founding = Some(Founding { cluster: tideline_state::ClusterId(cluster), version: Version::V5 });
+    VoterReport { committed_membership: None, founding, ..report(3, Unverified, Tip::FOUNDED.index) }
+}
+
+#[test]
+fn the_other_seeds_take_the_id_of_the_first_and_of_no_other() {
+    let empty = VoterReport { tip: None, founding: None, integrity: Lost, ..founder(0) };
+    let second = |reports: [&VoterReport; 3]| {
+        let reports = (1..).map(NodeId).zip(reports.map(Clone::clone)).collect();
+        Recovery { me: NodeId(2), seeds: ids(3), ..Recovery::default() }
+            .next(RecoveryRequest::Survey, &reports)
+    };
+    assert_eq!(second([&empty, &empty, &empty]), None);
+    assert_eq!(second([&empty, &empty, &founder(7)]), None);
+    for own in [&empty, &founder(7)] {
+        assert_eq!(second([&founder(8), own, &founder(7)]), founder(8).founding.map(RecoveryStep::Found));
+    }
+}
+
 #[test]
 fn only_an_empty_seed_founds_and_only_when_all_seeds_are_known_to_be_new() {
     let empty =
         VoterReport { committed_membership: None, tip: None, configs: Vec::new(), ..report(3, Lost, 0) };
-    let first = VoterReport { committed_membership: None, ..report(3, Unverified, 0) };
+    let first = founder(7);
     let survey =
         |reports: &[&VoterReport]| step(RecoveryRequest::Survey, false, reports.iter().copied().cloned());
-    assert_eq!(survey(&[&empty, &empty, &first]), Some(RecoveryStep::Found));
+    assert_eq!(survey(&[&empty, &empty, &empty]), Some(RecoveryStep::Draw(Version::V5)));
+    assert_eq!(survey(&[&empty, &empty, &first]), first.founding.map(RecoveryStep::Found));
     assert_eq!(survey(&[&empty, &empty]), None);
     assert_eq!(survey(&[&first, &empty, &first]), None);
+    assert_eq!(survey(&[&first, &founder(8), &first]), None);
     assert_eq!(
         survey(&[&empty, &empty, &VoterReport { committed_membership: tip(0), ..empty.clone() }]),
         None
     );
-    assert_eq!(survey(&[&empty, &empty, &VoterReport { tip: tip(1), ..first.clone() }]), None);
+    assert_eq!(survey(&[&empty, &empty, &VoterReport { tip: tip(3), ..first.clone() }]), None);
+    assert_eq!(survey(&[&empty, &empty, &VoterReport { witnessed: tip(2), ..first.clone() }]), None);
     assert_eq!(survey(&[&first, &first, &first]), Some(RecoveryStep::Ask(RecoveryRequest::Reserve(Era(2)))));
     let outsider = Recovery { me: NodeId(4), seeds: ids(3), ..Recovery::default() };
     assert_eq!(

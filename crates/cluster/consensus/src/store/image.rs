@@ -8,10 +8,11 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::{DecodeError, v1};
+use tideline_state::{ClusterId, Command};
 
 use super::frame;
 use super::raft_snapshot::open_raft_snapshot;
-use crate::recovery::Era;
+use crate::recovery::{Era, Founding, Tip};
 use crate::types::{Entry, LogId, Membership, Proposal, RaftSnapshot, Vote};
 
 /// One change to the store. The journal is a list of these.
@@ -186,13 +187,20 @@ impl Image {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }
 
-    /// The changes of members that the log still shows, the latest first.
-    pub fn changes_of_members(&self) -> impl Iterator<Item = LogId> {
-        let compacted = self.snapshot.as_ref().and_then(|it| *it.meta.last_membership.log_id());
-        let logged = self.entries.iter().rev().filter(|it| matches!(it.payload, EntryPayload::Membership(_)));
-        let logged = logged.map(|it| it.log_id);
-        let is_purged = move |it: &LogId| Some(*it) <= self.purged;
-        logged.chain(compacted.filter(is_purged))
+    /// What the seeds wrote after the first entry, unless it has been compacted or the cluster began without an id.
+    pub fn founding(&self) -> Option<Founding> {
+        let command = |index| match self.entries.get(self.before(index))? {
+            Entry { log_id, payload: EntryPayload::Normal(proposal) } if log_id.leader_id.term == 0 => {
+                Some(proposal.command())
+            }
+            _ => None,
+        };
+        match (&*command(Tip::FOUNDED.index - 1)?, &*command(Tip::FOUNDED.index)?) {
+            (&Command::RaiseVersion(version), Command::BeginReign(first)) => {
+                Some(Founding { cluster: ClusterId(first.0), version })
+            }
+            _ => None,
+        }
     }
 
     /// The newest set of members in the log, whether or not it is committed.

@@ -23,7 +23,7 @@ pub const IDENTITY: &str = "identity";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub node: NodeId,
-    /// It is `None` until the cluster has reached version 4.
+    /// It is `None` only in a folder that was written below cluster version 4.
     pub cluster: Option<ClusterId>,
 }
 

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tideline_codec::stored::encode;
 use tideline_model::{Error, Lineage};
 use tideline_runtime::{Disk, Env, File};
-use tideline_state::{ClusterId, ClusterState, Command, Reign};
+use tideline_state::ClusterState;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -37,7 +37,7 @@ pub use raft_snapshot::open_raft_snapshot;
 
 use self::held::Held;
 use crate::recovery::{Era, Tip};
-use crate::types::{Entry, RaftSnapshot};
+use crate::types::RaftSnapshot;
 
 const JOURNAL: &str = "log/journal";
 const JOURNAL_DRAFT: &str = "log/journal.draft";
@@ -75,8 +75,6 @@ struct State {
     forgotten: Option<Tip>,
     /// Whether the image has changed in a way that no record describes.
     is_replaced: bool,
-    /// Whether [`Store::keep_copy`] has done its work.
-    has_kept_copy: bool,
     /// Called once all records that were written before them are durable.
     waiters: Vec<Waiter>,
     failure: Option<Error>,
@@ -170,40 +168,6 @@ impl Store {
         self.0.state.lock().forgotten
     }
 
-    /// Whether the log has the command that named this cluster. It decodes the whole Raft snapshot.
-    pub async fn is_of(&self, cluster: ClusterId) -> io::Result<bool> {
-        let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));
-        let read = move || snapshot.map(|it| raft_snapshot::read_contents(&it.snapshot)).transpose();
-        let compacted = self.0.env.blocking(read).await?.and_then(|it| it.cluster_state.cluster_id());
-        let naming = Command::BeginReign(Reign(cluster.0));
-        let names =
-            |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(it) if *it.command() == naming);
-        Ok(compacted == Some(cluster) || entries.iter().any(names))
-    }
-
-    /// Whether the log has one of the starts of a node that `theirs` remembers. It may decode the whole Raft snapshot.
-    pub async fn shares_start_with(&self, theirs: Arc<ClusterState>) -> io::Result<bool> {
-        let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));
-        let search = move || {
-            let is_shared = |entry: &Entry| {
-                let EntryPayload::Normal(proposal) = &entry.payload else { return false };
-                let &Command::Register { node, nonce, .. } = proposal.command().without_ticket() else {
-                    return false;
-                };
-                theirs.node(node).is_some_and(|it| it.started_with(nonce))
-            };
-            if entries.iter().any(is_shared) {
-                return Ok(true);
-            }
-            let contents = snapshot.map(|it| raft_snapshot::read_contents(&it.snapshot)).transpose()?;
-            let ours = contents.unwrap_or_default().cluster_state;
-            Ok(ours
-                .nodes()
-                .any(|node| theirs.node(node.spec.id).is_some_and(|it| it.remembers_start_of(node))))
-        };
-        self.0.env.blocking(search).await
-    }
-
     /// The cluster state that the whole log leads to, whether or not its last entries were committed.
     pub async fn replay(&self) -> io::Result<ClusterState> {
         let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));
@@ -239,21 +203,6 @@ impl Store {
         // The journal goes first, since one that outlived its snapshot would look damaged.
         self.flush().await;
         self.persist(|disk| disk.remove(SNAPSHOT).and_then(|()| disk.sync_folder("log"))).await;
-    }
-
-    /// Copies the files to `log/*.abandoned` while Raft runs, if there is room. Only the first call does, since the
-    /// log may be the other history's by the next.
-    pub async fn keep_copy(&self) {
-        let _guard = self.0.saving_snapshot.lock().await;
-        if self.0.state.lock().has_kept_copy {
-            return;
-        }
-        tracing::warn!("the leader's log may be of another history; this one is kept as log/*.abandoned");
-        let disk = self.0.env.disk.clone();
-        if let Err(error) = self.0.env.blocking(move || copy_abandoned(&*disk)).await {
-            tracing::error!(%error, "can't keep a copy of the log");
-        }
-        self.0.state.lock().has_kept_copy = true;
     }
 
     /// Tries `work` until the disk allows it.
@@ -295,13 +244,7 @@ impl Store {
         self.0.state.lock().image.snapshot = Some(snapshot.clone());
     }
 
-    /// A snapshot hides all changes of members but its last. So a lone voter records that one first, or its log might
-    /// not fit its marks after a crash. See [`crate::kinship::belies_marks`].
     async fn write_snapshot(&self, snapshot: &RaftSnapshot) -> io::Result<()> {
-        let membership = &snapshot.meta.last_membership;
-        if let Some(changed_at) = membership.log_id().filter(|_| membership.voter_ids().count() == 1) {
-            self.bootstrap_state().raise(changed_at.into()).await?;
-        }
         let (disk, bytes) = (self.0.env.disk.clone(), snapshot.snapshot.clone());
         self.0.env.blocking(move || disk.replace(SNAPSHOT, &bytes)).await
     }

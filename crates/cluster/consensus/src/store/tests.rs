@@ -296,16 +296,14 @@ async fn the_spare_file_leaves_room_to_compact_the_log() {
 #[tokio::test(start_paused = true)]
 async fn no_copy_of_an_abandoned_log_replaces_an_earlier_one() {
     let (disk, store) = filled().await;
-    let mut journals = vec![disk.read(JOURNAL).unwrap()];
-    store.keep_copy().await;
     compact(&store, ENTRIES - 1).await;
-    journals.push(disk.read(JOURNAL).unwrap());
+    let mut journals = vec![disk.read(JOURNAL).unwrap()];
     store.abandon().await;
     journals.push(disk.read(JOURNAL).unwrap());
     drop(store);
-    open(&disk).await.keep_copy().await;
-    for (suffix, journal) in ["abandoned", "2.abandoned", "3.abandoned"].into_iter().zip(journals) {
+    open(&disk).await.abandon().await;
+    for (suffix, journal) in ["abandoned", "2.abandoned"].into_iter().zip(journals) {
         assert!(disk.read(&format!("{JOURNAL}.{suffix}")).unwrap() == journal, "{suffix} is another log");
-        assert_eq!(disk.length(&format!("{SNAPSHOT}.{suffix}")).is_ok(), suffix == "2.abandoned");
+        assert_eq!(disk.length(&format!("{SNAPSHOT}.{suffix}")).is_ok(), suffix == "abandoned");
     }
 }

@@ -28,9 +28,6 @@ impl Voter {
             self.should_stop.notify_waiters();
             return None;
         }
-        if matches!(&request, RaftRequest::Append(append) if self.overrules_nameless_log(&raft, append)) {
-            self.store.keep_copy().await;
-        }
         // A node whose disk is failing still answers heartbeats, which need no disk. So reads go on even when
         // every voter's disk is full.
         let is_heartbeat = matches!(&request, RaftRequest::Append(append) if append.entries.is_empty());
@@ -63,14 +60,6 @@ impl Voter {
         let mut sent =
             append.entries.iter().map(|entry| entry.log_id).chain(append.prev_log_id).map(Tip::from);
         covered.is_some_and(|own| sent.any(|it| it.index <= own.index && it.lineage() > own.lineage()))
-    }
-
-    /// Whether the leader has an entry of a later term where this node has applied another, and no name shows that
-    /// both are of one cluster.
-    fn overrules_nameless_log(&self, raft: &Raft, append: &AppendEntriesRequest<Types>) -> bool {
-        let mut sent = append.entries.iter().map(|entry| entry.log_id).chain(append.prev_log_id);
-        self.context.tail.cluster_id().is_none()
-            && metrics(raft).last_applied.is_some_and(|own| sent.any(|it| it.index <= own.index && it > own))
     }
 
     /// Collects the chunks of a Raft snapshot, and installs it after the last.

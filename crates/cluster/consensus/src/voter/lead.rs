@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
-use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
 use tideline_state::{Command, Health, Outcome, Refusal, Reign, Ticket};
 use tokio::time::{Instant, sleep};
 
@@ -94,10 +94,6 @@ impl Voter {
 
     /// Appends the commands to the log, and waits for their outcomes.
     async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
-        // A leader that has just started must first apply its log, to know the cluster's version.
-        if self.context.tail.position() == Snapshot(0) && !confirm(raft).await {
-            return Err(LeaderError::NotLeading);
-        }
         let opening = self.opening(raft).map(Arc::new);
         let skipped = usize::from(opening.is_some());
         let proposals = opening.into_iter().chain(commands).map(Proposal::Decoded);
@@ -113,17 +109,9 @@ impl Voter {
 
     /// The command that must come before any other of this leader's, unless it has taken effect already.
     fn opening(&self, raft: &Raft) -> Option<Command> {
-        let cluster_state = self.context.tail.cluster_state();
-        if cluster_state.version() < Version::V4 {
-            return None;
-        }
-        let term = raft.metrics().borrow_watched().current_term;
-        let reign = match self.context.tail.cluster_id() {
-            // A forced recovery has lost the command that named the cluster, but the nodes keep that name.
-            Some(cluster) if cluster_state.cluster_id().is_none() => Reign(cluster.0),
-            _ => self.reign_in(term),
-        };
-        (cluster_state.moment().reign != Some(reign)).then_some(Command::BeginReign(reign))
+        let reign = self.reign_in(raft.metrics().borrow_watched().current_term);
+        (self.context.tail.cluster_state().moment().reign != Some(reign))
+            .then_some(Command::BeginReign(reign))
     }
 
     fn reign_in(&self, term: u64) -> Reign {

@@ -7,6 +7,7 @@ use tideline_model::{NodeId, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use super::Voter;
+use super::found::NOT_ASKED;
 use crate::message::LogRequest;
 use crate::recovery::Tip;
 use crate::types::members;
@@ -64,11 +65,9 @@ impl Voter {
             let reason = match caller {
                 // The recovery asks this one. A call through a relay seems to come from this node itself.
                 Some(node) if node != self.context.me && contacts.contains(&node) => return,
+                None if began.elapsed() < LISTENING && self.must_be_asked() => NOT_ASKED.into(),
                 None if began.elapsed() < LISTENING => "a moment, in case another node calls".into(),
-                Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => format!(
-                    "its cluster: node {node} takes it for a voter of one that its disk doesn't know. If this \
-                     lasts, see \"A log that has gone back\" in the runbook"
-                ),
+                Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => called_by(node),
                 _ => return,
             };
             self.state.lock().recovering = Some(reason);
@@ -85,7 +84,16 @@ impl Voter {
         context.config.voters > 1 && (knows_nobody || votes_alone && !self.is_new())
     }
 
-    fn is_new(&self) -> bool {
+    /// Whether the marks show no cluster.
+    pub(super) fn is_new(&self) -> bool {
         self.store.bootstrap_state().get().is_none()
     }
+}
+
+/// What a node that takes itself for the only voter is waiting for, once `node` has shown that it is not.
+pub(super) fn called_by(node: NodeId) -> String {
+    format!(
+        "its cluster: node {node} takes it for a voter of one that its disk doesn't know. If this lasts, see \
+         \"A log that has gone back\" in the runbook"
+    )
 }

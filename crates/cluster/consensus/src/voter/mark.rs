@@ -14,10 +14,9 @@ use tokio::time::{sleep, timeout};
 
 use super::Voter;
 use crate::context::Context;
-use crate::kinship::belies_marks;
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::LogRequest;
-use crate::recovery::{Tip, VoterReport, VoterReports};
+use crate::recovery::Tip;
 use crate::store::marks::{self, IDENTITY, Identity, MARK, Mark, Objection};
 use crate::types::members;
 
@@ -29,38 +28,33 @@ const OBJECTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How many nodes a mark names besides the voters. A recovery asks each of them what it has seen.
 const MARKED_BYSTANDERS: usize = 16;
 const CURE: &str = "Stop the node, and put its own folder or an empty one in that place";
+const NAMELESS_LOG: &str = "its own disk: the log names no cluster, so it is from before cluster version 4. Stop the \
+                            cluster and run `tideline migrate`, or put the node's own folder or an empty one in its place";
 
 impl Voter {
     /// Reads the node's mark and the identity of its data folder, and gives them to the witness.
     pub(super) async fn read_marks(&self) -> io::Result<()> {
         let Context { me, env, config, tail, .. } = &*self.context;
         let (data, outside) = (env.disk.clone(), config.bootstrap_disk.clone());
-        let identity: Option<Identity> = env.blocking(move || marks::read(&*data, IDENTITY)).await?;
+        let recorded: Option<Identity> = env.blocking(move || marks::read(&*data, IDENTITY)).await?;
         let mark: Option<Mark> = env.blocking(move || marks::read(&*outside, MARK)).await?;
-        let data = identity.unwrap_or(Identity { node: *me, cluster: None });
-        let tip = self.store.read(|image| image.last()).map(Tip::from);
-        let marked = mark.as_ref().and_then(|mark| mark.identity.cluster);
-        let is_unnamed = match (data.cluster, marked) {
-            (None, Some(cluster)) => tip.is_some() && !self.store.is_of(cluster).await?,
-            _ => false,
-        };
-        if let Some(reason) = mismatch(*me, data, tip.filter(|_| is_unnamed), mark.as_ref()) {
+        let mut data = recorded.unwrap_or(Identity { node: *me, cluster: None });
+        // A log that has gone beyond its founding says whose it is, in case the file was lost.
+        let has_history = self.last_entry().map(Tip::from) > Some(Tip::FOUNDED);
+        if data.cluster.is_some() {
+            _ = self.identity_is_recorded.set(());
+        } else if has_history {
+            data.cluster = self.store.replay().await?.cluster_id();
+        }
+        let nameless = (has_history && data.cluster.is_none()).then(|| NAMELESS_LOG.into());
+        if let Some(reason) = mismatch(*me, data, mark.as_ref()).or(nameless) {
             _ = tail.witness.misplaced.set(reason);
             return Ok(());
         }
-        let mut mark = mark.unwrap_or_default();
-        self.state.lock().is_unnamed = is_unnamed;
-        let change = self.store.bootstrap_state().get();
-        let is_belied = self.store.read(|image| belies_marks(image, *me, mark.committed, change));
-        self.state.lock().belies_marks = marked.is_none() && is_belied;
-        mark.identity.cluster = marked.or(data.cluster);
-        // A mark may name the cluster before it names any commit, and then it can't tell an old log from a foreign one.
-        let is_doubtful = is_unnamed || mark.identity.cluster.is_none();
-        self.state.lock().is_unchecked = is_doubtful && tip > Some(Tip::FIRST);
-        let membership = self.store.read(|image| image.membership());
-        let will_recover = members(&membership).contains(me) || config.seeds.contains_key(me);
-        tail.witness.is_log_in_doubt.store(will_recover && tip > Some(Tip::FIRST), SeqCst);
-        self.context.learn_members(&membership);
+        // Nothing shows whose log a mark without a cluster has seen.
+        let mark = mark.filter(|mark| mark.identity.cluster.is_some()).unwrap_or_default();
+        data.cluster.or(mark.identity.cluster).inspect(|&cluster| _ = tail.join(cluster));
+        self.context.learn_members(&self.store.read(|image| image.membership()));
         self.context.learn_members(&mark.membership);
         for (&node, address) in mark.addresses.iter().filter(|(node, _)| !config.seeds.contains_key(node)) {
             self.context.router.network().introduce(node, address);
@@ -70,38 +64,16 @@ impl Voter {
         Ok(())
     }
 
-    /// Checks a log that the node's marks could not vouch for. `named` are the reports of the other nodes of `cluster`.
-    pub(super) async fn check_log_against(&self, cluster: ClusterId, named: &[VoterReport]) {
-        // Only a node that has seen the named cluster commit is sure to have got as far as the name.
-        let has_seen_name = named.iter().any(|report| report.witnessed.is_some_and(|tip| tip.term > 0));
-        if !self.state.lock().is_unchecked {
-            return;
-        }
-        let was_unnamed = self.state.lock().is_unnamed;
-        let is_unnamed = was_unnamed && !has_seen_name || !self.store.is_of(cluster).await.unwrap_or(false);
-        let furthest = named.iter().filter_map(|report| report.tip.max(report.witnessed)).max();
-        if has_seen_name && is_unnamed && self.store.read(|image| image.last()).map(Tip::from) >= furthest {
-            self.refuse_own_log();
-        }
-        let mut state = self.state.lock();
-        (state.is_unnamed, state.is_unchecked) = (is_unnamed, is_unnamed && !has_seen_name);
-    }
-
-    fn refuse_own_log(&self) {
-        let reason = format!(
-            "its own disk: the log is of another cluster than the other nodes. {CURE}, and the same for its marks"
-        );
-        _ = self.context.tail.witness.misplaced.set(reason);
-    }
-
-    /// Notes whether a log without the cluster's name goes as far as any node of a round has got. The name was
-    /// committed, so either that log is another cluster's, or all of them have lost entries.
-    pub(super) fn check_best_log(&self, reports: &VoterReports) {
-        let seen = reports.values().map(|report| report.tip.max(report.witnessed));
-        let furthest = seen.fold(self.witnessed(), Option::max);
-        let is_best = self.store.read(|image| image.last()).map(Tip::from) >= furthest;
-        let mut state = self.state.lock();
-        state.is_suspect = is_best && (state.is_unnamed || state.belies_marks) && !state.is_forced;
+    /// Returns once the data folder says whose it is. The node must know its cluster.
+    pub async fn record_identity(&self) -> io::Result<()> {
+        let Context { me, env, tail, .. } = &*self.context;
+        let identity = Identity { node: *me, cluster: tail.cluster_id() };
+        assert!(identity.cluster.is_some(), "the node has joined no cluster");
+        let write = || {
+            let data = env.disk.clone();
+            env.blocking(move || marks::write(&*data, IDENTITY, &identity))
+        };
+        self.identity_is_recorded.get_or_try_init(write).await.copied()
     }
 
     pub fn is_misplaced(&self) -> bool {
@@ -113,11 +85,11 @@ impl Voter {
         let witness = &self.context.tail.witness;
         let mut objections = witness.objection.subscribe();
         let mut announcements = self.context.liveness.announcement.subscribe();
-        let mut saved: Option<(Mark, Identity)> = None;
+        let mut saved: Option<Mark> = None;
         loop {
-            let mark = self.mark().map(|mark| (mark, self.data_identity()));
+            let mark = self.mark();
             if let Some(mark) = mark.clone().filter(|mark| Some(mark) != saved.as_ref()) {
-                match self.save(&mark, saved.as_ref()).await {
+                match self.save(mark.clone()).await {
                     Ok(()) => saved = Some(mark),
                     Err(error) => self.context.env.failures.report("mark", &Error::disk("marking", &error)),
                 }
@@ -138,7 +110,7 @@ impl Voter {
     /// What the mark should say now. Until the log is known to include the earlier mark, that one must stay.
     fn mark(&self) -> Option<Mark> {
         let Context { me, tail, liveness, .. } = &*self.context;
-        let identity = Identity { node: *me, cluster: tail.cluster_id() };
+        let identity = Identity { node: *me, cluster: Some(tail.cluster_id()?) };
         let objection = tail.objection();
         let Some(announcement) = liveness.announcement().filter(|_| tail.witness.is_reassured.load(SeqCst))
         else {
@@ -156,42 +128,24 @@ impl Voter {
         })
     }
 
-    /// The data folder gets no cluster's name while its log may be another's, since the next start would trust it.
-    fn data_identity(&self) -> Identity {
-        let cluster = self.context.tail.cluster_id();
-        let state = self.state.lock();
-        Identity {
-            node: self.context.me,
-            cluster: cluster.filter(|_| !state.is_unnamed && !state.is_unchecked),
-        }
-    }
-
-    async fn save(
-        &self,
-        (mark, identity): &(Mark, Identity),
-        saved: Option<&(Mark, Identity)>,
-    ) -> io::Result<()> {
+    async fn save(&self, mark: Mark) -> io::Result<()> {
         let Context { env, config, .. } = &*self.context;
         // The store records a change of members only when the next one arrives, and only on a voter.
         if let Some(changed_at) = *mark.membership.log_id() {
             self.store.bootstrap_state().raise(changed_at.into()).await?;
         }
-        let is_named = saved.is_some_and(|saved| saved.1 == *identity);
-        let (data, outside) = (env.disk.clone(), config.bootstrap_disk.clone());
-        let (mark, identity) = (mark.clone(), *identity);
-        let write = move || {
-            let named = if is_named { Ok(()) } else { marks::write(&*data, IDENTITY, &identity) };
-            named.and(marks::write(&*outside, MARK, &mark))
-        };
-        env.blocking(write).await
+        // The mark is written even if the data disk is failing.
+        let recorded = self.record_identity().await;
+        let outside = config.bootstrap_disk.clone();
+        recorded.and(env.blocking(move || marks::write(&*outside, MARK, &mark)).await)
     }
 
     /// The last entry that a log must reach if it is to include all that this node has seen.
     pub(super) fn witnessed(&self) -> Option<Tip> {
         let tail = &self.context.tail;
         let disputed = tail.objection().map(|objection| Tip::end_of(objection.lineage));
-        // A data folder that names a cluster shows at least that the founding is over.
-        let founded = tail.cluster_id().map(|_| Tip { index: 1, ..Tip::FIRST });
+        // A node that belongs to a cluster knows at least that the founding is over.
+        let founded = tail.cluster_id().map(|_| Tip::FOUNDED);
         tail.committed().max(disputed).max(founded)
     }
 
@@ -236,20 +190,16 @@ impl Voter {
     }
 }
 
-/// Says what a node must wait for if its `data` folder or its `mark` is not its own. `unnamed` is the end of
-/// the log, if that lacks the name of the mark's cluster.
-fn mismatch(me: NodeId, data: Identity, unnamed: Option<Tip>, mark: Option<&Mark>) -> Option<String> {
+/// Says what a node must wait for if its `data` folder or its `mark` is not its own.
+fn mismatch(me: NodeId, data: Identity, mark: Option<&Mark>) -> Option<String> {
     if data.node != me {
         return Some(format!("its own disk: the data folder is that of node {}. {CURE}", data.node));
     }
-    let Mark { identity, committed, .. } = mark?;
-    if identity.node != me {
-        return Some(format!("its own marks: the folder is that of node {}. {CURE}", identity.node));
+    let marked = mark?.identity;
+    if marked.node != me {
+        return Some(format!("its own marks: the folder is that of node {}. {CURE}", marked.node));
     }
-    // A log of this cluster that went beyond the mark would include the command that named the cluster.
-    let is_own =
-        data.cluster.map_or(committed.is_none() || unnamed <= *committed, |it| Some(it) == identity.cluster);
-    (identity.cluster.is_some() && !is_own)
+    (data.cluster? != marked.cluster?)
         .then(|| format!("its own disk: the data folder is of another cluster than the node's marks. {CURE}"))
 }
 

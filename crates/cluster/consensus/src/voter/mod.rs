@@ -6,8 +6,8 @@
 
 mod challenge;
 mod compact;
-mod compare;
 mod confirmations;
+mod found;
 mod inbound;
 mod lead;
 mod listen;
@@ -27,7 +27,7 @@ use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tideline_state::{Reign, TicketTable};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::confirmations::Confirmations;
@@ -70,6 +70,8 @@ pub struct Voter {
     /// Signalled when some voter's read is late, which makes this node time the leader.
     read_is_late: Notify,
     confirmations: Confirmations,
+    /// Set once the data folder's file `identity` names this node and its cluster.
+    identity_is_recorded: OnceCell<()>,
 }
 
 #[derive(Default)]
@@ -88,18 +90,10 @@ struct State {
     /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
     /// a name, since a node on an old disk may lead in it twice.
     reign: Option<(u64, Reign)>,
-    /// Whether this process has written the log's first entry.
+    /// Whether this process has written the log's first entries.
     has_founded: bool,
-    /// Whether the log lacks the name that the node's cluster has, or else all the starts that it remembers. The log
-    /// is then old, or another cluster's.
-    is_unnamed: bool,
-    /// Whether the log can't be the one of which the node's marks were made, although those have no name.
-    belies_marks: bool,
-    /// Whether the node started with a log that may be another cluster's, and has yet to compare it with other nodes'.
-    is_unchecked: bool,
-    /// Whether the recovery under way has found no better log than this node's, which lacks the cluster's name
-    /// or belies the marks.
-    is_suspect: bool,
+    /// An operator has asked this node to found a cluster, and waits for the answer until this time.
+    may_found_until: Option<Instant>,
     /// The last node that took this one for a voter of a cluster that exists.
     caller: Option<NodeId>,
     /// What the recovery is waiting for, if one is under way.
@@ -126,6 +120,7 @@ impl Voter {
             should_stop: Notify::new(),
             read_is_late: Notify::new(),
             confirmations: Default::default(),
+            identity_is_recorded: OnceCell::new(),
         });
         voter.read_marks().await?;
         Ok(voter)
@@ -236,17 +231,19 @@ impl Voter {
     }
 
     /// Sets the log aside if Raft can't be trusted to mend it. Raft takes a snapshot for committed, although a
-    /// forced recovery may have abandoned it, and takes another cluster's entries for its own if their terms match.
+    /// forced recovery may have abandoned it. It would also take the first entries of a founding that the other seeds
+    /// didn't go on with for the real ones, since their terms match.
     async fn abandon_other_history(&self) {
-        let (tip, has_snapshot) =
-            self.store.read(|image| (image.last().map(Tip::from), image.snapshot.is_some()));
+        let (tip, has_snapshot, founding) = self
+            .store
+            .read(|image| (image.last().map(Tip::from), image.snapshot.is_some(), image.founding()));
+        let is_superseded = tip == Some(Tip::FOUNDED)
+            && founding.map(|founding| founding.cluster) != self.context.tail.cluster_id();
         {
             let mut state = self.state.lock();
-            state.is_unchecked = false;
-            let is_unnamed = std::mem::take(&mut state.is_unnamed) | std::mem::take(&mut state.belies_marks);
-            let Some(target) = state.target.filter(|target| !target.is_reached_by(tip)) else { return };
-            let is_overruled = has_snapshot && tip.is_some_and(|tip| tip.lineage() < target.lineage());
-            if !is_unnamed && !is_overruled {
+            let is_overruled = has_snapshot
+                && tip.zip(state.target).is_some_and(|(tip, target)| tip.lineage() < target.lineage());
+            if !is_superseded && !is_overruled {
                 return;
             }
             state.is_verified = false;

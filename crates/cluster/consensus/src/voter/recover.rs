@@ -1,33 +1,33 @@
 //! Carries out [`crate::recovery`] over the network and on the disk, both for the node that recovers and for
 //! the nodes that answer it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use openraft::raft::VoteRequest;
-use openraft::{BasicNode, EntryPayload};
-use serde::de::DeserializeOwned;
 use tideline_model::NodeId;
+use tideline_state::ClusterId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
-use super::compare::{Replies, SURVEY_TIMEOUT};
 use super::roll_call::RollCall;
 use crate::context::Context;
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::{LogRequest, RaftRequest, RecoveryReply};
 use crate::recovery::{
-    Era, Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReport, VoterReports, is_conclusive,
+    Era, Founding, Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReport, VoterReports,
+    is_conclusive,
 };
 use crate::store::{DISK_RETRY, JournalRecord};
-use crate::types::{Entry, LogId, Membership, NOBODY, Vote, members};
+use crate::types::{LogId, Membership, NOBODY, Vote, members};
 use crate::witness::absence;
 
+/// A survey writes nothing, so it can have a short timeout.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The rounds after the survey must allow for a few syncs of a slow disk.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once a majority that has forgotten nothing has answered, the other nodes get only this long.
@@ -35,20 +35,20 @@ const GRACE: Duration = Duration::from_millis(50);
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
 /// How many silent nodes the leader calls at a time.
 const INTRODUCTIONS: usize = 16;
-const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no permission to found a new cluster. \
-                             See \"A seed that founds no cluster\" in the runbook";
-const SUSPECT_LOG: &str = "its own disk: the log lacks the cluster's name or its nodes' starts, so it is probably of \
-                           another cluster. Stop the node, and put its own folder or an empty one in that place. \
-                           Force a recovery only if every voter's disk has gone back to before version 4";
-const BELIED_MARKS: &str = "its own disk: the log doesn't fit the node's marks, so one of the two is probably of another \
-                            cluster. See \"Disks that don't fit together\" in the runbook";
+
+/// The outcome of one round.
+struct Answers {
+    /// The cluster of this node, or else that of the first answer which named one.
+    cluster: Option<ClusterId>,
+    /// What the nodes of that cluster, and those that belong to none yet, have said.
+    reports: VoterReports,
+}
 
 impl Voter {
     /// Runs a recovery to its end and sets the target. Returns the voter that is best placed to campaign, or
     /// `None` if this node turns out not to be a member.
     pub(super) async fn recover(&self) -> Option<NodeId> {
         self.state.lock().recovering = Some("the other voters".into());
-        self.check_best_log(&VoterReports::new());
         let Context { me, config, .. } = &*self.context;
         let [seeds, peers] = [&config.seeds, &config.peers].map(|nodes| nodes.keys().copied().collect());
         let mut recovery =
@@ -59,22 +59,19 @@ impl Voter {
         let mut request = RecoveryRequest::Survey;
         let best = loop {
             recovery.forced = self.state.lock().is_forced;
-            let (reports, misfits) = self.round(&recovery, request, &mut strangers, &mut call).await;
+            let Answers { cluster, reports } =
+                self.round(&recovery, request, &mut strangers, &mut call).await;
             if self.is_misplaced() {
                 break None;
             }
             let step =
                 recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
             recovery.remember(request, &reports);
-            let is_compared = step.is_some() || is_conclusive(&reports) && reports.contains_key(me);
-            if is_compared && !self.state.lock().is_suspect || step == Some(RecoveryStep::Outside) {
-                self.context.tail.witness.is_log_in_doubt.store(false, SeqCst);
-            }
-            let disks = foreign_disks(&strangers) + &doubtful_disks(&misfits);
+            let disks = foreign_disks(&strangers, self.context.tail.cluster_id());
             if request != RecoveryRequest::Survey && step.is_some() && self.has_come_to_need(&call, &reports)
             {
                 request = RecoveryRequest::Survey;
-                call.begin_again();
+                call = RollCall::default();
                 continue;
             }
             let absent = match (request, step) {
@@ -86,17 +83,17 @@ impl Voter {
             self.context.tail.witness.absent.lock().clone_from(&absent);
             match step {
                 _ if !absent.is_empty() => self.wait_for(absence(&absent) + &disks).await,
-                Some(RecoveryStep::Ask(_) | RecoveryStep::Start(_)) if self.state.lock().is_suspect => {
-                    let reason = if self.state.lock().belies_marks { BELIED_MARKS } else { SUSPECT_LOG };
-                    self.wait_for(reason.into()).await
-                }
                 None => self.wait_for_more(&recovery, &reports, &disks).await,
-                Some(RecoveryStep::Found) if !config.may_found => self.wait_for(NOT_PERMITTED.into()).await,
-                Some(RecoveryStep::Found) => self.found().await,
-                Some(RecoveryStep::Ask(next)) => request = next,
+                Some(RecoveryStep::Draw(version)) => {
+                    let cluster = ClusterId(self.context.env.random());
+                    self.found_or_wait(Founding { cluster, version }).await
+                }
+                Some(RecoveryStep::Found(founding)) => self.found_or_wait(founding).await,
+                Some(RecoveryStep::Ask(next)) if self.join_cluster(cluster, &reports) => request = next,
+                Some(RecoveryStep::Ask(_)) => self.wait_for_more(&recovery, &reports, &disks).await,
                 Some(RecoveryStep::Outside) => break None,
                 Some(RecoveryStep::Start(target)) => {
-                    self.record_founding().await;
+                    self.record_cluster().await;
                     self.state.lock().target = Some(target);
                     self.state.lock().was_forced |= recovery.forced;
                     self.state.lock().heard = recovery.heard;
@@ -113,7 +110,6 @@ impl Voter {
         let mut state = self.state.lock();
         state.recovering = None;
         state.is_forced = false;
-        state.is_suspect = false;
     }
 
     /// Tells nodes that may be lost who the members are, since a node without marks knows only the nodes of
@@ -173,15 +169,14 @@ impl Voter {
     /// Sends one request to every known voter and to this node itself, and returns their reports. A survey
     /// also goes to some other nodes, which may have seen more than the voters remember.
     ///
-    /// The nodes that answer for another cluster are put in `strangers`, and their reports are dropped. So are
-    /// those of the nodes whose disks don't fit the others', which are returned too.
+    /// The nodes that answer for another cluster are put in `strangers`, and their reports are dropped.
     async fn round(
         &self,
         recovery: &Recovery,
         request: RecoveryRequest,
         strangers: &mut BTreeSet<NodeId>,
         call: &mut RollCall,
-    ) -> (VoterReports, BTreeSet<NodeId>) {
+    ) -> Answers {
         let is_survey = request == RecoveryRequest::Survey;
         let limit = if is_survey && !recovery.forced { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
@@ -196,21 +191,18 @@ impl Voter {
             asked.difference(strangers).map(|&node| self.ask(node, request, limit)).collect();
         let mut reports = VoterReports::new();
         let mut cluster = self.context.tail.cluster_id();
-        let mut replies = Replies::new();
         let mut deadline = Instant::now() + limit;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             let Some((node, reply)) = answer else { continue };
             cluster = cluster.or(reply.cluster);
-            if reply.cluster.is_some() && reply.cluster != cluster {
+            if !reply.may_be_of(cluster) {
                 strangers.insert(node);
                 continue;
             }
-            if matches!(request, RecoveryRequest::Fence(_)) && self.is_overruled_by_nameless(&reply) {
-                continue;
-            }
             self.context.learn_members(&reply.membership);
-            reports.insert(node, reply.report.clone());
-            replies.push((node, reply));
+            call.note_answer(node);
+            call.hear_of(reply.roll);
+            reports.insert(node, reply.report);
             // Any node that is still to answer may be the only one that remembers the last entries. After the
             // survey that is true only of voters, and only a forced round goes on without some of those.
             let is_enough = is_conclusive(&reports) || !is_survey && !recovery.forced;
@@ -218,38 +210,14 @@ impl Voter {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        drop(answers);
-        let misfits = self.drop_misfits(&mut replies, recovery.forced).await;
-        call.note_misfits(&misfits);
-        let reports = self.take_replies(replies, call).await;
-        self.state.lock().is_suspect |= misfits.contains(&self.context.me);
-        (reports, misfits)
+        Answers { cluster, reports }
     }
 
-    /// Checks this node's log against the replies that count, and enters them in the roll call.
-    async fn take_replies(&self, replies: Replies, call: &mut RollCall) -> VoterReports {
-        let mut cluster = self.context.tail.cluster_id();
-        let (mut reports, mut named) = (VoterReports::new(), Vec::new());
-        for (node, reply) in replies {
-            cluster = cluster.or(reply.cluster);
-            named.extend(reply.cluster.filter(|_| node != self.context.me).map(|_| reply.report.clone()));
-            reports.insert(node, reply.report);
-            call.note_answer(node);
-            call.hear_of(reply.roll);
-        }
-        if let Some(cluster) = cluster {
-            self.check_log_against(cluster, &named).await;
-        }
-        self.check_best_log(&reports);
-        reports
-    }
-
-    /// Whether this node would set its log aside for that of a node which doesn't know the cluster's name, and so
-    /// may have yet to find out that its log is foreign.
-    fn is_overruled_by_nameless(&self, reply: &RecoveryReply) -> bool {
-        let own = self.store.read(|image| image.snapshot.as_ref().and(image.last())).map(Tip::from);
-        let is_later = own.zip(reply.report.tip).is_some_and(|(own, other)| own.lineage() < other.lineage());
-        is_later && reply.cluster.is_none() && self.context.tail.cluster_id().is_some()
+    /// Makes the cluster of a round that has found its quorum this node's own, and returns whether it now is. If no
+    /// node named one, the seeds have only just agreed on the id in their logs.
+    fn join_cluster(&self, cluster: Option<ClusterId>, reports: &VoterReports) -> bool {
+        let founded = || Some(reports.values().max_by_key(|report| report.tip)?.founding?.cluster);
+        cluster.or_else(founded).is_some_and(|cluster| self.context.tail.join(cluster))
     }
 
     /// Whether it is doubtful that the reports are of the cluster which this node was configured for.
@@ -258,10 +226,9 @@ impl Voter {
         let foreign = seeds.clone().filter(|seed| strangers.contains(seed)).count();
         let answered = seeds.clone().filter(|seed| reports.contains_key(seed)).count();
         // A cluster that has several seeds was not founded by one. Such a log needs no other voter's answer.
-        // Nor does that of a cluster which shrank to one voter, and only a name or the marks can vouch for it.
-        let is_unvouched = self.context.tail.cluster_id().is_none()
-            && self.store.bootstrap_state().get().is_none()
-            && self.store.read(|image| image.membership().voter_ids().eq([self.context.me]));
+        // Nor does that of a cluster which shrank to one voter, and only the marks can vouch for it.
+        let is_unvouched =
+            self.is_new() && self.store.read(|image| image.membership().voter_ids().eq([self.context.me]));
         let is_of_lone_seed =
             seeds.len() > 1 && (self.was_founded_alone() || is_unvouched) && !self.state.lock().is_forced;
         foreign > answered
@@ -269,7 +236,7 @@ impl Voter {
             || !strangers.is_empty() && self.context.tail.cluster_id().is_none()
     }
 
-    pub(super) async fn ask(
+    async fn ask(
         &self,
         node: NodeId,
         request: RecoveryRequest,
@@ -277,20 +244,20 @@ impl Voter {
     ) -> Option<(NodeId, RecoveryReply)> {
         let reply = match node == self.context.me {
             true => self.answer(request).await?,
-            false => self.ask_by_any_route(node, || LogRequest::Recover(request), limit).await?,
+            false => self.ask_by_any_route(node, request, limit).await?,
         };
         Some((node, reply))
     }
 
     /// Asks `node` directly, and through every other voter if that is slow or fails. Some steps need the
     /// answer of every voter, so one broken link would otherwise stop them for good.
-    pub(super) async fn ask_by_any_route<Reply: DeserializeOwned>(
+    async fn ask_by_any_route(
         &self,
         node: NodeId,
-        request: impl Fn() -> LogRequest,
+        request: RecoveryRequest,
         limit: Duration,
-    ) -> Option<Reply> {
-        let via = |via| Box::pin(self.context.ask_via(via, node, request(), limit));
+    ) -> Option<RecoveryReply> {
+        let via = |via| Box::pin(self.context.ask_via(via, node, LogRequest::Recover(request), limit));
         let mut direct = via(node);
         let direct = match timeout(limit / 3, &mut direct).await {
             Ok(Ok(reply)) => return Some(reply),
@@ -318,10 +285,8 @@ impl Voter {
         } else if recovery.has_gone_back(reports) {
             reason += "; none has all the changes that were seen before. Start the voter or put back the disk \
                        that has them, or see \"A log that has gone back\" in the runbook";
-        } else if !recovery.peers.is_empty() && reports.values().all(|report| report.tip.is_none()) {
-            let peers: Vec<u32> = recovery.peers.iter().map(|node| node.0).collect();
-            reason +=
-                &format!("; no cluster is founded until nodes {peers:?} have said that they know of none");
+        } else if recovery.is_founding(reports) {
+            reason += &self.obstacles_to_founding(recovery, reports);
         }
         self.wait_for(reason + disks).await;
     }
@@ -334,23 +299,20 @@ impl Voter {
         sleep(ROUND_PAUSE).await;
     }
 
-    /// Writes the log's first entry, which names the seeds as its voters.
-    async fn found(&self) {
-        let seeds = &self.context.config.seeds;
-        let nodes = seeds.iter().map(|(&id, address)| (id, BasicNode::new(address)));
-        let membership = nodes.collect::<BTreeMap<_, _>>().into();
-        let log_id = LogId::new(Vote::new(0, NOBODY).leader_id, 0);
-        self.store.write([
-            JournalRecord::Entry(Entry { log_id, payload: EntryPayload::Membership(membership) }),
-            JournalRecord::Whole,
-        ]);
-        self.state.lock().has_founded = true;
-        self.store.flush().await;
+    async fn found_or_wait(&self, founding: Founding) {
+        if let Err(reason) = self.found(founding).await {
+            self.wait_for(reason).await;
+        }
     }
 
-    async fn record_founding(&self) {
-        while let Err(error) = self.store.bootstrap_state().raise(Tip::FIRST).await {
-            self.state.lock().recovering = Some(format!("its disk: writing the bootstrap state: {error}"));
+    /// Records in both folders that the node belongs to a cluster. Raft writes nothing to a folder without an identity.
+    async fn record_cluster(&self) {
+        let record = async || {
+            self.record_identity().await?;
+            self.store.bootstrap_state().raise(Tip::FIRST).await
+        };
+        while let Err(error) = record().await {
+            self.state.lock().recovering = Some(format!("its disk: recording its cluster: {error}"));
             sleep(DISK_RETRY).await;
         }
     }
@@ -383,11 +345,9 @@ impl Voter {
             RecoveryRequest::Survey if self.store.bootstrap_state().get().is_some() => {
                 return Some(RecoveryReply { roll: self.roll(), ..self.report() });
             }
-            // The founders go on as soon as all report the first entry, so it must be durable before this
-            // node reports it.
+            // The founders go on as soon as all report the first entries, so those must be durable before this
+            // node reports them.
             RecoveryRequest::Survey => {}
-            // The asker would take this log for its target, and might set its own aside.
-            RecoveryRequest::Fence(_) if self.state.lock().is_suspect => return None,
             _ if self.store.failure().is_some() => return None,
             RecoveryRequest::Reserve(era) if self.store.read(|image| image.reserved < era) => {
                 self.store.write([JournalRecord::Reserve(era)])
@@ -438,6 +398,8 @@ impl Voter {
                 learners: membership.membership().non_write_voter_ids().collect(),
                 witnessed,
                 forgotten,
+                founding: image.founding(),
+                supports: self.context.config.settings.versions.newest,
             }
         });
         RecoveryReply {
@@ -445,28 +407,17 @@ impl Voter {
             membership: self.latest_membership(),
             cluster: self.context.tail.cluster_id(),
             roll: None,
-            outlined_by: Some(self.process),
         }
     }
 }
 
 /// What to add to the reason for a wait, if some nodes have answered for another cluster.
-fn foreign_disks(strangers: &BTreeSet<NodeId>) -> String {
+fn foreign_disks(strangers: &BTreeSet<NodeId>, own: Option<ClusterId>) -> String {
     if strangers.is_empty() {
         return String::new();
     }
     let strangers: Vec<u32> = strangers.iter().map(|node| node.0).collect();
-    format!("; nodes {strangers:?} have the disks of another cluster")
-}
-
-/// The same for nodes whose disks don't fit the others'. Without names, nothing says which side is the foreign one.
-fn doubtful_disks(misfits: &BTreeSet<NodeId>) -> String {
-    if misfits.is_empty() {
-        return String::new();
-    }
-    let misfits: Vec<u32> = misfits.iter().map(|node| node.0).collect();
-    format!(
-        "; the disks of nodes {misfits:?} don't fit those of the other voters, so one may be of another cluster. \
-         Empty no disk yet: see \"Disks that don't fit together\" in the runbook"
-    )
+    let doubt =
+        if own.is_none() { " than the other nodes, and this one can't tell which is its own" } else { "" };
+    format!("; nodes {strangers:?} have the disks of another cluster{doubt}")
 }

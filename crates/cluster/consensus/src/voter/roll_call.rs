@@ -19,8 +19,6 @@ const ASKED_AT_ONCE: usize = 128;
 pub struct RollCall {
     roll: Arc<Roll>,
     answered: BTreeSet<NodeId>,
-    /// The nodes whose reports were dropped. They may be the ones that know better, even if they are not on the roll.
-    misfits: BTreeSet<NodeId>,
     /// The last node that was asked. The next survey goes on from there, so that dead nodes crowd no others out.
     asked_last: NodeId,
     /// Whether the last survey had to wait for absent nodes.
@@ -38,18 +36,8 @@ impl RollCall {
         self.answered.insert(node);
     }
 
-    pub fn note_misfits(&mut self, nodes: &BTreeSet<NodeId>) {
-        self.misfits.extend(nodes);
-    }
-
-    /// Forgets who has answered, but not who must.
-    pub fn begin_again(&mut self) {
-        *self = Self { misfits: std::mem::take(&mut self.misfits), ..Self::default() };
-    }
-
     fn absent(&self) -> Vec<NodeId> {
-        let called: BTreeSet<_> = self.roll.nodes.keys().chain(&self.misfits).copied().collect();
-        called.difference(&self.answered).copied().collect()
+        self.roll.nodes.keys().filter(|node| !self.answered.contains(node)).copied().collect()
     }
 }
 
@@ -76,10 +64,9 @@ impl Voter {
         !is_settled && !stays_alone && !is_conclusive(reports)
     }
 
-    /// Whether a voter that spared the survey its roll call has restarted since, and so may have gone back, or a
-    /// misfit has turned up since the roll call.
+    /// Whether a voter that spared the survey its roll call has restarted since, and so may have gone back.
     pub(super) fn has_come_to_need(&self, call: &RollCall, reports: &VoterReports) -> bool {
-        (!call.is_open || !call.misfits.is_subset(&call.answered)) && self.needs_roll_call(reports)
+        !call.is_open && self.needs_roll_call(reports)
     }
 
     /// The nodes that must still answer before a survey with these reports may end.
@@ -97,11 +84,7 @@ impl Voter {
     /// marks name only a few nodes, and may be gone.
     async fn replay_roll(&self) {
         let tip = self.store.read(|image| image.last()).map(Tip::from);
-        let is_due = {
-            let state = self.state.lock();
-            tip > Some(Tip::FIRST) && state.replayed_roll.is_none() && !state.is_unnamed
-        };
-        if is_due {
+        if tip > Some(Tip::FOUNDED) && self.state.lock().replayed_roll.is_none() {
             // A snapshot that can't be decoded also keeps Raft from starting, which reports it.
             let cluster_state = self.store.replay().await.unwrap_or_default();
             let roll = Roll::of(tip, &cluster_state);

@@ -14,7 +14,7 @@ use super::*;
 use crate::liveness::Announcement;
 use crate::message::Chunk;
 use crate::recovery::{Era, Recovery, RecoveryRequest, RecoveryStep};
-use crate::store::marks::{self, Identity, MARK, Mark};
+use crate::store::marks::{self, IDENTITY, Identity, MARK, Mark};
 use crate::store::raft_snapshot;
 use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
 use crate::{Config, Settings};
@@ -30,7 +30,7 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
     let config = Config {
         me: NodeSpec { id: me, ..NodeSpec::default() },
         seeds: [(me, String::new())].into(),
-        voters: 3,
+        voters: 1,
         peers: Default::default(),
         may_found: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
@@ -144,24 +144,30 @@ async fn a_snapshot_is_taken_only_without_gaps_and_from_the_latest_leader() {
     assert_eq!(voter.store.read(|image| image.snapshot.as_ref()?.meta.last_log_id), Some(log_id(9)));
 }
 
-/// A node that has just fetched the whole cluster state may write such a mark.
 #[tokio::test(start_paused = true)]
-async fn a_log_without_the_name_is_checked_although_the_mark_names_no_commit() {
+async fn a_log_that_names_no_cluster_is_refused_and_left_as_it_is_unless_its_folder_names_one() {
     let (earlier, disk) = new_voter().await;
     let entry = |index| JournalRecord::Entry(Entry { log_id: log_id(index), payload: EntryPayload::Blank });
     earlier.store.write((0..8).map(entry));
     earlier.store.flush().await;
-    let (config, cluster) = (earlier.context.config.clone(), ClusterId(1));
-    let mark = Mark { identity: Identity { node: NodeId(1), cluster: Some(cluster) }, ..Mark::default() };
-    marks::write(&*config.bootstrap_disk, MARK, &mark).unwrap();
-
-    let env = Env::simulated(Arc::new(disk.copy()), 0);
-    let context = Context::new(env, LocalHub::default().join(NodeId(1)), config);
-    let voter = Voter::open(Arc::new(context)).await.unwrap();
-    let mut report = voter.answer(RecoveryRequest::Survey).await.unwrap().report;
-    voter.check_best_log(&Default::default());
-    assert!(voter.answer(RecoveryRequest::Fence(Era(1))).await.is_none(), "the log would become a target");
-    (report.tip, report.witnessed) = (Some(log_id(5).into()), Some(log_id(5).into()));
-    voter.check_log_against(cluster, &[report]).await;
-    assert!(voter.is_misplaced(), "the longest log would be elected");
+    let config = &earlier.context.config;
+    let open = async |disk: &MemoryDisk| {
+        let env = Env::simulated(Arc::new(disk.clone()), 0);
+        let context = Context::new(env, LocalHub::default().join(NodeId(1)), config.clone());
+        Voter::open(Arc::new(context)).await.unwrap()
+    };
+    let identity = Identity { node: NodeId(1), cluster: Some(ClusterId(1)) };
+    for is_marked in [false, true] {
+        if is_marked {
+            marks::write(&*config.bootstrap_disk, MARK, &Mark { identity, ..Mark::default() }).unwrap();
+        }
+        let copy = disk.copy();
+        let voter = open(&copy).await;
+        assert!(voter.context.impasse().unwrap().contains("tideline migrate"));
+        assert!(voter.answer(RecoveryRequest::Survey).await.is_none(), "the log would become a target");
+        assert_eq!(copy.files(), disk.files());
+    }
+    // A node that lost its vote before the cluster got its id still has the log of that time.
+    marks::write(&disk, IDENTITY, &identity).unwrap();
+    assert!(!open(&disk).await.is_misplaced());
 }

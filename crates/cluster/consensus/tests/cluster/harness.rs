@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_consensus::{Config, Log, Settings};
-use tideline_model::{NodeId, Result, Snapshot, Version, VersionRange};
+use tideline_model::{NodeId, Result, Snapshot, VersionRange};
 use tideline_runtime::{Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Network, NoReply, Service};
@@ -35,10 +35,8 @@ struct NetworkState {
     calls: Vec<(NodeId, NodeId)>,
     /// The requests of the calls since this was set, each with its sender and receiver.
     recorded: Option<Vec<(NodeId, NodeId, Bytes)>>,
-    /// A field that is left out of all replies, as an earlier program would leave it out.
+    /// A field that is left out of all replies.
     hidden_field: Option<&'static str>,
-    /// The only nodes from whose replies it is left out, if not from all.
-    hidden_by: Option<Vec<u32>>,
     /// The calls of these nodes that have these fields wait in `held`.
     to_hold: Vec<(u32, &'static str)>,
     held: Vec<oneshot::Sender<()>>,
@@ -85,10 +83,8 @@ impl TestNetwork {
     }
 
     /// Renames the hidden field, so that the receiver skips it.
-    fn hide_field(&self, from: NodeId, reply: Bytes) -> Bytes {
-        let is_hiding =
-            self.network_state.lock().hidden_by.as_ref().is_none_or(|nodes| nodes.contains(&from.0));
-        let Some(field) = self.network_state.lock().hidden_field.filter(|_| is_hiding) else { return reply };
+    fn hide_field(&self, reply: Bytes) -> Bytes {
+        let Some(field) = self.network_state.lock().hidden_field else { return reply };
         let mut reply = reply.to_vec();
         if let Some(place) = reply.windows(field.len()).position(|bytes| bytes == field.as_bytes()) {
             reply[place] = b'_';
@@ -123,7 +119,7 @@ impl Network for TestNetwork {
             let reply = tokio::spawn(async move { log.handle(from, request).await }).await.unwrap();
             sleep(self.latency(to)).await;
             self.carry(self.me, reply.as_ref().map_or(0, Bytes::len)).await;
-            let reply = reply.map(|reply| self.hide_field(to, reply));
+            let reply = reply.map(|reply| self.hide_field(reply));
             reply.filter(|_| self.reach(to).is_some_and(|(now, _)| now == start))
         };
         timeout(limit, exchange).await.ok().flatten().ok_or(NoReply::Lost)
@@ -238,11 +234,6 @@ impl Cluster {
         self.network_state.lock().hidden_field = Some(field);
     }
 
-    pub fn hide_field_of(&self, nodes: &[u32], field: &'static str) {
-        self.hide_field(field);
-        self.network_state.lock().hidden_by = Some(nodes.to_vec());
-    }
-
     /// Holds back the calls of `nodes` that have this field, and returns once there is one.
     pub async fn hold_calls(&self, nodes: &[u32], field: &'static str) {
         self.network_state.lock().to_hold.extend(nodes.iter().map(|&node| (node, field)));
@@ -320,16 +311,12 @@ impl Cluster {
         self.wait_for("readiness", |log| log.is_ready()).await;
     }
 
-    /// Registers every running node, as its replicas would, and raises the cluster's version.
-    pub async fn raise_version(&self, version: Version) {
-        let running = self.network_state.lock().running.clone();
-        for (&node, (_, log)) in &running {
-            let register = Command::Register { node, replaces: None, nonce: 0, supports: version };
-            log.commit(register).await.unwrap().unwrap();
+    /// Has the first seed found the cluster if it is the only one, as an operator would, and waits for all nodes.
+    pub async fn found(&self) {
+        if self.founders == 1 {
+            self.log(1).found().await.unwrap();
         }
-        for (_, log) in running.values() {
-            log.require_version(version, "the test").await.unwrap();
-        }
+        self.wait_ready().await;
     }
 
     /// Commits a new collection through `node`.

@@ -1,12 +1,11 @@
-//! Disks of the cluster's own that are so far behind that they share no entry, while the cluster has no name.
+//! Disks of the cluster's own that are so far behind that they share no entry with the others.
 
-use tideline_model::{NodeId, Version};
-use tideline_state::Command;
+use tideline_model::NodeId;
 use tokio::time::sleep;
 
 use crate::A_WHILE;
 use crate::harness::Cluster;
-use crate::rollbacks::{MARKING, name};
+use crate::rollbacks::{MARKING, mark};
 
 /// More entries than a log keeps behind its snapshot.
 const FAR: u32 = 120;
@@ -64,11 +63,11 @@ async fn a_seed_that_went_back_to_when_it_was_alone_serves_nothing_beside_a_log_
     let mut cluster = Cluster::new(1, 0);
     cluster.voters = 3;
     cluster.start(1);
-    cluster.wait_ready().await;
+    cluster.found().await;
     cluster.create(1, "first").await.unwrap();
     sleep(MARKING).await;
     let alone = cluster.image(1);
-    name(&cluster, 1).await;
+    mark(&cluster).await;
     cluster.start_all(2..=3);
     cluster.wait_for("three voters", |log| log.status().voters.len() == 3 && log.is_ready()).await;
     cluster.create_many(2, "late", FAR).await;
@@ -84,13 +83,13 @@ async fn a_seed_that_went_back_to_when_it_was_alone_serves_nothing_beside_a_log_
 }
 
 #[tokio::test(start_paused = true)]
-async fn voters_that_went_back_to_before_the_name_serve_nothing_beside_a_peer_that_knows_it() {
+async fn voters_that_went_back_to_their_first_seconds_serve_nothing_beside_a_peer_that_knows_more() {
     let mut cluster = Cluster::ready(3, 3, 0).await;
     sleep(MARKING).await;
     let old = [1, 2, 3].map(|node| (node, cluster.image(node)));
     cluster.start(4);
     cluster.wait_ready().await;
-    name(&cluster, 4).await;
+    mark(&cluster).await;
     old.into_iter().for_each(|(node, image)| cluster.put_back(node, image));
     cluster.peers = vec![4];
     cluster.start_all(1..=3);
@@ -98,14 +97,11 @@ async fn voters_that_went_back_to_before_the_name_serve_nothing_beside_a_peer_th
     assert!(cluster.log(1).read_index().await.is_err(), "it serves without the write");
 }
 
-/// A dropped report may be the one that knows better, so a force gives its voter up no more than a silent one.
+/// A force doesn't let a new machine guess which of two clusters it is meant for.
 #[tokio::test(start_paused = true)]
-async fn a_force_names_a_voter_that_has_answered_and_does_not_fit_and_goes_on_once_it_is_emptied() {
-    let register =
-        |nonce| Command::Register { node: NodeId(1), replaces: None, nonce, supports: Version::V4 };
+async fn a_new_machine_between_two_clusters_joins_neither_until_the_foreign_disk_is_emptied() {
     let [foreign, mut cluster] = [Cluster::ready(5, 5, 1).await, Cluster::ready(5, 5, 0).await];
     for (nonce, cluster) in [(1, &foreign), (2, &cluster)] {
-        cluster.log(1).commit(register(nonce)).await.unwrap().unwrap();
         cluster.create_many(1, &format!("of{nonce}-"), 3).await;
     }
     sleep(MARKING).await;
@@ -117,8 +113,7 @@ async fn a_force_names_a_voter_that_has_answered_and_does_not_fit_and_goes_on_on
     cluster.start_all(3..=4);
     sleep(A_WHILE).await;
     (2..=4).for_each(|node| cluster.log(node).force_recovery());
-    cluster.expect_refusal([2], "voters [1] have answered before").await;
-    cluster.expect_refusal([2], "the disks of nodes [1] don't fit").await;
+    cluster.expect_refusal([2], "can't tell which is its own").await;
     cluster.replace(1);
     cluster.start(1);
     sleep(A_WHILE).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Version};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId};
 use tideline_runtime::DiskFault;
 use tideline_state::Command;
 use tokio::time::sleep;
@@ -13,10 +13,9 @@ const DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(1500)];
 
 /// Has a drop refused under a hold while its first try is held up by `delay`, releases the hold, and repeats each try.
 /// Returns the refusal, and whether the collection has survived.
-async fn drop_under_a_hold(version: Version, delay: Duration) -> (ErrorCode, bool) {
+async fn drop_under_a_hold(delay: Duration) -> (ErrorCode, bool) {
     let cluster = Cluster::ready(3, 3, 0).await;
     let leader = cluster.log(cluster.leader());
-    cluster.raise_version(version).await;
     let asked = cluster.leader() % 3 + 1;
     let collection = CollectionId(cluster.create(asked, "held").await.unwrap().0);
     let label = String::from("matter");
@@ -41,14 +40,7 @@ async fn drop_under_a_hold(version: Version, delay: Duration) -> (ErrorCode, boo
 #[tokio::test(start_paused = true)]
 async fn a_refusal_is_final() {
     for delay in DELAYS {
-        assert_eq!(drop_under_a_hold(Version::V4, delay).await, (ErrorCode::Conflict, true));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn before_version_4_a_refusal_that_a_copy_may_overturn_is_an_unknown_outcome() {
-    for delay in DELAYS {
-        assert_eq!(drop_under_a_hold(Version::V3, delay).await, (ErrorCode::OutcomeUnknown, false));
+        assert_eq!(drop_under_a_hold(delay).await, (ErrorCode::Conflict, true));
     }
 }
 
@@ -57,7 +49,6 @@ async fn no_copy_of_an_acknowledged_drain_undoes_its_end() {
     for delay in DELAYS {
         let cluster = Cluster::ready(3, 3, 0).await;
         let leader = cluster.log(cluster.leader());
-        cluster.raise_version(Version::V4).await;
         let asked = cluster.leader() % 3 + 1;
         let node = NodeId(asked);
 
@@ -81,7 +72,6 @@ async fn no_copy_of_an_acknowledged_drain_undoes_its_end() {
 async fn no_copy_of_an_unanswered_drain_undoes_an_end_that_was_sent_through_the_same_node() {
     for is_same in [true, false] {
         let cluster = Cluster::ready(3, 4, 0).await;
-        cluster.raise_version(Version::V4).await;
         let (leader, node) = (cluster.log(cluster.leader()), NodeId(4));
         cluster.record_calls();
         cluster.mute(Some(4));
@@ -100,9 +90,8 @@ async fn no_copy_of_an_unanswered_drain_undoes_an_end_that_was_sent_through_the_
 
 /// Has the lone voter, node 1, turn node 2's command away for lack of disk, and delivers a copy of it once there is
 /// room again. Returns the refusal, and whether the copy has changed the collections.
-async fn repeat_after_a_full_disk(version: Version, drops: bool, restarts: bool) -> (ErrorCode, bool) {
+async fn repeat_after_a_full_disk(drops: bool, restarts: bool) -> (ErrorCode, bool) {
     let mut cluster = Cluster::ready(1, 2, 0).await;
-    cluster.raise_version(version).await;
     let collection = CollectionId(cluster.create(2, "old").await.unwrap().0);
     cluster.disks[&1].set_fault(DiskFault::Full);
     cluster.create(1, "old").await.unwrap_err();
@@ -128,31 +117,26 @@ async fn repeat_after_a_full_disk(version: Version, drops: bool, restarts: bool)
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_before_the_log_is_final() {
-    assert_eq!(repeat_after_a_full_disk(Version::V4, false, false).await, (ErrorCode::DiskFull, false));
+    assert_eq!(repeat_after_a_full_disk(false, false).await, (ErrorCode::DiskFull, false));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_drop_that_is_turned_away_before_the_log_never_takes_effect() {
-    for version in [Version::V3, Version::V4] {
-        for restarts in [false, true] {
-            assert_eq!(repeat_after_a_full_disk(version, true, restarts).await, (ErrorCode::DiskFull, false));
-        }
+    for restarts in [false, true] {
+        assert_eq!(repeat_after_a_full_disk(true, restarts).await, (ErrorCode::DiskFull, false));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_before_the_log_outlasts_a_restart_of_the_leader() {
-    for version in [Version::V4, Version::V3] {
-        let (refusal, has_changed) = repeat_after_a_full_disk(version, false, true).await;
-        assert!(!has_changed, "the refused command took effect");
-        assert_eq!(refusal, ErrorCode::DiskFull);
-    }
+    let (refusal, has_changed) = repeat_after_a_full_disk(false, true).await;
+    assert!(!has_changed, "the refused command took effect");
+    assert_eq!(refusal, ErrorCode::DiskFull);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_by_a_leader_that_names_no_process_is_an_unknown_outcome() {
     let cluster = Cluster::ready(1, 2, 0).await;
-    cluster.raise_version(Version::V4).await;
     cluster.hide_field("process");
     sleep(Duration::from_secs(2)).await;
     cluster.create(2, "old").await.unwrap();

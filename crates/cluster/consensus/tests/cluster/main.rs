@@ -2,10 +2,11 @@
 
 mod delays;
 mod duplicates;
+mod foreign_disks;
+mod founding;
 mod harness;
 mod laggards;
 mod late_copies;
-mod nameless;
 mod rollbacks;
 mod slow_links;
 mod tight_disks;
@@ -109,7 +110,7 @@ async fn wiped_voters_found_no_second_cluster_and_wait_for_the_operator() {
 
 #[tokio::test(start_paused = true)]
 async fn founding_survives_a_power_loss_after_any_disk_operation() {
-    for (voters, steps) in [1, 3].into_iter().flat_map(|voters| (0..24).map(move |steps| (voters, steps))) {
+    for (voters, steps) in [1, 3].into_iter().flat_map(|voters| (0..32).map(move |steps| (voters, steps))) {
         let mut cluster = Cluster::new(voters, steps);
         (1..=voters).for_each(|node| cluster.start(node));
         cluster

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{ErrorCode, Lineage, NodeId, Version};
+use tideline_model::{ErrorCode, Lineage, NodeId};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_state::{CollectionSpec, Command};
 use tokio::time::sleep;
@@ -14,20 +14,15 @@ use crate::harness::Cluster;
 /// Long enough for every node to write its mark.
 pub const MARKING: Duration = Duration::from_secs(3);
 
-/// A ready cluster at version 4, with one collection.
+/// A ready cluster with one collection, which every node's marks name.
 pub async fn named(founders: u32, nodes: u32, seed: u64) -> Cluster {
     let cluster = Cluster::ready(founders, nodes, seed).await;
-    name(&cluster, nodes).await;
+    mark(&cluster).await;
     cluster
 }
 
-pub async fn name(cluster: &Cluster, nodes: u32) {
-    let log = cluster.log(1);
-    for node in (1..=nodes).map(NodeId) {
-        let register = Command::Register { node, replaces: None, nonce: 0, supports: Version::V4 };
-        log.commit(register).await.unwrap().unwrap();
-    }
-    log.require_version(Version::V4, "the test").await.unwrap();
+/// Makes the first collection, and lets every node write a mark that includes it.
+pub async fn mark(cluster: &Cluster) {
     cluster.create(1, "early").await.unwrap();
     sleep(MARKING).await;
 }
@@ -183,11 +178,9 @@ async fn a_voter_that_the_others_have_forgotten_tells_them_who_votes() {
 }
 
 /// A node's folders from a cluster whose log is longer and has higher terms than that of a new one.
-async fn foreign_image(is_named: bool) -> Image {
+async fn foreign_image() -> Image {
     let mut earlier = Cluster::ready(3, 3, 1).await;
-    if is_named {
-        name(&earlier, 3).await;
-    }
+    mark(&earlier).await;
     for _ in 0..10 {
         earlier.restart_on(1, earlier.disks[&1].copy());
         earlier.wait_ready().await;
@@ -198,8 +191,8 @@ async fn foreign_image(is_named: bool) -> Image {
 
 #[tokio::test(start_paused = true)]
 async fn a_disk_of_another_cluster_is_refused_by_name_and_harms_no_other_node() {
-    let (data, marks) = foreign_image(true).await;
-    let unnamed = foreign_image(false).await.0;
+    let (data, marks) = foreign_image().await;
+    let unnamed = foreign_image().await.0;
     unnamed.remove("identity").unwrap();
     let no_marks = MemoryDisk::default();
     for (data, marks) in [(&data, None), (&unnamed, None), (&data, Some(&marks)), (&data, Some(&no_marks))] {
@@ -218,8 +211,8 @@ async fn a_disk_of_another_cluster_is_refused_by_name_and_harms_no_other_node() 
 
 /// A node without `seen` reports what one does that has only its first mark: the cluster's name, but no commit.
 #[tokio::test(start_paused = true)]
-async fn a_foreign_log_without_a_name_is_not_elected_although_no_mark_names_a_commit() {
-    let foreign = foreign_image(false).await.0;
+async fn a_foreign_log_without_an_identity_is_not_elected_although_no_mark_names_a_commit() {
+    let foreign = foreign_image().await.0;
     foreign.remove("identity").unwrap();
     let mut cluster = named(3, 3, 0).await;
     cluster.crash_all(1..=3);
@@ -265,8 +258,8 @@ async fn a_foreign_log_of_a_later_lineage_makes_no_voter_set_its_own_aside() {
 
 #[tokio::test(start_paused = true)]
 async fn a_removed_voter_on_an_old_or_foreign_disk_leaves_the_leader_alone() {
-    let unnamed = foreign_image(false).await.0;
-    for foreign in [None, Some(foreign_image(true).await), Some((unnamed, MemoryDisk::default()))] {
+    let unnamed = foreign_image().await.0;
+    for foreign in [None, Some(foreign_image().await), Some((unnamed, MemoryDisk::default()))] {
         let mut cluster = named(3, 4, 0).await;
         let old = cluster.image(1);
         cluster.move_vote_off(1, 4).await;
@@ -333,7 +326,7 @@ async fn damaged_marks_and_identities_heal() {
         }
         cluster.start_all(1..=voters);
         cluster.expect_collections(1).await;
-        cluster.restart_on(1, foreign_image(true).await.0);
+        cluster.restart_on(1, foreign_image().await.0);
         cluster.expect_refusal([1], "another cluster").await;
     }
 }
@@ -454,7 +447,7 @@ async fn a_replaced_lone_seed_founds_no_second_cluster() {
     }
 }
 
-/// A cluster that an earlier program grew from one node has no `peers.toml`.
+/// The seed's folder has no `peers.toml` unless it was copied again after the cluster grew.
 #[tokio::test(start_paused = true)]
 async fn a_replaced_lone_seed_that_knows_no_peers_serves_nothing_before_it_meets_them() {
     let mut cluster = named(1, 2, 0).await;
@@ -689,15 +682,15 @@ async fn a_power_loss_does_not_hide_that_a_log_has_lost_its_last_commit() {
     }
 }
 
-/// A data folder as a program from before version 4 left it, which has no identity.
-fn without_identity(data: MemoryDisk) -> MemoryDisk {
+/// Only the log then says whose the folder is.
+pub fn without_identity(data: MemoryDisk) -> MemoryDisk {
     data.remove("identity").unwrap();
     data.copy()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_foreign_log_without_a_name_is_refused_on_a_node_without_marks() {
-    let foreign = without_identity(foreign_image(false).await.0);
+async fn a_foreign_log_without_an_identity_is_refused_on_a_node_without_marks() {
+    let foreign = without_identity(foreign_image().await.0);
     let mut cluster = named(3, 3, 0).await;
     cluster.put_back(1, (foreign, MemoryDisk::default()));
     for _ in 0..2 {
@@ -710,21 +703,10 @@ async fn a_foreign_log_without_a_name_is_refused_on_a_node_without_marks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_short_log_without_a_name_is_set_aside_on_a_node_without_marks() {
-    let earlier = Cluster::ready(3, 3, 0).await;
-    earlier.create(1, "foreign").await.unwrap();
-    let mut cluster = named(3, 3, 0).await;
-    cluster.put_back(1, (without_identity(earlier.image(1).0), MemoryDisk::default()));
-    cluster.start(1);
-    cluster.expect_collections(1).await;
-    assert!(cluster.disks[&1].read("log/journal.abandoned").unwrap().is_some());
-}
-
-#[tokio::test(start_paused = true)]
-async fn two_logs_that_are_set_aside_recover_from_a_third_that_starts_slowly() {
+async fn two_logs_from_the_first_moment_recover_from_a_third_that_starts_slowly() {
     let mut cluster = Cluster::ready(3, 3, 0).await;
     let old = [1, 2].map(|node| (node, cluster.disks[&node].copy()));
-    name(&cluster, 3).await;
+    mark(&cluster).await;
     old.into_iter().for_each(|(node, disk)| cluster.restart_on(node, disk));
     cluster.restart_on(3, cluster.disks[&3].copy());
     cluster.mute(Some(3));
@@ -738,8 +720,8 @@ async fn grown(seed: u64) -> (Cluster, Image) {
     let mut cluster = Cluster::new(1, seed);
     cluster.voters = 3;
     cluster.start(1);
-    cluster.wait_ready().await;
-    name(&cluster, 1).await;
+    cluster.found().await;
+    mark(&cluster).await;
     let alone = cluster.image(1);
     cluster.start_all(2..=3);
     cluster.wait_for("three voters", |log| log.status().voters.len() == 3 && log.is_ready()).await;
@@ -794,6 +776,9 @@ async fn a_seed_that_went_on_alone_refuses_once_the_other_voters_reach_it() {
         cluster.cut_off(&[1]);
         cluster.put_back(1, if is_replaced { Image::default() } else { alone });
         cluster.start(1);
+        if is_replaced {
+            cluster.log(1).found().await.unwrap();
+        }
         sleep(A_WHILE / 3).await;
         cluster.cut_off(&[]);
         cluster.expect_refusal([1], "it has gone on alone").await;
@@ -806,6 +791,7 @@ async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_one_cal
     cluster.voters = 3;
     cluster.put_back(1, Image::default());
     cluster.start(1);
+    assert!(cluster.log(1).found().await.is_err(), "an operator's mistake founds a second cluster");
     cluster.expect_all_or_nothing(1, 1).await;
     cluster.expect_refusal([1], "node 2 takes it for a voter").await;
 }
@@ -819,10 +805,6 @@ async fn a_second_cluster_is_stopped_even_if_its_lone_seed_has_restarted() {
         cluster.restart_on(1, cluster.disks[&1].copy());
         sleep(MARKING).await;
     }
-    let register = Command::Register { node: NodeId(1), replaces: None, nonce: 0, supports: Version::V4 };
-    cluster.log(1).commit(register).await.unwrap().unwrap();
-    cluster.log(1).require_version(Version::V4, "the test").await.unwrap();
-    sleep(MARKING).await;
     cluster.cut_off(&[]);
     cluster.expect_refusal([1], "node 2 has seen changes").await;
 }
@@ -965,8 +947,7 @@ async fn a_voter_that_goes_back_whole_to_when_it_was_alone_listens_although_it_k
         let mut cluster = Cluster::new(founders, seed);
         (cluster.voters, cluster.peers) = (3, Vec::from_iter((founders == 1).then_some(2)));
         cluster.start_all(1..=2);
-        cluster.wait_ready().await;
-        cluster.raise_version(Version::V4).await;
+        cluster.found().await;
         cluster.wait_for("two voters", |log| log.status().voters.len() == 2).await;
         cluster.log(1).commit(Command::RemoveNode(NodeId(2))).await.unwrap().unwrap();
         cluster.wait_for("one voter", |log| log.status().voters.len() == 1).await;
@@ -1034,15 +1015,17 @@ async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_all_are
     cluster.expect_collections(2).await;
 }
 
-/// A known issue: see the README. To the seed, this is its first start, permission included.
+/// To the seed, this is its first start, permission included.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves without a write")]
 async fn a_lone_seed_on_a_copy_from_before_its_first_start_founds_nothing_while_all_are_away() {
     let (mut cluster, _) = grown(0).await;
     cluster.cut_off(&[1]);
     cluster.put_back(1, Image::default());
     cluster.start(1);
     cluster.expect_all_or_nothing(1, 2).await;
+    cluster.expect_refusal([1], "tideline cluster found").await;
+    cluster.cut_off(&[]);
+    cluster.expect_collections(2).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -1081,7 +1064,7 @@ async fn a_witness_of_a_single_lost_command_objects() {
         cluster.settings.tick_interval = Duration::from_secs(3600);
         cluster.start_all(1..=4);
         cluster.wait_ready().await;
-        name(&cluster, 4).await;
+        mark(&cluster).await;
         let old = [1, 2, 3].map(|node| cluster.image(node));
         cluster.create(4, "late").await.unwrap();
         sleep(MARKING).await;
@@ -1148,43 +1131,13 @@ async fn a_voter_that_recovers_again_before_it_has_caught_up_calls_the_roll() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_power_cut_while_the_cluster_gets_its_name_needs_no_operator() {
-    for (voters, lags) in [(1, false), (2, false), (3, false), (3, true), (5, true)] {
-        for cut_after_ms in (0..120).step_by(4).chain((200..1400).step_by(200)) {
-            let mut cluster = Cluster::ready(voters, voters, cut_after_ms).await;
-            cluster.create(1, "early").await.unwrap();
-            for node in (1..=voters).map(NodeId) {
-                let register = Command::Register { node, replaces: None, nonce: 0, supports: Version::V4 };
-                cluster.log(1).commit(register).await.unwrap().unwrap();
-            }
-            (1..=voters).for_each(|node| cluster.delay(node, Duration::from_millis(2 * u64::from(node))));
-            let leader = cluster.leader();
-            if lags {
-                cluster.disks[&(leader % voters + 1)].set_fault(DiskFault::Full);
-            }
-            let log = cluster.log(leader);
-            tokio::spawn(async move {
-                _ = log.require_version(Version::V4, "the test").await;
-                log.commit(Command::Tick(1)).await
-            });
-            sleep(Duration::from_millis(cut_after_ms)).await;
-            let is_named = cluster.log(leader).cluster_state().cluster_id().is_some();
-            assert!(is_named || cut_after_ms < 200, "the short steps miss the naming");
-            cluster.crash_all(1..=voters);
-            cluster.start_all(1..=voters);
-            cluster.expect_collections(1).await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn disks_from_before_the_name_catch_up_after_a_power_cut() {
+async fn disks_from_before_the_first_write_catch_up_after_a_power_cut() {
     for (old, marks) in (1..=2).flat_map(|old| ["kept", "first", "old", "none"].map(|marks| (old, marks))) {
         for seed in 0..3 {
             let mut cluster = Cluster::ready(3, 3, seed).await;
             sleep(MARKING).await;
             let images: Vec<_> = (1..=old).map(|node| (node, cluster.image(node))).collect();
-            name(&cluster, 3).await;
+            mark(&cluster).await;
             cluster.crash_all(1..=3);
             if marks == "first" {
                 cluster.bootstrap_disk.values().for_each(|marks| marks.remove("seen").unwrap());
@@ -1200,30 +1153,6 @@ async fn disks_from_before_the_name_catch_up_after_a_power_cut() {
             cluster.start_all(1..=3);
             cluster.expect_collections(1).await;
         }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_cluster_that_has_no_name_yet_takes_no_log_from_a_foreign_disk() {
-    for (is_named, restarts) in [(true, true), (true, false), (false, false)] {
-        let foreign = foreign_image(is_named).await;
-        let mut cluster = Cluster::ready(3, 3, 0).await;
-        cluster.create(1, "own").await.unwrap();
-        sleep(MARKING).await;
-        cluster.put_back(1, foreign);
-        if restarts {
-            cluster.crash_all(2..=3);
-            cluster.start_all(2..=3);
-        }
-        cluster.start(1);
-        sleep(A_WHILE).await;
-        if let Ok(cluster_state) = cluster.log(2).read_index().await {
-            let is_own = cluster_state.collection("foreign0").is_err();
-            assert!(is_own, "node 2 serves the other cluster's collections ({is_named}, {restarts})");
-        }
-        cluster.replace(1);
-        cluster.start(1);
-        cluster.expect_collections(1).await;
     }
 }
 

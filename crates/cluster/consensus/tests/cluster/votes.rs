@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tideline_model::{NodeId, Version};
+use tideline_model::NodeId;
 use tideline_runtime::MemoryDisk;
 use tideline_state::Command;
 use tokio::runtime::Builder;
@@ -34,7 +34,6 @@ async fn removed_nodes_lose_their_votes_although_nobody_takes_them() {
 #[tokio::test(start_paused = true)]
 async fn a_removed_voter_that_was_stopped_too_soon_ends_the_wait_when_it_is_started_again() {
     let mut cluster = Cluster::ready(3, 3, 0).await;
-    cluster.raise_version(Version::V4).await;
     cluster.log(1).commit(Command::RemoveNode(NodeId(3))).await.unwrap().unwrap();
     assert!(!cluster.log(1).is_rid_of(|node| node == NodeId(3)).await);
     cluster.crash_all(1..=3);
@@ -53,8 +52,7 @@ async fn a_cluster_that_grows_from_one_node_to_three_outlasts_the_first_one() {
     let mut cluster = Cluster::new(1, 0);
     cluster.voters = 3;
     (1..=3).for_each(|node| cluster.start(node));
-    cluster.wait_ready().await;
-    cluster.raise_version(Version::V4).await;
+    cluster.found().await;
     await_voters(&cluster, &[1, 2, 3]).await;
     cluster.create(2, "kept").await.unwrap();
     cluster.crash(1);
@@ -66,8 +64,7 @@ async fn the_only_voter_hands_its_vote_on_when_it_is_drained() {
     let mut cluster = Cluster::new(1, 0);
     cluster.voters = 3;
     (1..=2).for_each(|node| cluster.start(node));
-    cluster.wait_ready().await;
-    cluster.raise_version(Version::V4).await;
+    cluster.found().await;
     cluster.log(2).commit(Command::DrainNode { node: NodeId(1), draining: true }).await.unwrap().unwrap();
     await_voters(&cluster, &[2]).await;
     cluster.crash(1);
@@ -83,8 +80,7 @@ async fn pair(founders: u32, seed: u64) -> Cluster {
     let mut cluster = Cluster::new(founders, seed);
     cluster.voters = 3;
     (1..=founders.max(2)).for_each(|node| cluster.start(node));
-    cluster.wait_ready().await;
-    cluster.raise_version(Version::V4).await;
+    cluster.found().await;
     if founders == 3 {
         cluster.log(1).commit(Command::RemoveNode(NodeId(3))).await.unwrap().unwrap();
     }
@@ -139,8 +135,7 @@ async fn restart_while_the_vote_moves(founders: u32, after: Duration, restarts: 
     let mut cluster = Cluster::new(founders, 0);
     cluster.voters = 3;
     (1..=2).for_each(|node| cluster.start(node));
-    cluster.wait_ready().await;
-    cluster.raise_version(Version::V4).await;
+    cluster.found().await;
     let (leader, other) = (cluster.leader(), 3 - cluster.leader());
     let drain = Command::DrainNode { node: NodeId(leader), draining: true };
     cluster.log(other).commit(drain).await.unwrap().unwrap();

@@ -1,5 +1,6 @@
 //! An exhaustive check of voter recovery in small clusters. It also shows that each rule of recovery is needed.
 
+mod founding;
 mod late_copies;
 mod node;
 mod scope;

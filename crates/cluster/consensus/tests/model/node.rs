@@ -1,11 +1,15 @@
 //! One node of the model, and what it tells a voter that recovers.
 
 use tideline_consensus::recovery::{
-    Era, Integrity, Recovery, RecoveryRequest, RecoveryTarget, Tip, VoterReport, VoterReports,
+    Era, Founding, Integrity, Recovery, RecoveryRequest, RecoveryTarget, Tip, VoterReport, VoterReports,
 };
-use tideline_model::{Lineage, NodeId};
+use tideline_model::{Lineage, NodeId, Version};
+use tideline_state::ClusterId;
 
 use crate::scope::{Nodes, Rule, Scope, Stage, id, ids};
+
+/// All foundings are alike here. The model in `founding.rs` tells them apart.
+const FOUNDING: Founding = Founding { cluster: ClusterId(1), version: Version::V5 };
 
 /// A term and its candidate, ordered as in openraft.
 pub type Vote = (u64, u8);
@@ -206,6 +210,8 @@ impl Node {
             configs: groups.into_iter().map(ids).collect(),
             witnessed: self.witnessed,
             forgotten: self.forgotten.filter(|_| scope.keeps_marks()),
+            founding: self.store.tip().map(|_| FOUNDING),
+            supports: FOUNDING.version,
         }
     }
 }

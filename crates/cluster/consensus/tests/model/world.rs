@@ -125,7 +125,7 @@ impl Scope {
             // A node that is not a member starts again, as a real one does whenever another node treats it as a member.
             None | Some(RecoveryStep::Outside) => Role::Recovering(ask, VoterReports::new()),
             Some(RecoveryStep::Ask(next)) => Role::Recovering(next, VoterReports::new()),
-            Some(RecoveryStep::Found) => {
+            Some(RecoveryStep::Draw(_) | RecoveryStep::Found(_)) => {
                 node.store = Store::founded();
                 Role::Recovering(RecoveryRequest::Survey, VoterReports::new())
             }

@@ -49,7 +49,7 @@ pub enum Filter {
     },
     Related(Box<Related>),
     /// A `Like` whose pattern has characters that only look like wildcards, and which stand for
-    /// themselves. It needs version 4. In `Like` they are wildcards, as old receipts and keys expect.
+    /// themselves. In `Like` they are wildcards, as old receipts and keys expect.
     LikeAsWritten {
         attribute: String,
         pattern: String,
@@ -69,15 +69,6 @@ impl Filter {
         match Like::has_lookalikes(&pattern) {
             true => Self::LikeAsWritten { attribute, pattern },
             false => Self::Like { attribute, pattern },
-        }
-    }
-
-    pub fn has_like_as_written(&self) -> bool {
-        match self {
-            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_like_as_written),
-            Self::Not(part) => part.has_like_as_written(),
-            Self::Related(related) => related.to.has_like_as_written(),
-            other => matches!(other, Self::LikeAsWritten { .. }),
         }
     }
 

@@ -41,6 +41,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 333 33 3 3", "PUT /v1/cluster/nodes/{node}/drain"),
     ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}/drain"),
     ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}"),
+    ("111 3y 33y 333 33 3 3", "POST /v1/cluster/found"),
     ("111 3y 33y 333 33 3 3", "POST /v1/cluster/force-recovery"),
     ("111 yy yyy yyy yy y y", "GET /v1/whoami"),
     ("111 3y 33y 333 33 3 3", "GET /v1/keys"),

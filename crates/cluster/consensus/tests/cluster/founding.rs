@@ -1,0 +1,172 @@
+//! How a cluster comes into being, and gets its id.
+
+use std::time::Duration;
+
+use tideline_model::{ErrorCode, Snapshot, Version, VersionRange};
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
+use tideline_state::Reign;
+use tokio::time::sleep;
+
+use crate::A_WHILE;
+use crate::foreign_disks::simulate;
+use crate::harness::Cluster;
+use crate::rollbacks::Image;
+
+/// A cluster that can grow, whose only seed has just started.
+fn lone_seed() -> Cluster {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.voters = 3;
+    cluster.start(1);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_has_its_id_and_version_from_its_first_entries() {
+    let mut ids = Vec::new();
+    for (seed, seeds) in [(1, 1), (2, 2), (3, 3), (4, 3), (5, 5)] {
+        let mut cluster = Cluster::new(seeds, seed);
+        cluster.start_all(1..=seeds + 1);
+        let mut changes = cluster.log(1).changes();
+        let first = changes.wait_for(|it| it.position() > Snapshot(0)).await.unwrap().clone();
+        assert_eq!(first.version(), VersionRange::SUPPORTED.newest);
+        let id = first.cluster_id().expect("the first state has an id");
+        assert_eq!(first.moment_at(Snapshot(2)).unwrap().reign, Some(Reign(id.0)));
+        cluster.wait_ready().await;
+        for disk in cluster.disks.values() {
+            assert_eq!(tideline_consensus::cluster_of(disk).unwrap(), Some(id));
+        }
+        assert!(!ids.contains(&id));
+        ids.push(id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_begins_at_the_newest_version_that_all_its_seeds_support() {
+    let today = VersionRange::SUPPORTED.newest;
+    for older in 1..=3 {
+        let mut cluster = Cluster::new(3, 0);
+        for seed in 1..=3 {
+            cluster.versions.newest = Version(today.0 + u32::from(seed != older));
+            cluster.start(seed);
+        }
+        cluster.wait_ready().await;
+        assert_eq!(cluster.log(1).cluster_state().version(), today);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seeds_whose_program_gives_a_cluster_no_id_are_named() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.hide_field("supports");
+    cluster.start_all(1..=2);
+    cluster.expect_refusal([1], "until seeds [2] have been upgraded").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_seed_founds_only_when_it_is_asked_and_only_once() {
+    let mut cluster = lone_seed();
+    cluster.start(2);
+    sleep(Duration::from_millis(100)).await;
+    assert!(cluster.log(1).waiting_for().unwrap().contains("tideline cluster found"));
+    cluster.expect_refusal([1], "tideline cluster found").await;
+    assert!(cluster.disks[&1].files().is_empty());
+    let refusal = cluster.log(2).found().await.unwrap_err();
+    assert!(refusal.code == ErrorCode::Conflict && refusal.message.contains("not a seed"), "{refusal}");
+
+    cluster.log(1).found().await.unwrap();
+    cluster.create(1, "first").await.unwrap();
+    let refusal = cluster.log(1).found().await.unwrap_err();
+    assert!(refusal.code == ErrorCode::Conflict && refusal.message.contains("already"), "{refusal}");
+    cluster.crash_all(1..=2);
+    cluster.start_all(1..=2);
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_seed_without_the_permission_founds_nothing_although_it_is_asked() {
+    let mut cluster = lone_seed();
+    cluster.replace(1);
+    cluster.start(1);
+    assert_eq!(cluster.log(1).found().await.unwrap_err().code, ErrorCode::Conflict);
+    cluster.expect_refusal([1], "no permission to found").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_to_found_that_has_failed_founds_nothing_later() {
+    let mut cluster = Cluster::new(1, 0);
+    (cluster.voters, cluster.peers) = (3, vec![2]);
+    cluster.start(1);
+    let error = cluster.log(1).found().await.unwrap_err();
+    assert!(error.message.contains("until nodes [2] have said"), "{error}");
+    cluster.start(2);
+    cluster.expect_refusal([1], "tideline cluster found").await;
+    cluster.found().await;
+}
+
+/// The delays let the other seeds write an id after the one that drew it has forgotten it.
+#[test]
+fn seeds_agree_on_one_id_whenever_one_of_them_goes_back_to_before_its_first_start() {
+    for (seeds, victim) in [(2, 1), (3, 1), (3, 2), (3, 3)] {
+        for after_ms in (0..600).step_by(10) {
+            simulate(async {
+                let mut cluster = Cluster::new(seeds, after_ms);
+                (1..=seeds).for_each(|seed| cluster.delay(seed, Duration::from_millis(40 / u64::from(seed))));
+                cluster.start_all(1..=seeds);
+                sleep(Duration::from_millis(after_ms)).await;
+                cluster.delay(victim, Duration::ZERO);
+                cluster.put_back(victim, Image::default());
+                cluster.start(victim);
+                cluster.expect_collections(0).await;
+            });
+        }
+    }
+}
+
+/// Both foundings have the same terms and indexes, so Raft would not notice.
+#[tokio::test(start_paused = true)]
+async fn the_entries_of_a_founding_that_came_to_nothing_are_set_aside() {
+    let mut abortive = Cluster::new(3, 1);
+    abortive.replaced.insert(3);
+    abortive.start_all(1..=3);
+    abortive.expect_refusal([3], "no permission to found").await;
+    let (data, _) = abortive.image(2);
+    assert!(data.length("log/journal").is_ok() && tideline_consensus::cluster_of(&data).unwrap().is_none());
+
+    let mut cluster = Cluster::ready(3, 3, 0).await;
+    let id = cluster.log(1).cluster_state().cluster_id();
+    cluster.put_back(2, (data, MemoryDisk::default()));
+    cluster.start(2);
+    cluster.wait_ready().await;
+    cluster.crash(2);
+    cluster.disks[&2].remove("identity").unwrap();
+    cluster.start(2);
+    cluster.expect_collections(0).await;
+    assert_eq!(cluster.log(2).cluster_state().cluster_id(), id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_commits_nothing_until_its_folder_names_the_cluster() {
+    let mut cluster = Cluster::ready(3, 3, 0).await;
+    cluster.disks.entry(4).or_default().set_fault(DiskFault::Full);
+    cluster.start(4);
+    sleep(A_WHILE).await;
+    assert_eq!(cluster.create(4, "early").await.unwrap_err().code, ErrorCode::DiskFull);
+    cluster.disks[&4].set_fault(DiskFault::None);
+    cluster.expect_collections(0).await;
+}
+
+/// Only the voter that lags has written the id beside its log, and its log shares no entry with the others'.
+/// See `journal/bug-f-power-cut-after-an-early-drain.md`.
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_needs_no_operator_although_most_voters_have_the_id_only_in_their_logs() {
+    let mut cluster = Cluster::ready(3, 3, 0).await;
+    cluster.crash(2);
+    cluster.create_many(1, "late", 60).await;
+    cluster.crash_all([1, 3]);
+    for node in [1, 3] {
+        cluster.disks[&node].remove("identity").unwrap();
+        cluster.bootstrap_disk[&node].remove("seen").unwrap();
+    }
+    cluster.start_all(1..=3);
+    cluster.expect_collections(60).await;
+}
