@@ -11,11 +11,14 @@ use std::path::Path;
 use anyhow::{Result, bail};
 pub use jiff::tz::TimeZone;
 pub use read::{
-    AS_WRITTEN, Backslashes, BadRecord, DateNumbers, DateOrder, Fields, Form, LOCK_EXTENSION, MAIL_ID_PREFIX,
-    MailOrigin, Options, ProposedSchema, Reader, Source, Spelling, Texts, Thousands, parse_boolean,
-    parse_integer, parse_time_zone, read_text, survey,
+    AS_WRITTEN, Backslashes, BadRecord, DateNumbers, DateOrder, Fields, Form, MailOrigin, Options,
+    ProposedSchema, Reader, Source, Spelling, Texts, Thousands, parse_boolean, parse_integer,
+    parse_time_zone, profile, read_text,
 };
 pub use write::{Columns, SafeCsv, Writer};
+
+/// The name of the schema in a Parquet file that we write. Other writers leave it at `schema` or the like.
+const EXPORT_SCHEMA: &str = "hits";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Format {

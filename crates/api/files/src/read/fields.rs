@@ -40,7 +40,7 @@ pub(super) struct Untyped {
     pub attributes: Vec<Given>,
     /// The cell that names the zone of the record's times.
     pub zone: Option<String>,
-    /// Whether it is mail or has the form of the API, whose strings are taken as they stand.
+    /// Whether its strings are taken as they stand, as those of mail, of an export and of the API's form are.
     pub is_exact: bool,
 }
 
@@ -62,11 +62,11 @@ pub(super) enum Raw {
 
 impl Fields {
     /// Separates the id, the text and the vector from the attributes.
-    pub(super) fn split_record(&self, mut record: Record, is_mail: bool) -> Result<Untyped> {
+    pub(super) fn split_record(&self, mut record: Record, is_exact: bool) -> Result<Untyped> {
         record.retain(|name, value| !value.is_null() && !self.ignored.contains(name));
         let nested = record.get_mut("attributes").and_then(Value::as_object_mut).map(std::mem::take);
         record.retain(|name, value| !(name == "attributes" && value.is_object()));
-        let is_exact = is_mail || nested.is_some();
+        let is_exact = is_exact || nested.is_some();
         let id = match record.remove(&self.id) {
             Some(Value::String(id)) if is_exact => id,
             Some(Value::String(id)) => trimmed(&id).to_owned(),

@@ -23,10 +23,7 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 30;
 const ID_DIGITS: usize = 24;
 
 /// How the id of every message and attachment begins.
-pub const MAIL_ID_PREFIX: &str = "M-";
-
-/// The extension of the empty file that a running import holds. It may lie in the folder that is imported.
-pub const LOCK_EXTENSION: &str = "tideline-lock";
+const MAIL_ID_PREFIX: &str = "M-";
 
 /// A message's id and its bytes.
 type Identified = (String, Vec<u8>);
@@ -63,7 +60,6 @@ impl Messages {
         for entry in WalkDir::new(&path).sort_by_file_name() {
             files.extend(Some(entry?).filter(|it| !it.file_type().is_dir()).map(|it| it.into_path()));
         }
-        files.retain(|path| !is_lock(path));
         Ok(Self {
             base: path.parent().unwrap_or(&path).to_owned(),
             files,
@@ -196,10 +192,6 @@ fn open_lines(path: &Path) -> Result<Box<dyn BufRead + Send>> {
     Ok(Box::new(BufReader::new(with_line_feeds(file)?)))
 }
 
-fn is_lock(path: &Path) -> bool {
-    path.extension().is_some_and(|it| it == LOCK_EXTENSION) && path.metadata().is_ok_and(|it| it.len() == 0)
-}
-
 fn is_maildir(folder: Option<&Path>) -> bool {
     folder.is_some_and(|folder| ["cur", "new", "tmp"].iter().all(|name| folder.join(name).is_dir()))
 }
@@ -218,6 +210,10 @@ impl Records for Messages {
             }
         }
         Ok(self.family.pop_front().map(Ok))
+    }
+
+    fn is_exact(&self) -> bool {
+        true
     }
 
     fn columns(&self) -> Vec<String> {

@@ -1,6 +1,6 @@
 //! Reading goes in three steps. A format yields *records*, which are named fields. [`Fields`] says which of
 //! them are the id, the text and the vector. The collection's schema then gives the rest their types, and a
-//! [`survey`] of the whole file has found out before how it spells them.
+//! [`profile`] of the whole file has found out before how it spells them.
 
 mod calendar;
 mod cells;
@@ -18,7 +18,7 @@ mod mailbox;
 mod mime;
 mod npy;
 mod parquet;
-mod survey;
+mod profile;
 mod table;
 mod text;
 mod text_files;
@@ -35,9 +35,8 @@ pub use cells::lists::Backslashes;
 pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
 pub use fields::Fields;
-pub use mail::{LOCK_EXTENSION, MAIL_ID_PREFIX};
+pub use profile::{ProposedSchema, profile};
 use serde::Serialize;
-pub use survey::{ProposedSchema, survey};
 pub use table::Form;
 pub use text::read_text;
 pub use text_files::Texts;
@@ -90,6 +89,16 @@ trait Records: Send {
         Vec::new()
     }
 
+    /// The column that the last record's text came from, if its cell in the text's own column was empty.
+    fn other_text_column(&self) -> Option<&str> {
+        None
+    }
+
+    /// Whether its strings are known to be as a collection should have them, and are not cells to be tidied.
+    fn is_exact(&self) -> bool {
+        false
+    }
+
     /// What parts the fields, in a table of text.
     fn separator(&self) -> Option<char> {
         None
@@ -111,7 +120,7 @@ pub struct Source {
     pub path: PathBuf,
     /// A .npy file with one row for each record.
     pub vectors: Option<PathBuf>,
-    /// How it spells each attribute. [`survey`] fills this in, and the next field too.
+    /// How it spells each attribute. [`profile`] fills this in, and the next field too.
     spellings: BTreeMap<String, Spelling>,
     /// Whether at least half of its texts look like the paths of files.
     has_mostly_paths: bool,
@@ -120,6 +129,8 @@ pub struct Source {
 impl Source {
     /// The sources that a path stands for. A folder of Parquet files gives one for each.
     pub fn all_in(path: &Path, vectors: Option<&Path>) -> Result<Vec<Self>> {
+        let is_stream = path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
+        ensure!(!is_stream, "{} must be a file or a folder, since it is read twice", path.display());
         let files = datasets::files(path)?;
         ensure!(
             files.len() == 1 || vectors.is_none(),
@@ -145,7 +156,7 @@ pub struct Options {
     pub fields: Fields,
     /// What holds for every column.
     pub spelling: Spelling,
-    /// The kinds of new attributes that are not left to the survey.
+    /// The kinds of new attributes that are not left to the profile.
     pub kinds: BTreeMap<String, AttributeKind>,
     pub form: Form,
     pub texts: Option<Texts>,
@@ -179,8 +190,6 @@ impl std::error::Error for BadRecord {}
 /// Where a message or an attachment came from.
 #[derive(Clone, Debug)]
 pub struct MailOrigin {
-    /// Its place, in case it has to be set aside after all. The reason is left empty.
-    pub record: BadRecord,
     /// The ids under which a collection may have it, the likeliest first.
     pub ids: Vec<DocId>,
     /// The `source` that its file had if that was once taken for one message.
@@ -199,7 +208,7 @@ pub struct Reader {
     partitions: Vec<(String, String)>,
     text_files: TextFiles,
     fields: Fields,
-    /// For a column that the survey has not seen.
+    /// For a column that the profile has not seen.
     spelling: Spelling,
     schema: Schema,
     has_text: bool,
@@ -220,7 +229,7 @@ impl Reader {
             records,
             vectors: vectors.transpose()?,
             partitions: if format == Format::Mail { Vec::new() } else { datasets::partitions(&source.path)? },
-            text_files: TextFiles::beside(source, &fields.text, format.is_table(), options)?,
+            text_files: TextFiles::beside(source, format.is_table(), options)?,
             fields,
             spelling: options.spelling.clone(),
             schema,
@@ -272,7 +281,6 @@ impl Reader {
     /// `None` unless the last document, which has this id, is mail.
     pub fn mail_origin(&self, id: &DocId) -> Option<MailOrigin> {
         (self.format == Format::Mail).then(|| MailOrigin {
-            record: self.bad_record(Some(id.to_string()), String::new()),
             ids: std::iter::once(id.clone()).chain(self.records.former_ids(id)).collect(),
             former_source: self.records.former_source(),
             former_hosts: self.records.former_hosts(),
@@ -293,7 +301,7 @@ impl Reader {
             let text = &self.fields.text;
             self.has_text = !self.fields.ignored.contains(text)
                 && (record.contains_key(text) || self.records.columns().contains(text));
-            self.fields.split_record(record, self.format == Format::Mail)?.with_vector(row)
+            self.fields.split_record(record, self.records.is_exact())?.with_vector(row)
         })))
     }
 
@@ -307,8 +315,9 @@ impl Reader {
 
     fn admit(&mut self, mut untyped: Untyped) -> Result<Document> {
         if !untyped.is_exact {
-            let text = self.text_files.text(std::mem::take(&mut untyped.text), &untyped.id);
-            untyped.text = text.with_context(|| self.fields.text.clone())?;
+            let column = self.records.other_text_column().unwrap_or(&self.fields.text);
+            let text = self.text_files.text(std::mem::take(&mut untyped.text), column, &untyped.id);
+            untyped.text = text.with_context(|| column.to_owned())?;
         }
         let document = self.fields.document(untyped, &self.schema, |name| self.spelling_of(name))?;
         ensure!(document.total_bytes() <= MAX_DOCUMENT_BYTES, "it has over {} MiB", MAX_DOCUMENT_BYTES >> 20);

@@ -137,6 +137,10 @@ impl Records for Rows {
         members(&self.columns).iter().map(|column| column.name().to_owned()).collect()
     }
 
+    fn is_exact(&self) -> bool {
+        self.columns.name() == crate::EXPORT_SCHEMA
+    }
+
     fn count(&mut self) -> Result<u64> {
         Ok(self.total.saturating_sub(self.number))
     }

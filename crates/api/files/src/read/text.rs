@@ -4,7 +4,7 @@
 //! search would show it. See journal/encodings.md.
 
 use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::{self, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -34,24 +34,55 @@ pub(super) fn decode(bytes: &[u8], label: Option<&str>) -> Result<String> {
 
 /// Opens a file of any size as UTF-8 with line feeds. A file that is in UTF-8 already is passed on unchecked,
 /// so that a bad byte spoils only its own record, and is not replaced unseen.
-pub(super) fn stream(mut file: File, label: Option<&str>) -> Result<Box<dyn Read + Send>> {
-    let mut sample = Vec::new();
-    let mut read_more = |sample: &mut Vec<u8>| file.by_ref().take(SAMPLE_BYTES as u64).read_to_end(sample);
-    // ASCII says nothing about the encoding, so the sample is the first stretch with anything else.
-    while sample.is_ascii() {
-        sample.clear();
-        if read_more(&mut sample)? == 0 {
-            break;
+pub(super) fn stream(file: File, label: Option<&str>) -> Result<Box<dyn Read + Send>> {
+    let mut stream =
+        Stream { ready: Box::new(io::empty()), undecided: Some(file), label: label.map(str::to_owned) };
+    stream.advance()?;
+    Ok(with_line_feeds(stream)?)
+}
+
+/// ASCII says nothing about the encoding, so that is decided at the first stretch with anything else.
+struct Stream {
+    ready: Box<dyn Read + Send>,
+    /// The rest of the file, while all before it has been ASCII.
+    undecided: Option<File>,
+    label: Option<String>,
+}
+
+impl Stream {
+    fn advance(&mut self) -> Result<()> {
+        let Some(mut file) = self.undecided.take() else { return Ok(()) };
+        let mut stretch = Vec::with_capacity(SAMPLE_BYTES);
+        let mut read_more =
+            |stretch: &mut Vec<u8>| file.by_ref().take(SAMPLE_BYTES as u64).read_to_end(stretch);
+        read_more(&mut stretch)?;
+        if stretch.is_ascii() && encoding_of(&[], self.label.as_deref())? == UTF_8 {
+            self.undecided = (!stretch.is_empty()).then_some(file);
+            self.ready = Box::new(Cursor::new(stretch));
+            return Ok(());
+        }
+        let is_cut = read_more(&mut stretch)? == SAMPLE_BYTES;
+        // The sample must not end within a character.
+        let end = stretch.iter().rposition(u8::is_ascii).filter(|_| is_cut).unwrap_or(stretch.len());
+        let encoding = Some(encoding_of(&stretch[..end], self.label.as_deref())?).filter(|&it| it != UTF_8);
+        let mut decoder = DecodeReaderBytesBuilder::new();
+        decoder.encoding(encoding).utf8_passthru(true).strip_bom(true);
+        self.ready = Box::new(decoder.build(Cursor::new(stretch).chain(file)));
+        Ok(())
+    }
+}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.ready.read(buffer)? {
+                0 if self.undecided.is_some() && !buffer.is_empty() => {
+                    self.advance().map_err(io::Error::other)?
+                }
+                length => return Ok(length),
+            }
         }
     }
-    if read_more(&mut sample)? == SAMPLE_BYTES {
-        // It must not end within a character.
-        sample.truncate(sample.iter().rposition(u8::is_ascii).unwrap_or(sample.len()));
-    }
-    file.rewind()?;
-    let encoding = Some(encoding_of(&sample, label)?).filter(|&it| it != UTF_8);
-    let mut decoder = DecodeReaderBytesBuilder::new();
-    Ok(with_line_feeds(decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).build(file))?)
 }
 
 /// UTF-16 without a byte order mark, and ISO-2022-JP, are made of bytes that pass for UTF-8.
@@ -76,9 +107,11 @@ fn encoding_of(bytes: &[u8], label: Option<&str>) -> Result<&'static Encoding> {
 }
 
 fn older_encoding(bytes: &[u8]) -> Result<&'static Encoding> {
-    // The detector would take the `þ` that quotes the fields of a load file for a letter.
-    let unquoted = bytes.iter().take(SAMPLE_BYTES).map(|&byte| if byte == 0xfe { b' ' } else { byte });
-    let sample: Vec<u8> = unquoted.collect();
+    // The detector would take the marks of a load file, `þ¶®`, for letters.
+    let marks: &[u8] =
+        if bytes.iter().take(SAMPLE_BYTES).any(|&byte| byte == 0xfe) { b"\xfe\xb6\xae" } else { b"" };
+    let sample = bytes.iter().take(SAMPLE_BYTES).map(|byte| if marks.contains(byte) { b' ' } else { *byte });
+    let sample: Vec<u8> = sample.collect();
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(&sample, sample.len() == bytes.len());
     let guess = detector.guess(None, Utf8Detection::Deny);

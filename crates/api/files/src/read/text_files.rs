@@ -46,6 +46,8 @@ pub struct TextFiles {
     folder: PathBuf,
     is_root_named: bool,
     paths: Paths,
+    /// Whether the user has chosen `paths`. If not, a column's name may say that it has nothing else.
+    is_form_named: bool,
     encoding: Option<String>,
     /// The names in some folders, by their [`folded`] form.
     listings: HashMap<PathBuf, HashMap<String, Vec<OsString>>>,
@@ -67,7 +69,7 @@ pub fn looks_like_path(cell: &str) -> bool {
 
 impl TextFiles {
     /// A production usually has its load file in `VOL001/DATA`, and its texts in `VOL001/TEXT`.
-    pub fn beside(source: &Source, column: &str, is_table: bool, options: &Options) -> Result<Self> {
+    pub fn beside(source: &Source, is_table: bool, options: &Options) -> Result<Self> {
         let mut folder = source.path.canonicalize()?;
         folder.pop();
         let volume = match &options.text_root {
@@ -80,18 +82,27 @@ impl TextFiles {
         let paths = match options.texts {
             Some(Texts::Paths) => Paths::All,
             Some(Texts::Inline) => Paths::None,
-            None if ["path", "link"].iter().any(|end| normalized(column).ends_with(end)) => Paths::All,
             None if source.has_mostly_paths => Paths::Likely,
             None if is_table => Paths::Certain,
             None => Paths::None,
         };
         let (is_root_named, encoding) = (options.text_root.is_some(), options.encoding.clone());
-        Ok(Self { volume, folder, is_root_named, paths, encoding, listings: HashMap::new() })
+        Ok(Self {
+            volume,
+            folder,
+            is_root_named,
+            paths,
+            is_form_named: options.texts.is_some(),
+            encoding,
+            listings: HashMap::new(),
+        })
     }
 
     /// The text of the record `id`, whose cell is either that text or the path of its file.
-    pub fn text(&mut self, cell: String, id: &str) -> Result<String> {
-        let is_path = match self.paths {
+    pub fn text(&mut self, cell: String, column: &str, id: &str) -> Result<String> {
+        let is_named_so = || ["path", "link"].iter().any(|end| normalized(column).ends_with(end));
+        let paths = if !self.is_form_named && is_named_so() { Paths::All } else { self.paths };
+        let is_path = match paths {
             Paths::All => !unquoted(&cell).is_empty(),
             Paths::Likely => looks_like_path(&cell),
             Paths::Certain => {

@@ -23,7 +23,9 @@ impl Table {
         let kinds =
             first.into_iter().chain(attributes).chain(columns.text.then_some(Some(AttributeKind::Text)));
         let fields = columns.names().into_iter().zip(kinds).map(|(name, kind)| field(&name, kind));
-        let schema = Type::group_type_builder("hits").with_fields(fields.collect::<Result<_>>()?).build()?;
+        let schema = Type::group_type_builder(crate::EXPORT_SCHEMA)
+            .with_fields(fields.collect::<Result<_>>()?)
+            .build()?;
         let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
         Ok(Self(SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties.build()))?))
     }

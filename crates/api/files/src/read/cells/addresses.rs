@@ -4,16 +4,18 @@
 //! addresses themselves, and leaves aside what stands around them.
 
 use super::{Spelling, keyword, lists, trimmed};
-use crate::load_file::LIST_SEPARATOR;
+use crate::load_file::{LIST_SEPARATOR, split_list};
 
 /// Added to an attribute's name, this names the one that keeps its cells with the people's names in them.
 pub const AS_WRITTEN: &str = "_as_written";
 
 /// The addresses in lower case, as mail gives them. An entry without one stays as it is.
 pub fn in_cell(cell: &str, spelling: &Spelling) -> Vec<String> {
+    let separator = spelling.list_separator.unwrap_or(LIST_SEPARATOR);
     match lists::bracketed(cell, spelling) {
         Some(entries) => in_entries(entries.iter().map(String::as_str)),
-        None => in_entries(entries(cell, spelling.list_separator.unwrap_or(LIST_SEPARATOR))),
+        None if cell.contains('@') => in_entries(entries(cell, separator)),
+        None => in_entries(split_list(cell, separator).iter().map(String::as_str)),
     }
 }
 

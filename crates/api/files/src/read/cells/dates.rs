@@ -1,7 +1,7 @@
 //! Reads dates as load files, spreadsheets and databases write them: a day, then perhaps a time and a zone.
 //! Every word must be understood, and nothing that has two readings is guessed.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, civil};
 use serde::Deserialize;
@@ -178,17 +178,12 @@ impl Written {
         let mut days = orders.filter_map(|order| self.day_in(order, first_year));
         let day =
             days.next().context("there is no such day, with its day and month in this column's order")?;
-        if self.has_short_year && spelling.first_year.is_none() {
-            bail!(Ambiguous(
-                "its year has two digits; give the earliest that it may be, as in --years-from 1950".into()
-            ));
-        }
-        if days.any(|other| other != day) {
-            bail!(Ambiguous(
-                "its column doesn't show what comes first; give --dates month-first or --dates day-first"
-                    .into()
-            ));
-        }
+        let century = "its year has two digits; give the earliest that it may be, as in --years-from 1950";
+        let order = "its column doesn't show what comes first; give --dates month-first or --dates day-first";
+        let century = (self.has_short_year && spelling.first_year.is_none()).then_some(century);
+        let doubts: Vec<&str> =
+            century.into_iter().chain(days.any(|it| it != day).then_some(order)).collect();
+        ensure!(doubts.is_empty(), Ambiguous(doubts.join(". Also, ")));
         Ok(day)
     }
 
@@ -235,7 +230,9 @@ pub fn parse_time_zone(name: &str) -> Option<TimeZone> {
     if name.contains('/') {
         return TimeZone::get(name).ok();
     }
-    let is_numeric = name.contains(['+', '-']) && name.ends_with(|it: char| it.is_ascii_digit());
+    // Three digits, as in `-300`, may be minutes.
+    let digits = name.bytes().rev().take_while(u8::is_ascii_digit).count();
+    let is_numeric = name.contains(['+', '-']) && [1, 2, 4].contains(&digits);
     let offset =
         offset(&name.to_uppercase().replace("COORDINATED UNIVERSAL TIME", "").replace("(UTC) ", ""))?;
     (is_numeric || offset == Offset::UTC).then(|| TimeZone::fixed(offset))

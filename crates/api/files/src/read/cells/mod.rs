@@ -24,7 +24,7 @@ use self::numbers::Thousands;
 const PLACEHOLDERS: [&str; 14] =
     ["n/a", "#n/a", "na", "n.a.", "<na>", "null", "(null)", "<null>", "\\n", "none", "nan", "nat", "-", "--"];
 
-/// How the cells of a column are written. Flags say so for all columns, and a survey adds what a column shows.
+/// How the cells of a column are written. Flags say so for all columns, and a profile adds what a column shows.
 /// A cell whose meaning depends on something that is left open is [`Ambiguous`].
 #[derive(Clone, Debug, Default)]
 pub struct Spelling {
@@ -40,7 +40,7 @@ pub struct Spelling {
     /// Whether every list is written as `[a, b]`.
     pub has_brackets: bool,
     pub has_addresses: bool,
-    /// Whether the survey chose the attribute's kind. A cell that doesn't fit then casts doubt on that choice.
+    /// Whether the profile chose the attribute's kind. A cell that doesn't fit then casts doubt on that choice.
     pub is_kind_proposed: bool,
 }
 
@@ -133,4 +133,57 @@ pub fn boolean_word(cell: &str) -> Option<bool> {
 fn answer(cell: &str, yes: &[&str], no: &[&str]) -> Option<bool> {
     let is_among = |words: &[&str]| words.iter().any(|word| cell.eq_ignore_ascii_case(word));
     if is_among(yes) { Some(true) } else { is_among(no).then_some(false) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whatever_a_cell_holds_a_date_that_comes_of_it_is_valid() {
+        let pieces = [
+            "",
+            "1",
+            "12/31/9999",
+            "20011207",
+            "0000-01-01",
+            "Dec",
+            "年",
+            " ",
+            ":",
+            "23:59",
+            "-",
+            "+99",
+            ".",
+            ",",
+            "e",
+            "[",
+            "]",
+            "'",
+            "\"",
+            "\\",
+            "<",
+            "a@b.c",
+            "(",
+            "é",
+            "T",
+        ];
+        let spelling = Spelling { has_addresses: true, has_brackets: true, ..Spelling::default() };
+        let pairs: Vec<String> =
+            pieces.iter().flat_map(|one| pieces.map(|other| format!("{one}{other}"))).collect();
+        for cell in
+            pairs.iter().flat_map(|pair| pairs.iter().step_by(7).map(move |end| format!("{pair}{end}")))
+        {
+            let read = |kind| parse(&cell, "name", kind, &spelling, Beside::default());
+            // These must only not panic.
+            _ = (
+                read(AttributeKind::Keywords),
+                read(AttributeKind::Integer),
+                lists::parse(&cell, "", &spelling),
+            );
+            if let Ok(Some(Attribute::Keyword(date))) = read(AttributeKind::Date) {
+                assert!(tideline_model::Date::parse(&date).is_ok(), "{cell}");
+            }
+        }
+    }
 }

@@ -19,6 +19,7 @@ pub struct Form {
     pub separator: Option<char>,
     /// `Some(None)` if no character quotes.
     pub quote: Option<Option<char>>,
+    pub has_escapes: bool,
     /// The number of the line that names the columns, from 1.
     pub header_line: Option<usize>,
 }
@@ -29,6 +30,13 @@ pub struct Start {
     pub lines_before: usize,
     pub bytes_before: usize,
     cells: Vec<String>,
+}
+
+impl Start {
+    /// How many of its cells could name a column.
+    fn names(&self) -> usize {
+        self.cells.iter().filter(|cell| cell.contains(char::is_alphanumeric)).count()
+    }
 }
 
 /// `sample` is the beginning of the file.
@@ -47,7 +55,7 @@ pub fn find(sample: &[u8], options: &Options) -> Result<Start> {
             0 => columns::fit(&options.fields, &start.cells),
             given => u8::from(start.cells.len() == given),
         };
-        (fit, std::cmp::Reverse(start.lines_before), start.cells.len())
+        (fit, std::cmp::Reverse(start.lines_before), start.names())
     };
     // Of equals `max` takes the last, and the first separator is the likeliest.
     let best = (0..readings.len()).rev().max_by_key(|&place| rank(&readings[place]));
@@ -68,7 +76,7 @@ fn readings(sample: &[u8], lines: &[&[u8]], number: usize, form: &Form) -> Vec<S
     let separators = form.separator.map_or(SEPARATORS.to_vec(), |separator| vec![separator]);
     let read = |separator| {
         let quote = form.quote.unwrap_or_else(|| Some(quote_of(&lines[number..], separator)));
-        let dialect = Dialect { separator, quote };
+        let dialect = Dialect { separator, quote, has_escapes: form.has_escapes };
         let row = Splitter::new(&sample[bytes_before..], dialect, 0).next_row();
         let cells = row.ok().flatten().and_then(Result::ok).unwrap_or_default();
         Start { dialect, lines_before: number, bytes_before, cells }
@@ -92,13 +100,12 @@ fn quote_of(lines: &[&[u8]], separator: char) -> char {
 
 /// What stands above the header is left out, so it must not be able to be a record.
 fn check_titles(above: &[Start], header: &Start) -> Result<()> {
-    let filled = |start: &Start| start.cells.iter().filter(|cell| !cell.is_empty()).count();
     let is_title = |it: &&Start| {
         it.dialect.separator == header.dialect.separator && it.lines_before < header.lines_before
     };
     for title in above.iter().filter(is_title) {
         ensure!(
-            filled(title) < filled(header),
+            title.names() < header.names(),
             "line {} may be its header, or line {}; say which, as in --header-line {1}",
             title.lines_before + 1,
             header.lines_before + 1

@@ -38,6 +38,8 @@ pub struct Rows {
     text_column: String,
     /// The columns that supply the text of a row whose own cell for it is empty.
     other_text_columns: Vec<String>,
+    /// The one of those that did so for the last row.
+    last_text_column: Option<String>,
     last_id: Option<String>,
     /// A second handle to the file that is being read. It shares the position, which shows the progress.
     file: File,
@@ -77,6 +79,7 @@ impl Rows {
                 columns::other_text_columns(&fields, &columns)
             },
             columns,
+            last_text_column: None,
             last_id: None,
             total_bytes: file.metadata()?.len(),
             file,
@@ -110,9 +113,10 @@ impl Rows {
         let filled = self.columns.iter().zip(cells).filter(|(_, cell)| !is_blank(cell));
         let mut record: Record = filled.map(|(column, cell)| (column.clone(), Value::String(cell))).collect();
         self.last_id = record.get(&self.id_column).and_then(Value::as_str).map(|id| trimmed(id).to_owned());
-        if !record.contains_key(&self.text_column) {
-            let other = self.other_text_columns.iter().find_map(|column| record.remove(column));
-            record.extend(other.map(|text| (self.text_column.clone(), text)));
+        let mut others = self.other_text_columns.iter().filter(|_| !record.contains_key(&self.text_column));
+        self.last_text_column = others.find(|column| record.contains_key(*column)).cloned();
+        if let Some(text) = self.last_text_column.as_ref().and_then(|column| record.remove(column)) {
+            record.insert(self.text_column.clone(), text);
         }
         if let Some(id) = &self.last_id {
             let is_sum =
@@ -162,6 +166,10 @@ impl Records for Rows {
 
     fn columns(&self) -> Vec<String> {
         self.columns.clone()
+    }
+
+    fn other_text_column(&self) -> Option<&str> {
+        self.last_text_column.as_deref()
     }
 
     fn separator(&self) -> Option<char> {

@@ -14,6 +14,8 @@ use crate::load_file::{NEWLINE, SEPARATOR};
 pub struct Dialect {
     pub separator: char,
     pub quote: Option<char>,
+    /// Whether a quote or a backslash within quotes has a backslash before it, as Spark writes them.
+    pub has_escapes: bool,
 }
 
 impl Dialect {
@@ -109,12 +111,18 @@ impl<R: BufRead> Splitter<R> {
             };
             searched = close + quote.needle().len();
             let end = self.after_blanks(searched);
-            if self.is_doubling() && self.row[searched..].starts_with(quote.needle()) {
+            let backslashes = self.row[start..close].iter().rev().take_while(|&&byte| byte == b'\\').count();
+            if self.dialect.has_escapes && backslashes % 2 == 1 {
+                continue;
+            } else if self.is_doubling() && self.row[searched..].starts_with(quote.needle()) {
                 searched += quote.needle().len();
             } else if self.row[end..].starts_with(self.separator.needle()) || self.is_line_end(end) {
                 return Ok(Ok((self.unescaped(self.cell(&self.row[start..close])), end)));
             } else if self.is_doubling() {
-                let hint = "if quotes have no meaning in this file, give --quote none";
+                let hint = match backslashes {
+                    0 => "if quotes have no meaning in this file, give --quote none",
+                    _ => "if a backslash protects it, give --escaped-quotes",
+                };
                 return Ok(Err(anyhow!(
                     "a field's quotes are not closed, or a quote within it is not doubled; {hint}"
                 )));
@@ -146,9 +154,14 @@ impl<R: BufRead> Splitter<R> {
     }
 
     fn unescaped(&self, cell: String) -> String {
-        match self.dialect.quote.filter(|&quote| self.is_doubling() && cell.contains(quote)) {
-            Some(quote) => cell.replace(&String::from_iter([quote; 2]), &quote.to_string()),
-            None => cell,
+        let Some(quote) = self.dialect.quote else { return cell };
+        if self.dialect.has_escapes {
+            let unescaped = |piece: &str| piece.replace(&format!("\\{quote}"), &quote.to_string());
+            cell.split(r"\\").map(unescaped).collect::<Vec<_>>().join(r"\")
+        } else if self.is_doubling() && cell.contains(quote) {
+            cell.replace(&String::from_iter([quote; 2]), &quote.to_string())
+        } else {
+            cell
         }
     }
 }
@@ -158,7 +171,8 @@ mod tests {
     use super::*;
 
     fn rows(text: &str, separator: char, quote: char) -> Vec<Result<Vec<String>, String>> {
-        let mut splitter = Splitter::new(text.as_bytes(), Dialect { separator, quote: Some(quote) }, 0);
+        let mut splitter =
+            Splitter::new(text.as_bytes(), Dialect { separator, quote: Some(quote), has_escapes: false }, 0);
         let next = || splitter.next_row().unwrap().map(|row| row.map_err(|fault| fault.to_string()));
         std::iter::from_fn(next).collect()
     }

@@ -95,6 +95,11 @@ pub struct Input {
     /// What encloses the fields of a table, or `none` [default: what its header has]
     #[arg(long, value_name = "CHARACTER", value_parser = quote, help_heading = SETTLING)]
     quote: Option<Quote>,
+    // Gains: CSV as Spark writes it can be read; there is nothing to measure. Off because a folder such as
+    // "C:\" would swallow the next field. Give it if an error asks for it. See journal/forms-of-tables.md.
+    /// A quote within a quoted field is written as \" and is not doubled, as by Spark
+    #[arg(long, help_heading = SETTLING)]
+    escaped_quotes: bool,
     /// The line of a table that names its columns. What is above it is left out
     #[arg(long, value_name = "N", help_heading = SETTLING)]
     header_line: Option<usize>,
@@ -131,7 +136,12 @@ impl Input {
             fields,
             spelling: self.spelling(),
             kinds: self.kind.iter().cloned().collect(),
-            form: Form { separator: self.separator, quote: self.quote, header_line: self.header_line },
+            form: Form {
+                separator: self.separator,
+                quote: self.quote,
+                has_escapes: self.escaped_quotes,
+                header_line: self.header_line,
+            },
             texts: self.texts,
             encoding: self.encoding.clone(),
             columns: self.columns.clone(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use indicatif::ProgressBar;
 use tideline_api::{DocumentBody, Vector};
 use tideline_files::{BadRecord, MailOrigin, Options, Reader, Source};
@@ -111,9 +111,7 @@ impl Drop for Records<'_> {
 }
 
 fn open(source: &Source, options: &Options, schema: &Schema) -> Result<(Reader, Arc<[String]>)> {
-    let is_stream = source.path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
-    ensure!(!is_stream, "{} must be a file or a folder, since it is read twice", source.path.display());
     let reader = Reader::open(source, options, schema.clone())?;
-    let columns = reader.columns().into_iter().filter(|name| schema.attributes.contains_key(name)).collect();
+    let columns = reader.columns().into();
     Ok((reader, columns))
 }

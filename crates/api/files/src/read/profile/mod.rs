@@ -34,7 +34,7 @@ struct FileEvidence {
 
 /// Notes in each source how it is spelt, and proposes what `known` lacks. Bad records are passed over here,
 /// and so are cells that don't fit their kind. Reading the documents reports both.
-pub fn survey(
+pub fn profile(
     sources: &mut [Source],
     options: &Options,
     known: &Schema,

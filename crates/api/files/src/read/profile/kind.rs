@@ -65,7 +65,7 @@ impl KindEvidence {
         let mut shape = Shape::default();
         match raw {
             Raw::Cell(cell) if cells::is_placeholder(cell) => return None,
-            Raw::Cell(cell) if dates::is_zero(cell) && !numbers::is_digits(cell) && cell.len() != 8 => {
+            Raw::Cell(cell) if dates::is_zero(cell) && !numbers::is_digits(cell) => {
                 return None;
             }
             Raw::Cell(cell) => {
