@@ -78,8 +78,13 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
                 assert f"Still to be upgraded to version 5: {waiting}\n" in cluster.run(
                     "status", "--url", cluster.urls[index]
                 )
+                upgraded = cluster.client(cluster.urls[index]).collection("cases")
+                refusal = f"needs cluster version 5: first upgrade or remove {waiting}"
+                with pytest.raises(tideline.Conflict, match=refusal):
+                    upgraded.write(delete=["absent"], if_unchanged_since=0)
 
             # Until the last node is upgraded, nothing that the others do closes the way back.
+            before_patch = cases.describe()["snapshot"]
             cases.patch(filter={"eq": {"custodian": "c0"}}, set={"privileged": True})
             spread.raise_replicas(1)
             with pytest.raises(tideline.InvalidRequest):
@@ -97,6 +102,10 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             assert status(cluster)["version"] == 4
             install(cluster, 2, PROGRAM)
             assert status(cluster, 2)["version"] == 5
+            # A condition also sees the writes that the old version made.
+            cases.write(patch=[{"id": "D00001", "unset": ["date"]}], if_unchanged_since=before_patch)
+            with pytest.raises(tideline.Conflict, match="D00003"):
+                cases.write(patch=[{"id": "D00003", "unset": ["date"]}], if_unchanged_since=before_patch)
             check_answers()
 
         cluster.stop(0)

@@ -2,7 +2,8 @@
 //!
 //! 1. The nodes get the new program one at a time. Halfway, one goes back to the old program for a while.
 //! 2. Before each of those steps, the cluster must still be at a version that the old program supports. That may be
-//!    the newest, since not every release has a version of its own.
+//!    the newest, since not every release has a version of its own. If it is not, a write that needs the
+//!    newest must be refused.
 //! 3. Once every node is upgraded, the cluster must take the new version by itself.
 //! 4. The collections then get more replicas, and in the end every shard must have them.
 
@@ -10,8 +11,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tideline_client::Client;
 use tideline_launcher::LocalCluster;
-use tideline_model::VersionRange;
+use tideline_model::{Change, ErrorCode, Snapshot, VersionRange, Write};
 use tokio::time::{Instant, sleep};
 
 const NEW_VERSION: u32 = VersionRange::SUPPORTED.newest.0;
@@ -107,7 +109,10 @@ impl Upgrade {
             return Ok(None);
         };
         for &node in &upgraded {
-            if keeps_old_version(cluster, node, self.old_version).await? {
+            let client = cluster.client(node).with_timeout(REQUEST_TIMEOUT);
+            if keeps_old_version(&client, self.old_version).await?
+                && self.refuses_new_feature(&client).await?
+            {
                 self.version_checks += 1;
                 break;
             }
@@ -124,6 +129,19 @@ impl Upgrade {
         }
         cluster.set_program(next, &self.new_program);
         Ok(Some(next))
+    }
+
+    /// Asks an upgraded node for a conditional write. It is `false` if a fault kept the node from answering.
+    async fn refuses_new_feature(&self, client: &Client) -> Result<bool> {
+        if self.old_version == NEW_VERSION {
+            return Ok(true);
+        }
+        let write = Write { changes: vec![Change::Delete("never-written".into())] };
+        match client.write_if_unchanged(&self.collections[0], &write, Snapshot(0), None).await {
+            Err(failure) if failure.code() == Some(ErrorCode::Conflict) => Ok(true),
+            Err(failure) if failure.is_retryable() => Ok(false),
+            other => bail!("a conditional write, in the middle of the upgrade, got {other:?}"),
+        }
     }
 
     async fn raise_replicas(&mut self, cluster: &LocalCluster) -> Result<()> {
@@ -154,8 +172,8 @@ impl Upgrade {
 }
 
 /// Asks an upgraded node for the cluster's version. It is `false` if a fault kept the node from answering.
-async fn keeps_old_version(cluster: &LocalCluster, node: usize, old_version: u32) -> Result<bool> {
-    match cluster.client(node).with_timeout(REQUEST_TIMEOUT).cluster().await {
+async fn keeps_old_version(client: &Client, old_version: u32) -> Result<bool> {
+    match client.cluster().await {
         Ok(status) if status.version <= old_version => Ok(status.waiting_for.is_none()),
         Err(failure) if failure.is_retryable() => Ok(false),
         other => bail!("a request for the version, in the middle of the upgrade, got {other:?}"),
