@@ -45,7 +45,7 @@ and may end within a write, so that no reader needs a whole write in memory.
 
 The manifest stays JSON, with today's seal. Its `files` is `H("tideline files", [3, …])` over the catalogs, the keys, the secret and the *cuts*. A cut is a write's number with the chain after it, and each backup adds one.
 Up to each cut, the runs must cover every id exactly once. The tree has three levels, so the manifest has 40 KB with 400 shards, and a reader of one partition checks only its own branch.
-A node already signs any such digest, so the server's part doesn't change. Version 2's runs stay valid as one partition of modulus 1, in their own encoding, so an old archive is extended without being rewritten.
+A node already signs any such digest, so the server's part doesn't change. Version 2's runs stay valid as one partition of modulus 1, in their own encoding, so an old archive is extended without being rewritten. The command goes on erasing from those runs itself.
 
 All binary files have one frame. Numbers are little-endian, and `v` is an unsigned LEB128 in its shortest form.
 

@@ -59,7 +59,7 @@ Why each part is as it is:
   share no salt, and a purged one is as hard to guess as it is now. The cost: whoever once had a whole archive has the secret, and can test guesses at a later package.
 - **Absent attributes have a field too.** Otherwise a package would show which documents have a `privilege_reason`. The schema's order of attributes must then be recorded, and each `enter` says how many there were.
 - **Each patched attribute has its own chain.** My first draft had one chain for a scope. It showed which documents were tagged together and when, which is the reviewers' work even without the values. It also could
-  not prove that a withheld patch left the disclosed attributes alone. Now a withheld attribute's whole history is one digest. The mask keeps two receipts from showing whether it changed between them.
+  not prove that a withheld patch left the disclosed attributes alone. Now a withheld attribute's whole history is one digest. The mask keeps two receipts from showing which of the withheld attributes has changed between them.
 - **Ids are behind tags,** because the id of a withheld document can be a file name.
 
 | for each document, on the coordinator only | µs |

@@ -94,12 +94,16 @@ async fn begin(
 ) -> Result<CollectionBody> {
     let begin =
         BeginRestore { seal: manifest.seal.clone(), shards: options.shards, replicas: options.replicas };
-    match with_retries(|| client.begin_restore(&begin)).await {
-        Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && manifest.signs_files() => Err(
-            failure,
-        )
-        .context("the node refused to begin (one of 0.6.0 or earlier can't restore so new an archive)"),
-        outcome => Ok(outcome?),
+    let failure = match with_retries(|| client.begin_restore(&begin)).await {
+        Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && manifest.signs_files() => {
+            failure
+        }
+        outcome => return Ok(outcome?),
+    };
+    match client.cluster().await {
+        Ok(cluster) if cluster.version < 5 => Err(failure)
+            .context("a node of 0.6.0 or earlier can't restore so new an archive: finish the upgrade first"),
+        _ => Err(failure.into()),
     }
 }
 

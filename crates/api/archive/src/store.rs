@@ -258,11 +258,12 @@ impl Archive {
     }
 
     /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
-    /// So a put that was not refused gets a second round.
+    /// So a put gets a second round, unless its key or its bucket is wrong. That also covers a body which was
+    /// damaged or came too slowly, to which Amazon answers 400.
     async fn upload(&self, file: &Path, bytes: PutPayload) -> Result<()> {
         let store = self.store().await?;
         match store.put(file, bytes.clone()).await {
-            Err(error) if s3::status(&error).is_none_or(|status| status >= 500 || status == 429) => {
+            Err(error) if !matches!(s3::status(&error), Some(401..=404)) => {
                 Ok(store.put(file, bytes).await.map(drop)?)
             }
             put => Ok(put.map(drop)?),
