@@ -103,6 +103,8 @@ COLUMNS = {
     "sender": ("EMAILFROM", ["Roe, Bob <Bob@Firm.com>", "Cy Poe"], "keyword", ["bob@firm.com", "Cy Poe"]),
     "recipients": ("CC", ["Bob [bob@firm.com], cy@acme.com"], "keywords", [["bob@firm.com", "cy@acme.com"]]),
     "any column": ("Counsel", ["A <a@x.com>, B <b@x.com>"], "keywords", [["a@x.com", "b@x.com"]]),
+    "few addresses": ("Author", ["Cy", "Di", "Bob <b@x.com>"], "keyword", ["Cy", "Di", "b@x.com"]),
+    "mentions": ("File", ["Bob <b@x.com>.msg"], "keyword", ["Bob <b@x.com>.msg"]),
     "message ids": ("In-Reply-To", ["<AbC@x.com>"], "keywords", [["<AbC@x.com>"]]),
 }
 
@@ -381,3 +383,7 @@ def test_a_letter_may_be_split_over_encoded_words(importer, charset):
     [found] = importer.read("in.eml", f"From: {header} <a@x.com>\nSubject: {header}\n\nHi\n").values()
     assert found["subject"] == "会社 a" and found["text"].startswith("From: 会社 a <a@x.com>")
     assert not found["text_missing"]
+
+
+def test_a_column_named_for_an_event_is_one_of_dates_however_few_it_has(importer):
+    assert '"Undated"' in importer.refuse("in.dat", column("Sent", ["2001-12-07", "Undated", "Undated"]))

@@ -11,7 +11,7 @@ use super::Record;
 use super::cells::addresses::{self, AS_WRITTEN};
 use super::cells::dates::Beside;
 use super::cells::names::squashed;
-use super::cells::{self, Ambiguous, Spelling, trimmed};
+use super::cells::{self, Ambiguous, MAX_TYPED_BYTES, Spelling, trimmed};
 
 /// The largest integer up to which a 64-bit float holds every integer.
 const MAX_EXACT_FLOAT: f64 = (1u64 << 53) as f64;
@@ -95,7 +95,9 @@ impl Fields {
     fn attributes(&self, fields: Vec<(String, Value)>, is_exact: bool) -> Vec<Given> {
         let times: Vec<_> = fields.iter().filter_map(|(name, value)| time_in(name, value)).collect();
         let given = fields.into_iter().filter_map(|(field, value)| {
-            let event = (!times.is_empty()).then(|| squashed(&field).replacen("date", "", 1));
+            let may_be_date =
+                value.as_str().is_none_or(|it| it.len() <= MAX_TYPED_BYTES && it.contains(char::is_numeric));
+            let event = (may_be_date && !times.is_empty()).then(|| squashed(&field).replacen("date", "", 1));
             let time = times.iter().find(|(of, _)| Some(of) == event.as_ref()).map(|(_, time)| time.clone());
             let name = self.renamed.get(&field).cloned().unwrap_or(field);
             Some(Given { raw: self.raw(&name, value, is_exact)?, name, time })

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::cells::names::normalized;
+use super::cells::names::squashed;
 use super::cells::{keyword, trimmed};
 use super::{MAX_DOCUMENT_BYTES, Options, Source, text};
 
@@ -100,7 +100,8 @@ impl TextFiles {
 
     /// The text of the record `id`, whose cell is either that text or the path of its file.
     pub fn text(&mut self, cell: String, column: &str, id: &str) -> Result<String> {
-        let is_named_so = || ["path", "link"].iter().any(|end| normalized(column).ends_with(end));
+        let name = squashed(column);
+        let is_named_so = || name.ends_with("path") || name.ends_with("link");
         let paths = if !self.is_form_named && is_named_so() { Paths::All } else { self.paths };
         let is_path = match paths {
             Paths::All => !unquoted(&cell).is_empty(),

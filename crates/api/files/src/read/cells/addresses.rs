@@ -77,7 +77,13 @@ fn entries(cell: &str, separator: char) -> Vec<&str> {
 
 /// Each stretch of the form `local@host.domain`.
 fn spans(entry: &str) -> impl Iterator<Item = &str> {
-    let is_outside = |it: char| !(it.is_alphanumeric() || "@._-+'=/%&#!$*~".contains(it));
+    let is_outside = |it: char| {
+        !(it.is_alphanumeric()
+            || matches!(
+                it,
+                '@' | '.' | '_' | '-' | '+' | '\'' | '=' | '/' | '%' | '&' | '#' | '!' | '$' | '*' | '~'
+            ))
+    };
     let words = entry.split(is_outside).map(|word| word.trim_matches(['\'', '.']));
     words.filter(|word| {
         word.rsplit_once('@').is_some_and(|(local, domain)| !local.is_empty() && domain.contains('.'))

@@ -145,6 +145,9 @@ impl Written {
                 let (word, after) = rest.split_at(end.unwrap_or(rest.len()));
                 words.extend((!FILLERS.contains(&word) && !mail_date::is_weekday(word)).then_some(word));
                 rest = after;
+                if words.len() > 3 {
+                    return None;
+                }
             }
         }
         let [first, second, third] = words.try_into().ok()?;

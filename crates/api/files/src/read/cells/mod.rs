@@ -20,6 +20,8 @@ use self::dates::{Beside, DateNumbers, DateOrder};
 use self::lists::Backslashes;
 use self::numbers::Thousands;
 
+/// No date or number is longer.
+pub const MAX_TYPED_BYTES: usize = 80;
 /// What databases, spreadsheets and people write for a value that is not there.
 const PLACEHOLDERS: [&str; 14] =
     ["n/a", "#n/a", "na", "n.a.", "<na>", "null", "(null)", "<null>", "\\n", "none", "nan", "nat", "-", "--"];
@@ -91,7 +93,8 @@ pub fn parse(
 
 /// Without outer blanks and padding, and without the `="007"` that keeps a spreadsheet from dropping zeros.
 pub fn trimmed(cell: &str) -> &str {
-    let cell = cell.trim_matches(|it: char| it.is_whitespace() || "\0\u{200b}\u{feff}".contains(it));
+    let cell =
+        cell.trim_matches(|it: char| it.is_whitespace() || matches!(it, '\0' | '\u{200b}' | '\u{feff}'));
     let guarded = cell.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
     guarded.filter(|inner| !inner.contains('"')).unwrap_or(cell)
 }

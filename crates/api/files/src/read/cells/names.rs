@@ -9,7 +9,9 @@ pub fn normalized(name: &str) -> String {
 
 /// Without case and punctuation, so that `FullText` and `Full Text` are the same.
 pub fn squashed(name: &str) -> String {
-    name.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+    let mut name = name.to_lowercase();
+    name.retain(char::is_alphanumeric);
+    name
 }
 
 fn has_word(name: &str, words: &[&str]) -> bool {

@@ -9,13 +9,11 @@ use tideline_model::AttributeKind;
 
 use crate::read::cells::dates::{self, Written};
 use crate::read::cells::numbers::{self, Number};
-use crate::read::cells::{self, Spelling, names};
+use crate::read::cells::{self, MAX_TYPED_BYTES, Spelling, names};
 use crate::read::fields::Raw;
 
 /// A column with a longer string is proposed as `text`, so that it can be searched by its words.
 const MAX_KEYWORD_BYTES: usize = 1024;
-/// No date or number is longer.
-const MAX_TYPED_BYTES: usize = 80;
 /// The numbers that a spreadsheet gives to the days from 1954 to 2064.
 const SPREADSHEET_DAYS: std::ops::Range<f64> = 20_000.0..60_000.0;
 
@@ -78,7 +76,8 @@ impl KindEvidence {
             }
             Raw::Json(Value::String(string)) => {
                 self.note(Look::Long, string.len() > MAX_KEYWORD_BYTES);
-                shape.date = Written::of(string).filter(|_| !numbers::is_digits(string));
+                let may_be_date = string.len() <= MAX_TYPED_BYTES && !numbers::is_digits(string);
+                shape.date = may_be_date.then(|| Written::of(string)).flatten();
                 self.note(Look::Date, shape.date.is_some());
             }
             Raw::Json(Value::Bool(flag)) => self.observe_boolean(&flag.to_string()),
@@ -156,7 +155,7 @@ impl KindEvidence {
             || (names::is_event(name)
                 && !names::is_code(name)
                 && !names::is_quantity(name)
-                && self.is_most(dates + counted))
+                && (dates > 0 || self.is_most(counted)))
             || (names::is_date(name) && is_unread)
     }
 

@@ -12,7 +12,6 @@ use tideline_model::{AttributeKind, Schema};
 use self::kind::KindEvidence;
 use self::spelling::SpellingEvidence;
 use super::cells::addresses::AS_WRITTEN;
-use super::cells::names;
 use super::fields::{Raw, Untyped};
 use super::text_files::looks_like_path;
 use super::{Options, Reader, Source, family};
@@ -47,7 +46,7 @@ pub fn profile(
         let (evidence, is_comma_separated) = read(source, options, known, needs_dimensions, &mut proposal)?;
         source.has_mostly_paths = evidence.paths > 0 && evidence.paths * 2 >= evidence.texts;
         for (name, (kind, shown)) in evidence.columns {
-            let mut spelling = shown.spelling(&name, &options.spelling, is_comma_separated);
+            let mut spelling = shown.spelling(&options.spelling, is_comma_separated);
             spelling.is_kind_proposed =
                 ![&known.attributes, &options.kinds].iter().any(|it| it.contains_key(&name));
             let kind = kind.with_lists(shown.has_lists(&spelling));
@@ -122,9 +121,10 @@ impl FileEvidence {
     }
 
     fn observe_cell(&mut self, name: String, raw: &Raw, has_types: bool) {
-        let (kind, spelling) = self.columns.entry(name).or_insert_with_key(|name| {
-            (KindEvidence::default(), SpellingEvidence::new(!names::is_message_id(name)))
-        });
+        let (kind, spelling) = self
+            .columns
+            .entry(name)
+            .or_insert_with_key(|name| (KindEvidence::default(), SpellingEvidence::new(name)));
         if let Some(shape) = kind.observe(raw, has_types) {
             spelling.observe(raw, &shape);
         }

@@ -16,15 +16,22 @@ pub struct SpellingEvidence {
     has_point: bool,
     bracketed: u64,
     has_bracketed_list: bool,
+    is_named_for_addresses: bool,
     may_have_addresses: bool,
+    /// How many cells have an `@`, and how many of those hold nothing but people.
+    mentions: u64,
     address_lists: u64,
     has_names: bool,
     has_several_addresses: bool,
 }
 
 impl SpellingEvidence {
-    pub fn new(may_have_addresses: bool) -> Self {
-        Self { may_have_addresses, ..Self::default() }
+    pub fn new(name: &str) -> Self {
+        Self {
+            is_named_for_addresses: names::is_address(name),
+            may_have_addresses: !names::is_message_id(name),
+            ..Self::default()
+        }
     }
 
     pub fn observe(&mut self, raw: &Raw, shape: &Shape) {
@@ -48,24 +55,26 @@ impl SpellingEvidence {
     fn observe_text(&mut self, text: &str) {
         self.cells += 1;
         if self.may_have_addresses && text.contains('@') {
-            self.address_lists += u64::from(addresses::is_address_list(text));
+            self.mentions += 1;
+            self.address_lists += u64::from(self.is_named_for_addresses || addresses::is_address_list(text));
             self.has_names = self.has_names || addresses::has_names(text);
-            self.has_several_addresses =
-                self.has_several_addresses || addresses::in_cell(text, &Spelling::default()).len() > 1;
+            let may_be_several = text.contains([';', '\n']) || text.find('@') != text.rfind('@');
+            self.has_several_addresses = self.has_several_addresses
+                || (may_be_several && addresses::in_cell(text, &Spelling::default()).len() > 1);
         }
     }
 
     /// What `flags` leave open is filled in, if the cells allow only one answer.
-    pub fn spelling(&self, name: &str, flags: &Spelling, is_comma_separated: bool) -> Spelling {
+    pub fn spelling(&self, flags: &Spelling, is_comma_separated: bool) -> Spelling {
         // Where a comma begins a fraction, spreadsheets part their fields with semicolons.
         let is_english = is_comma_separated && !self.has_point && !self.excluded_marks[0];
         let thousands = only([Thousands::Comma, Thousands::Point], self.excluded_marks);
-        let is_mostly_addresses = self.address_lists > 0 && self.address_lists * 2 >= self.cells;
+        let is_mostly_addresses = self.address_lists > 0 && self.address_lists * 2 >= self.mentions;
         Spelling {
             date_order: flags.date_order.or(only(DateOrder::ALL, self.excluded_orders)),
             thousands: flags.thousands.or(thousands).or(is_english.then_some(Thousands::Comma)),
             has_brackets: self.bracketed == self.cells && self.has_bracketed_list,
-            has_addresses: names::is_address(name)
+            has_addresses: self.is_named_for_addresses
                 || (is_mostly_addresses && (self.has_names || self.has_several_addresses)),
             ..flags.clone()
         }
