@@ -17,7 +17,6 @@ pub struct ClusterBody {
     pub position: u64,
     /// The cluster's version. Features of a later version are refused until every node supports
     /// that version.
-    #[serde(default = "first_version")]
     pub version: u32,
     pub leader: Option<String>,
     pub nodes: Vec<NodeBody>,
@@ -39,7 +38,6 @@ pub struct NodeBody {
     pub alive: bool,
     pub draining: bool,
     /// The newest cluster version that the node's program supports.
-    #[serde(default = "first_version")]
     pub supports_version: u32,
     /// How many replicas the node holds or is receiving.
     pub replicas: usize,
@@ -136,8 +134,3 @@ pub struct NodeUsageBody {
 /// An empty object, which answers a request that has nothing to return.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Done {}
-
-/// The default for a reply from a node of version 1, which names no version.
-fn first_version() -> u32 {
-    tideline_model::Version::V1.0
-}

@@ -53,7 +53,9 @@ impl Voter {
         }
         // Nothing shows whose log a mark without a cluster has seen.
         let mark = mark.filter(|mark| mark.identity.cluster.is_some()).unwrap_or_default();
-        data.cluster.or(mark.identity.cluster).inspect(|&cluster| _ = tail.join(cluster));
+        if let Some(cluster) = data.cluster.or(mark.identity.cluster) {
+            assert!(tail.join(cluster), "the node has joined a cluster before it read its folders");
+        }
         self.context.learn_members(&self.store.read(|image| image.membership()));
         self.context.learn_members(&mark.membership);
         for (&node, address) in mark.addresses.iter().filter(|(node, _)| !config.seeds.contains_key(node)) {

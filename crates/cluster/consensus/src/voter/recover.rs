@@ -49,20 +49,27 @@ impl Voter {
     /// `None` if this node turns out not to be a member.
     pub(super) async fn recover(&self) -> Option<NodeId> {
         self.state.lock().recovering = Some("the other voters".into());
-        let Context { me, config, .. } = &*self.context;
-        let [seeds, peers] = [&config.seeds, &config.peers].map(|nodes| nodes.keys().copied().collect());
-        let mut recovery =
-            Recovery { me: *me, seeds, peers, witnessed: self.witnessed(), ..Recovery::default() };
+        let mut recovery = self.new_recovery();
         recovery.heard = std::mem::take(&mut self.state.lock().heard);
         let mut strangers = BTreeSet::new();
         let mut call = RollCall::default();
         let mut request = RecoveryRequest::Survey;
+        let mut last_cluster = None;
         let best = loop {
             recovery.forced = self.state.lock().is_forced;
             let Answers { cluster, reports } =
                 self.round(&recovery, request, &mut strangers, &mut call).await;
             if self.is_misplaced() {
                 break None;
+            }
+            // A node that has joined no cluster may have been listening to another one so far.
+            if cluster
+                .is_some_and(|cluster| last_cluster.replace(cluster).is_some_and(|last| last != cluster))
+            {
+                (recovery, call, request) =
+                    (self.new_recovery(), RollCall::default(), RecoveryRequest::Survey);
+                self.wait_for("the other voters".to_owned() + &foreign_disks(&strangers, None)).await;
+                continue;
             }
             let step =
                 recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
@@ -103,6 +110,12 @@ impl Voter {
         };
         self.end_recovery();
         best
+    }
+
+    fn new_recovery(&self) -> Recovery {
+        let Context { me, config, .. } = &*self.context;
+        let [seeds, peers] = [&config.seeds, &config.peers].map(|nodes| nodes.keys().copied().collect());
+        Recovery { me: *me, seeds, peers, witnessed: self.witnessed(), ..Recovery::default() }
     }
 
     pub(super) fn end_recovery(&self) {

@@ -171,3 +171,21 @@ async fn a_log_that_names_no_cluster_is_refused_and_left_as_it_is_unless_its_fol
     marks::write(&disk, IDENTITY, &identity).unwrap();
     assert!(!open(&disk).await.is_misplaced());
 }
+
+/// Reading a long log takes seconds, and a peer's search can make the node pull commands meanwhile.
+#[tokio::test(start_paused = true)]
+async fn a_node_joins_no_cluster_before_it_has_read_whose_its_folders_are() {
+    let (peer, disk) = new_voter().await;
+    let naming = Arc::new(tideline_state::Command::BeginReign(Reign(2)));
+    let (mut cluster_state, at) = (tideline_state::ClusterState::default(), tideline_model::Snapshot(1));
+    cluster_state.apply(at, &naming).unwrap();
+    peer.context.tail.publish(Default::default(), &cluster_state, Default::default(), vec![(at, naming)]);
+    let update = peer.context.tail.update_from(Default::default());
+
+    marks::write(&disk, IDENTITY, &Identity { node: NodeId(1), cluster: Some(ClusterId(1)) }).unwrap();
+    let (env, config) = (Env::simulated(Arc::new(disk.copy()), 0), peer.context.config.clone());
+    let context = Arc::new(Context::new(env, LocalHub::default().join(NodeId(1)), config));
+    crate::catch_up::accept(&context, NodeId(2), update, Duration::ZERO).await;
+    Voter::open(context.clone()).await.unwrap();
+    assert_eq!(context.tail.cluster_id(), Some(ClusterId(1)));
+}

@@ -335,3 +335,19 @@ fn a_lone_voter_restarts_beside_a_drained_voter() {
         });
     }
 }
+
+/// What the foreign node has seen would otherwise pass for changes that this cluster has lost.
+#[tokio::test(start_paused = true)]
+async fn a_new_machine_forgets_what_a_foreign_disk_has_told_it() {
+    let foreign = foreign_image(Cluster::ready(3, 3, 1).await, 9, 9).await;
+    let mut cluster = own(3).await;
+    let first = cluster.image(1);
+    cluster.crash(3);
+    cluster.put_back(1, foreign);
+    cluster.replace(2);
+    cluster.start_all(1..=2);
+    sleep(A_WHILE).await;
+    cluster.put_back(1, first);
+    cluster.start_all([1, 3]);
+    cluster.expect_collections(6).await;
+}
