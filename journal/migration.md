@@ -52,17 +52,43 @@ Two copies of one cluster get the same id, as copies of a named cluster have. Th
 `apply` runs the checks of one folder again, in place of comparing a digest. That needs no second rule for a node that was absent from the plan, and a
 folder that has only caught up meanwhile is not refused.
 
-The fifth check was not in the design. Without it a non-voter's foreign folder passes whenever its checkpoints are older than the last trimmed write, because
-the fixtures are made by one script and so number their collections alike.
+The fifth check was not in the design. Without it a non-voter's foreign data passes if its checkpoints are older than the last trimmed write, or if its collection's
+number is that of one which was dropped. My first version excused a node with the right signing key whenever it was behind on the shards *in its folder*. For a folder
+with only dropped shards that is vacuously true, and the test of all pairs of fixtures found 12 such mixtures. It now has to be behind on all that the log has placed on it.
 
 One case still passes: a node that the log has left behind, with its own marks and with another cluster's data that ends before the trimmed writes. That
 can't be told from its own old data. The node replaces it with copies from its peers, as it would have done with its own, and serves none of it.
 
 There is no flag to force a migration. Each refusal has a cure that loses nothing, or else is a loss that the old program's own recovery must accept.
 
-## Tests
+## Releases 0.3.0 to 0.5.0
 
-`scripts/make-cluster-fixture` made eleven clusters of four nodes with the real programs of `005fbfd`, `bcd56c1` and `c7f73982`, 810 KB in all. Eight need the migration.
+They offer the same versions as 0.6.0, so the handshake can't keep them out of a rolling upgrade.
+
+| option | outcome |
+|---|---|
+| Refuse a peer that doesn't answer a request which only 0.6.0 knows. | Rejected. It is new code for old programs, and it reads a meaning into silence: a slow 0.6.0 node would be refused too. |
+| **Let them take part.** | Chosen. They speak version 4, and a request that they drop counts as unanswered. Their folders have an id, so a stop of the whole cluster upgrades them without a migration. |
+
+The upgrade and rollback under load, and the upgrade amid faults, pass from `f55e34cb` and `4adcdcd1` too. The suite builds only 0.6.0, and has a killed cluster of each of the others.
+
+## Tests and figures
+
+`scripts/make-cluster-fixture` made 14 clusters of four nodes with the real earlier programs, 1.1 MB in all. Eight are below version 4.
 To catch a change of voters halfway, it pauses two nodes between the leader's two steps, and a test asserts that those logs really end with two sets of voters.
+
+I expected every cluster of 0.6.0 to open as it is, and the first fixture didn't. It was filled and stopped within a second, before its fourth node had recorded the id. That node is
+refused, and the migration gives it the id and leaves the others alone. The fixture is kept as `stopped-at-once`.
+
+| trial | result |
+|---|---|
+| A crash at every disk operation of every node, as a kill and as a loss of power, on the eight old clusters | The second run gives the same files, byte for byte, and no node would start in between. |
+| `serve` killed by `strace` at each rename, unlink, write and sync of its migration, on two single-node fixtures | 50 kills. Every receipt reran. |
+| Each other fixture's n2 or n4, with or without its marks, put into each old cluster | All are refused by name, and no file changes. |
+| 37 frozen copies of five-node clusters, taken during fault runs of `005fbfd` and of an upgrade from `bcd56c1`, with wiped, damaged and old disks | None is refused. Each gives the same snapshots, counts and hits as when 0.6.0 opens the same copy. |
+| Some nodes migrated, and then the old program started on all, for 12 s (five cases) | 0.1 and 0.2 stop or wait. 0.6.0 waits, or spreads the migrated log. After a second migration nothing is missing. |
+| Three replicas of 156,000 documents, 292 MB each, and 6,000 idempotency keys | 1.0 to 1.1 s of CPU and 71 MB for the one command. One `inspect` takes 0.3 to 0.4 s and writes 2.5 MB, and `plan` takes 0.07 s. |
+
+The last row is three runs of the development build on a busy AMD EPYC (Zen 5). Its cost is that of reading each replica once, which every start does too.
 
 The logs record the nodes' addresses, so each fixture has its own ports on a loopback address of its own.

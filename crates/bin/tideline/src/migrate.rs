@@ -1,17 +1,17 @@
 //! `tideline migrate`, which brings the folders of a stopped cluster up to version 4.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tideline_launcher::{ClusterFolder, NodeFile};
 use tideline_migration::{Applied, Inspection, NodeFolders, Plan, Portable};
 use tideline_runtime::{Disk, RealDisk};
 
-const SEE_RUNBOOK: &str = "see \"A migration\" in the runbook";
+const SEE_RUNBOOK: &str = "See \"A migration\" in the runbook";
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -71,14 +71,14 @@ pub fn run(Arguments { paths, step }: Arguments) -> Result<()> {
         }
         Some(Step::Plan { inspections, out }) => {
             let inspections = inspections.iter().map(|path| load(path)).collect::<Result<Vec<_>>>()?;
-            let plan = Plan::new(&inspections).context(SEE_RUNBOOK)?;
+            let plan = Plan::new(&inspections).map_err(with_advice)?;
             save(&out, &plan)?;
             println!("The folders fit the log of {}.{}", plan.source, about_absent(&plan));
             println!("Next, on each machine: tideline migrate apply {} --config NODE_TOML", out.display());
         }
         Some(Step::Apply { plan, config }) => {
             let node = open(&NodeFile::load(&config)?)?;
-            match load::<Plan>(&plan)?.apply(&node).context(SEE_RUNBOOK)? {
+            match load::<Plan>(&plan)?.apply(&node).map_err(with_advice)? {
                 Applied::Migrated => println!("{} is migrated.", node.name),
                 Applied::Unchanged => println!("{} was migrated already.", node.name),
             }
@@ -89,7 +89,7 @@ pub fn run(Arguments { paths, step }: Arguments) -> Result<()> {
 
 /// Migrates the folders if they need it.
 pub fn all_at_once(nodes: &[NodeFolders]) -> Result<Option<Plan>> {
-    let plan = tideline_migration::migrate(nodes).context(SEE_RUNBOOK)?;
+    let plan = tideline_migration::migrate(nodes).map_err(with_advice)?;
     Ok(plan.inspect(|plan| tracing::info!(log = plan.source, "migrated the data to cluster version 4")))
 }
 
@@ -106,10 +106,14 @@ pub fn require_done(node: &NodeFolders) -> Result<()> {
     ensure!(
         !node.need_migration()?,
         "the folders of {} are from before cluster version 4, or their migration was interrupted. Stop all nodes \
-         and run `tideline migrate`: {SEE_RUNBOOK}",
+         and run `tideline migrate`, or apply the plan if the others are migrated. {SEE_RUNBOOK}",
         node.name
     );
     Ok(())
+}
+
+fn with_advice(error: io::Error) -> anyhow::Error {
+    anyhow!("{error}\n{SEE_RUNBOOK}")
 }
 
 fn about_absent(plan: &Plan) -> String {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tideline_consensus::stopped::StoppedLog;
 use tideline_model::{Digest, NodeId, Version};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
+use tideline_state::Command as Logged;
 
 use crate::{Applied, Inspection, NodeFolders, Plan, Portable, migrate};
 
@@ -248,6 +249,22 @@ fn a_log_that_most_voters_never_reached_is_not_trusted() {
     inspections[1..3].iter_mut().for_each(|node| node.log.tip = earlier);
     let refusal = Plan::new(&inspections).err().unwrap().to_string();
     assert!(refusal.contains("n2, n3: the log ends before entries that n1 takes for committed"), "{refusal}");
+}
+
+#[test]
+fn a_copy_of_the_cluster_that_made_another_write_is_refused() {
+    let cluster = Cluster::unpack("bcd56c1-killed-in-change-of-voters");
+    let mut inspections = Vec::from_iter(cluster.nodes().iter().map(|node| Inspection::of(node).unwrap()));
+    let log = &mut inspections[3].log;
+    let digest_of =
+        |command: Arc<Logged>| if let Logged::Commit(it) = &*command { Some(it.digest) } else { None };
+    let Digest(digest) = log.entries().filter_map(|(_, command)| digest_of(command?)).last().unwrap();
+    let mut encoded = tideline_codec::encode(log);
+    let place = encoded.windows(digest.len()).position(|bytes| bytes == digest).unwrap();
+    encoded[place] ^= 1;
+    *log = tideline_codec::decode(&encoded).unwrap();
+    let refusal = Plan::new(&inspections).err().unwrap().to_string();
+    assert!(refusal.contains("n4: the log has another history"), "{refusal}");
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod mapped;
 pub mod marks;
 mod raft;
 pub mod raft_snapshot;
+mod replay;
 mod spare;
 pub mod stopped;
 
@@ -36,6 +37,7 @@ pub use image::{Image, JournalRecord, rough_bytes};
 pub use raft_snapshot::open_raft_snapshot;
 
 use self::held::Held;
+use self::replay::Replayed;
 use crate::recovery::{Era, Tip};
 use crate::types::RaftSnapshot;
 
@@ -171,19 +173,8 @@ impl Store {
     /// The cluster state that the whole log leads to, whether or not its last entries were committed.
     pub async fn replay(&self) -> io::Result<ClusterState> {
         let (snapshot, entries) = self.read(|image| (image.snapshot.clone(), image.entries(..)));
-        let replay = move || {
-            let covered = snapshot.as_ref().and_then(|it| it.meta.last_log_id).map(|id| id.index);
-            let contents = snapshot.map(|it| raft_snapshot::read_contents(&it.snapshot)).transpose()?;
-            let raft_snapshot::Contents { mut cluster_state, mut keys } = contents.unwrap_or_default();
-            for entry in entries.into_iter().filter(|entry| Some(entry.log_id.index) > covered) {
-                if let EntryPayload::Normal(proposal) = entry.payload {
-                    let at = cluster_state.position_of(entry.log_id.index);
-                    _ = keys.apply(&mut cluster_state, at, &proposal.command());
-                }
-            }
-            Ok(cluster_state)
-        };
-        self.0.env.blocking(replay).await
+        let replay = move || Replayed::of(snapshot.map(|it| it.snapshot), &entries, |_| false);
+        Ok(self.0.env.blocking(replay).await?.contents.cluster_state)
     }
 
     /// Empties the log, and keeps copies of its files as `log/*.abandoned`. Raft must not be running.

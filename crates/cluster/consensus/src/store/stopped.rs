@@ -13,10 +13,11 @@ use tideline_state::{ClusterState, Command};
 
 use super::held::Held;
 pub use super::marks::{IDENTITY, Identity, MARK, Mark, read, write};
-use super::raft_snapshot::{self, Contents};
-use super::{Image, JOURNAL, Journal, JournalRecord, SNAPSHOT, bootstrap, copy_aside, open_raft_snapshot};
+use super::raft_snapshot;
+pub use super::replay::Replayed;
+use super::{Image, JOURNAL, Journal, JournalRecord, SNAPSHOT, bootstrap, copy_aside};
 use crate::recovery::Tip;
-use crate::types::{Entry, Membership, SnapshotMeta, Vote, members};
+use crate::types::{Entry, Membership, Vote, members};
 
 /// A copy of a node's log, which can be encoded and taken to another machine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,12 +37,6 @@ pub struct StoppedLog {
     /// False if the log is new or damaged, and so may lack entries that the node has acknowledged.
     pub is_whole: bool,
     pub is_damaged: bool,
-}
-
-/// The result of applying a log up to some entry.
-pub struct Replayed {
-    meta: SnapshotMeta,
-    contents: Contents,
 }
 
 impl StoppedLog {
@@ -81,34 +76,11 @@ impl StoppedLog {
 
     /// Applies the entries after the snapshot, committed or not, until the cluster state `is_enough`.
     pub fn replay(&self, is_enough: impl Fn(&ClusterState) -> bool) -> io::Result<Replayed> {
-        let mut meta =
-            self.snapshot.clone().and_then(open_raft_snapshot).map(|it| it.meta).unwrap_or_default();
-        let contents = self.snapshot.as_deref().map(raft_snapshot::read_contents).transpose()?;
-        let Contents { mut cluster_state, mut keys } = contents.unwrap_or_default();
-        let covered = meta.last_log_id;
-        for entry in self.entries.iter().filter(|entry| Some(entry.log_id) > covered) {
-            if is_enough(&cluster_state) {
-                break;
-            }
-            meta.last_log_id = Some(entry.log_id);
-            let at = cluster_state.position_of(entry.log_id.index);
-            match &entry.payload {
-                EntryPayload::Blank => {}
-                EntryPayload::Membership(it) => {
-                    meta.last_membership = Membership::new(meta.last_log_id, it.clone())
-                }
-                EntryPayload::Normal(proposal) => _ = keys.apply(&mut cluster_state, at, &proposal.command()),
-            }
-        }
-        Ok(Replayed { meta, contents: Contents { cluster_state, keys } })
+        Replayed::of(self.snapshot.clone(), &self.entries, is_enough)
     }
 }
 
 impl Replayed {
-    pub fn cluster_state(&mut self) -> &mut ClusterState {
-        &mut self.contents.cluster_state
-    }
-
     /// Makes this the snapshot of a node's log, once the log's files have been copied to `log/*.{suffix}`.
     /// [`purge_behind_snapshot`] must follow.
     pub fn install(&self, data: &dyn Disk, suffix: &str) -> io::Result<()> {
