@@ -10,7 +10,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
 use tideline_model::{CollectionId, Digest, DocId, Snapshot};
 
@@ -27,7 +27,15 @@ const WRITES_PER_BLOCK: usize = 64;
 
 /// A short hash of each id of a write, in ascending order. Two sets that have no hash in common have no id in common.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct IdHashes(Arc<ByteBuf>);
+pub struct IdHashes(#[serde(serialize_with = "write_bytes", deserialize_with = "read_bytes")] Arc<[u8]>);
+
+fn write_bytes<S: Serializer>(bytes: &[u8], output: S) -> Result<S::Ok, S::Error> {
+    output.serialize_bytes(bytes)
+}
+
+fn read_bytes<'de, D: Deserializer<'de>>(input: D) -> Result<Arc<[u8]>, D::Error> {
+    Ok(ByteBuf::deserialize(input)?.into_vec().into())
+}
 
 impl IdHashes {
     /// A write with more ids has no hashes, and counts as naming every document of its collection.
@@ -40,7 +48,7 @@ impl IdHashes {
         (ids.len() <= Self::MAX_IDS).then(|| {
             let mut hashes: Vec<[u8; HASH_BYTES]> = ids.map(hash).collect();
             hashes.sort_unstable();
-            Self(Arc::new(hashes.into_flattened().into()))
+            Self(hashes.as_flattened().into())
         })
     }
 
