@@ -38,6 +38,15 @@ fn begin_faults(cluster: &Cluster, seed: u64) {
     });
 }
 
+/// Each seed gets a runtime of its own, in which no earlier cluster is still running.
+fn on_each_seed(test: impl AsyncFn(u64) + Sync) {
+    let run = |seed| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
+        runtime.unwrap().block_on(test(seed));
+    };
+    std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || run(seed))));
+}
+
 fn target(key: &str) -> WriteTarget<'_> {
     WriteTarget { collection: MAIL, filter_made_for: None, idempotency_key: Some(key), access_filter: None }
 }
@@ -125,44 +134,46 @@ async fn race(
     attempts
 }
 
-#[tokio::test(start_paused = true)]
-async fn racing_conditional_writes_succeed_or_conflict_as_the_order_of_the_successes_demands() {
-    for seed in 0..4 {
-        let cluster = cluster_with_mail(seed).await;
-        begin_faults(&cluster, seed);
-        let acknowledged = Cell::default();
-        let clients =
-            (0..6).map(|client| race(&cluster, SeededRng::new(&[seed, 3, client]), client, &acknowledged));
-        let attempts = Vec::from_iter(join_all(clients).await.into_iter().flatten());
-        let successes =
-            BTreeMap::from_iter(attempts.iter().filter_map(|it| Some((it.outcome.clone().ok()?, &it.write))));
-        let mut conflicts = 0;
-        for attempt in &attempts {
-            let (began, ended) = attempt.between;
-            match &attempt.outcome {
-                Ok(number) => assert_eq!(changed(&successes, attempt, Snapshot(number.0 - 1)), [].into()),
-                Err(error) if error.code == ErrorCode::NotFound => {
-                    assert!(attempt.write.patches().count() > 0)
-                }
-                Err(error) => {
-                    let ids = BTreeSet::from_iter(error.ids.iter().cloned());
-                    let moments = (began.0..=ended.0).map(Snapshot);
-                    let is_exact = moments.into_iter().any(|at| changed(&successes, attempt, at) == ids);
-                    assert!(
-                        error.code == ErrorCode::Conflict && !ids.is_empty() && is_exact,
-                        "seed {seed}: {error:?}"
-                    );
-                    conflicts += 1;
-                }
+#[test]
+fn racing_conditional_writes_succeed_or_conflict_as_the_order_of_the_successes_demands() {
+    on_each_seed(race_conditional_writes);
+}
+
+async fn race_conditional_writes(seed: u64) {
+    let cluster = cluster_with_mail(seed).await;
+    begin_faults(&cluster, seed);
+    let acknowledged = Cell::default();
+    let clients =
+        (0..6).map(|client| race(&cluster, SeededRng::new(&[seed, 3, client]), client, &acknowledged));
+    let attempts = Vec::from_iter(join_all(clients).await.into_iter().flatten());
+    let successes =
+        BTreeMap::from_iter(attempts.iter().filter_map(|it| Some((it.outcome.clone().ok()?, &it.write))));
+    let mut conflicts = 0;
+    for attempt in &attempts {
+        let (began, ended) = attempt.between;
+        match &attempt.outcome {
+            Ok(number) => assert_eq!(changed(&successes, attempt, Snapshot(number.0 - 1)), [].into()),
+            Err(error) if error.code == ErrorCode::NotFound => {
+                assert!(attempt.write.patches().count() > 0)
+            }
+            Err(error) => {
+                let ids = BTreeSet::from_iter(error.ids.iter().cloned());
+                let moments = (began.0..=ended.0).map(Snapshot);
+                let is_exact = moments.into_iter().any(|at| changed(&successes, attempt, at) == ids);
+                assert!(
+                    error.code == ErrorCode::Conflict && !ids.is_empty() && is_exact,
+                    "seed {seed}: {error:?}"
+                );
+                conflicts += 1;
             }
         }
-        assert!(successes.len() > 20 && conflicts > 20, "{} and {conflicts}", successes.len());
-        let ids = Vec::from_iter((0..12).map(|id| DocId::from(id.to_string())));
-        let versions = async |node: &Node| node.searcher.versions(MAIL, &ids).await;
-        let (_, versions) = settled(&cluster, &mut SeededRng::new(&[seed]), versions).await.unwrap();
-        let upserts = successes.values().flat_map(|write| &write.changes).filter_map(Change::document);
-        assert_eq!(versions.concat().len(), upserts.count(), "a refused or repeated write took effect");
     }
+    assert!(successes.len() > 20 && conflicts > 20, "{} and {conflicts}", successes.len());
+    let ids = Vec::from_iter((0..12).map(|id| DocId::from(id.to_string())));
+    let versions = async |node: &Node| node.searcher.versions(MAIL, &ids).await;
+    let (_, versions) = settled(&cluster, &mut SeededRng::new(&[seed]), versions).await.unwrap();
+    let upserts = successes.values().flat_map(|write| &write.changes).filter_map(Change::document);
+    assert_eq!(versions.concat().len(), upserts.count(), "a refused or repeated write took effect");
 }
 
 async fn load(node: &Node, key: &str, ids: &[DocId], text: &str, replaces: bool) -> Result<Loaded> {
@@ -213,54 +224,50 @@ async fn keep_tagging(
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn rival_loads_insert_each_id_once_lose_no_tag_and_bring_back_nothing_that_was_purged() {
-    for seed in 0..4 {
-        let cluster = cluster_with_mail(seed).await;
-        begin_faults(&cluster, seed);
-        let rng = |client| SeededRng::new(&[seed, 4, client]);
-        let ids = Vec::from_iter((0..60).map(|id| DocId::from(id.to_string())));
-        let importer = async |client: u64| {
-            let (mut rng, mut verdicts) = (rng(client), Vec::new());
-            for round in 0..3 {
-                for batch in ids.chunks(13 + 8 * client as usize) {
-                    verdicts.extend(
-                        import(&cluster, &mut rng, batch, &format!("{client} {round}"), round > 0).await,
-                    );
-                }
-                let purge = async |node: &Node| {
-                    node.purge(MAIL, [ids[3 * client as usize + round].clone()].into()).await
-                };
-                settled(&cluster, &mut rng, purge).await.unwrap();
+#[test]
+fn rival_loads_insert_each_id_once_lose_no_tag_and_bring_back_nothing_that_was_purged() {
+    on_each_seed(race_loads);
+}
+
+async fn race_loads(seed: u64) {
+    let cluster = cluster_with_mail(seed).await;
+    begin_faults(&cluster, seed);
+    let rng = |client| SeededRng::new(&[seed, 4, client]);
+    let ids = Vec::from_iter((0..60).map(|id| DocId::from(id.to_string())));
+    let importer = async |client: u64| {
+        let (mut rng, mut verdicts) = (rng(client), Vec::new());
+        for round in 0..3 {
+            for batch in ids.chunks(13 + 8 * client as usize) {
+                verdicts
+                    .extend(import(&cluster, &mut rng, batch, &format!("{client} {round}"), round > 0).await);
             }
-            verdicts
-        };
-        let tags = RefCell::default();
-        let verdicts = tokio::select! {
-            biased;
-            verdicts = join_all((0..3).map(importer)) => verdicts.concat(),
-            _ = join_all((3..6).map(|client| keep_tagging(&cluster, rng(client), &ids, &tags))) => unreachable!(),
-        };
-        let count = |id: &DocId, wanted| verdicts.iter().filter(|&it| it.0 == *id && it.1 == wanted).count();
-        let ids_ref: &[DocId] = &ids;
-        let read = async |node: &Node| {
-            Ok((
-                node.searcher.versions(MAIL, ids_ref).await?.1,
-                node.searcher.attributes(MAIL, ids_ref).await?.1,
-            ))
-        };
-        let (versions, documents) = settled(&cluster, &mut rng(6), read).await.unwrap();
-        for (id, versions) in ids.iter().zip(versions) {
-            let written = (count(id, Verdict::Inserted), count(id, Verdict::Replaced));
-            assert_eq!(written, (1, versions.len() - 1), "seed {seed}, {id}");
+            let purge =
+                async |node: &Node| node.purge(MAIL, [ids[3 * client as usize + round].clone()].into()).await;
+            settled(&cluster, &mut rng, purge).await.unwrap();
         }
-        let documents = BTreeMap::from_iter(documents.into_iter().map(|it| (it.id, it.attributes)));
-        assert!(documents.keys().eq(BTreeSet::from_iter(&ids[9..])), "seed {seed}: {:?}", documents.keys());
-        assert!(tags.borrow().len() > 50);
-        for (id, tag) in tags.take().into_iter().filter(|(id, _)| documents.contains_key(id)) {
-            let kept = documents[&id].get("tags").map(Value::members).unwrap_or_default();
-            assert!(kept.contains(&Value::Keyword(tag)), "seed {seed}: {id} lost a tag");
-        }
+        verdicts
+    };
+    let tags = RefCell::default();
+    let verdicts = tokio::select! {
+        biased;
+        verdicts = join_all((0..3).map(importer)) => verdicts.concat(),
+        _ = join_all((3..6).map(|client| keep_tagging(&cluster, rng(client), &ids, &tags))) => unreachable!(),
+    };
+    let count = |id: &DocId, wanted| verdicts.iter().filter(|&it| it.0 == *id && it.1 == wanted).count();
+    let read = async |node: &Node| {
+        Ok((node.searcher.versions(MAIL, &ids).await?.1, node.searcher.attributes(MAIL, &ids).await?.1))
+    };
+    let (versions, documents) = settled(&cluster, &mut rng(6), read).await.unwrap();
+    for (id, versions) in ids.iter().zip(versions) {
+        let written = (count(id, Verdict::Inserted), count(id, Verdict::Replaced));
+        assert_eq!(written, (1, versions.len() - 1), "seed {seed}, {id}");
+    }
+    let documents = BTreeMap::from_iter(documents.into_iter().map(|it| (it.id, it.attributes)));
+    assert!(documents.keys().eq(BTreeSet::from_iter(&ids[9..])), "seed {seed}: {:?}", documents.keys());
+    assert!(tags.borrow().len() > 50);
+    for (id, tag) in tags.take().into_iter().filter(|(id, _)| documents.contains_key(id)) {
+        let kept = documents[&id].get("tags").map(Value::members).unwrap_or_default();
+        assert!(kept.contains(&Value::Keyword(tag)), "seed {seed}: {id} lost a tag");
     }
 }
 
