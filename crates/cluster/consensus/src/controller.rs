@@ -1,5 +1,5 @@
 //! The leader's controller. Once a second it proposes the ticks that are due, and moves votes and replicas
-//! off nodes that are dead or leaving.
+//! off nodes that are dead or leaving, or too full to erase a purge.
 //!
 //! Each round plans from the current cluster state alone, so a new leader takes over wherever the last one stopped.
 
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::liveness::Announcement;
-use crate::room::{Refusals, Target, targets_of_moves};
+use crate::room::{Erasures, Refusals, Target, targets_of_moves};
 use crate::spare::keep_last_copies;
 use crate::state_machine::Raft;
 use crate::store::Store;
@@ -37,6 +37,7 @@ struct Controller<'a> {
     /// The targets of the moves under way, and the `placed_at` of the cluster state that they were read from.
     moving: (Snapshot, BTreeSet<Target>),
     refusals: Refusals,
+    erasures: Erasures,
 }
 
 /// The cluster state's position, the missing nodes, and the targets without room.
@@ -51,6 +52,7 @@ pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn
         settled: None,
         moving: Default::default(),
         refusals: Refusals::default(),
+        erasures: Erasures::new(),
     };
     loop {
         sleep(ROUND).await;
@@ -92,6 +94,7 @@ impl Controller<'_> {
             self.moving = (cluster_state.placed_at(), targets_of_moves(cluster_state));
         }
         self.refusals.refresh(self.context, &self.moving.1).await;
+        self.refusals.inquire(self.context, self.erasures.stalled(cluster_state)).await;
         let facts = (cluster_state.position(), announcement.missing.clone(), self.refusals.targets());
         if self.settled.as_ref() == Some(&facts) {
             return Vec::new();

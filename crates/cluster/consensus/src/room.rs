@@ -1,12 +1,13 @@
-//! What the leader knows about nodes whose disks or memory can't take a replica.
+//! What the leader knows about nodes whose disks or memory can't take a replica, or can't erase a purge from one.
 //!
-//! It asks only the targets of moves. A node that doesn't answer is taken to have room, so that a lost message ends no move.
+//! It asks only the targets of moves, and the replicas whose erasures have stalled. A node that doesn't answer is taken
+//! to have room, so that a lost message neither ends a move nor begins one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Snapshot};
 use tideline_state::{ClusterState, Command, ShardRef};
 use tokio::time::Instant;
 
@@ -21,6 +22,11 @@ const ASK_AGAIN_AFTER_A_MOVE: Duration = Duration::from_secs(30);
 /// That pause is multiplied by the number of nodes that have refused the shard, up to this. Otherwise a few that
 /// are too small could be tried in turn for ever, while one with room is never reached.
 const MOST_PAUSES: usize = 20;
+/// An erasure counts as stalled if its replica has reported no progress for this long. A move costs a copy of the
+/// shard, so a disk that is full only for a moment is waited for.
+const STALLED_AFTER: Duration = Duration::from_secs(30);
+/// A full node may have thousands of stalled replicas, and moving a few of them often makes room for the rest.
+const MOST_STALLS_A_NODE: usize = 16;
 
 /// Says whether this node can take a replica of the shard.
 pub type RoomCheck = Box<dyn Fn(ShardRef) -> BoxFuture<'static, bool> + Send + Sync>;
@@ -43,6 +49,11 @@ impl Refusals {
         let due = self.0.keys().copied().filter(is_due).collect();
         self.ask(context, due, false).await;
         self.ask(context, Vec::from_iter(moving.iter().copied()), true).await;
+    }
+
+    /// Asks the replicas whose erasures have stalled. The planner moves those away that have no room.
+    pub async fn inquire(&mut self, context: &Context, stalled: Vec<Target>) {
+        self.ask(context, stalled, false).await;
     }
 
     /// Asks the targets of planned moves, and takes out the moves to those that turn out to have no room.
@@ -75,6 +86,38 @@ impl Refusals {
         if self.0.insert((node, shard), Instant::now() + again_after).is_none() {
             tracing::warn!(%node, %shard, "the node's disk or memory has no room for a replica");
         }
+    }
+}
+
+/// Watches the replicas that have yet to erase a purge.
+pub struct Erasures {
+    looked_at: Instant,
+    /// Those that had then, each with what it had last reported.
+    owed: BTreeMap<Target, Option<Snapshot>>,
+}
+
+impl Erasures {
+    pub fn new() -> Self {
+        Self { looked_at: Instant::now(), owed: BTreeMap::new() }
+    }
+
+    /// If it is time for another look, returns the replicas that have got no further since the last.
+    pub fn stalled(&mut self, cluster_state: &ClusterState) -> Vec<Target> {
+        if self.looked_at.elapsed() < STALLED_AFTER {
+            return Vec::new();
+        }
+        let owed = cluster_state.shards().flat_map(|(shard_ref, shard)| {
+            let owing = shard.replicas.iter().filter(|replica| replica.owes_erasure(shard));
+            owing.map(move |replica| ((replica.node, shard_ref), replica.durable))
+        });
+        let before = std::mem::replace(self, Self { looked_at: Instant::now(), owed: owed.collect() }).owed;
+        let stalled = self.owed.iter().filter(|&(target, durable)| before.get(target) == Some(durable));
+        let stalled = Vec::from_iter(stalled.map(|(&target, _)| target));
+        stalled
+            .chunk_by(|a, b| a.0 == b.0)
+            .flat_map(|of_one| of_one.iter().take(MOST_STALLS_A_NODE))
+            .copied()
+            .collect()
     }
 }
 

@@ -70,11 +70,11 @@ fn without_a_leaver(
 }
 
 /// Returns the commands that cancel or redirect hopeless moves and start new ones, each only while fewer than `limit`
-/// of its own or a higher rank are under way. `without_room` has the nodes that have said that they can't take a shard,
+/// of its own or a higher rank are under way. `without_room` has the nodes that have said that they have no room for a shard,
 /// each with that shard.
 ///
-/// Moves off dead nodes come first, then moves off draining nodes, then new replicas for shards that have too
-/// few, and last moves from full nodes to emptier ones.
+/// Moves off dead nodes come first, then moves off draining nodes, then those of replicas that have no room to erase a
+/// purge, then new replicas for shards that have too few, and last moves from full nodes to emptier ones.
 pub fn plan_moves(
     state: &ClusterState,
     health: impl Fn(NodeId) -> Health,
@@ -98,7 +98,7 @@ pub fn plan_moves(
         }
     }
     let mut planned = BTreeSet::new();
-    for reason in [Reason::Dead, Reason::Draining, Reason::TooFew, Reason::Full] {
+    for reason in [Reason::Dead, Reason::Draining, Reason::Unerased, Reason::TooFew, Reason::Full] {
         for (shard_ref, shard) in state.shards() {
             let is_free = shard.moving.is_none() && !planned.contains(&shard_ref);
             if is_free
@@ -112,6 +112,13 @@ pub fn plan_moves(
         }
     }
     commands
+}
+
+impl ReplicaAssignment {
+    /// Whether this replica of the shard has yet to report that it has erased the shard's last purge.
+    pub fn owes_erasure(&self, shard: &ShardState) -> bool {
+        self.durable.unwrap_or_default() < shard.last_purge
+    }
 }
 
 /// A move never waits for the slot of one with a lower rank, since that may never end.
@@ -143,6 +150,8 @@ impl Slots {
 enum Reason {
     Dead,
     Draining,
+    /// Its node has no room to rewrite its files without purged documents. Deleting them needs none.
+    Unerased,
     TooFew,
     Full,
 }
@@ -152,6 +161,7 @@ struct Planner<'a> {
     state: &'a ClusterState,
     placer: Placer<'a>,
     health: BTreeMap<NodeId, Health>,
+    without_room: &'a BTreeSet<(NodeId, ShardRef)>,
     /// The nodes that have no room for some shard. They are given none, except in place of a replica that is gone.
     cramped: BTreeSet<NodeId>,
     /// How many replicas each node will hold when all moves have ended.
@@ -164,7 +174,7 @@ impl<'a> Planner<'a> {
     fn new(
         state: &'a ClusterState,
         health: impl Fn(NodeId) -> Health,
-        without_room: &BTreeSet<(NodeId, ShardRef)>,
+        without_room: &'a BTreeSet<(NodeId, ShardRef)>,
     ) -> Self {
         let ids = || state.nodes().map(|node| node.spec.id);
         let health: BTreeMap<_, _> = ids().map(|id| (id, health(id))).collect();
@@ -181,7 +191,7 @@ impl<'a> Planner<'a> {
         let takers = takers.filter(|&id| health[&id] == Health::Alive && !is_leaving(state, id));
         let lightest = takers.map(|id| load[&id]).min().unwrap_or(usize::MAX);
         let cramped = without_room.iter().map(|&(node, _)| node).collect();
-        Self { state, placer: Placer::new(state), health, cramped, load, lightest }
+        Self { state, placer: Placer::new(state), health, without_room, cramped, load, lightest }
     }
 
     fn health(&self, node: NodeId) -> Health {
@@ -274,7 +284,8 @@ impl<'a> Planner<'a> {
             return self.plan_addition(shard_ref, shard);
         }
         let nodes = shard.replicas.iter().map(|replica| replica.node);
-        let mut leavers: Vec<_> = nodes.filter(|&id| self.should_leave(id, shard, reason)).collect();
+        let mut leavers: Vec<_> =
+            nodes.filter(|&id| self.should_leave(id, shard_ref, shard, reason)).collect();
         leavers.sort_by_key(|id| Reverse((self.is_gone(*id), self.load[id])));
         let (from, to) =
             leavers.into_iter().find_map(|from| Some((from, self.place(shard, from, reason)?)))?;
@@ -298,11 +309,14 @@ impl<'a> Planner<'a> {
         let Self { state, placer, health, cramped, load, .. } = self;
         // A move that only evens out the load must narrow the gap between the two nodes, and must not put
         // more replicas on one machine or in one zone. Otherwise replicas could move back and forth for ever.
-        let evens_out = |to| {
-            load[&to] + 1 < load[&from] && crowding(state, to, &others) <= crowding(state, from, &others)
+        // A late erasure is not worth that loss of safety either.
+        let keeps_apart = |to| crowding(state, to, &others) <= crowding(state, from, &others);
+        let is_worthwhile = |to| match reason {
+            Reason::Full => load[&to] + 1 < load[&from] && keeps_apart(to),
+            Reason::Unerased => keeps_apart(to),
+            Reason::Dead | Reason::Draining | Reason::TooFew => true,
         };
-        let is_usable =
-            |to| to != from && health[&to] == Health::Alive && (reason != Reason::Full || evens_out(to));
+        let is_usable = |to| to != from && health[&to] == Health::Alive && is_worthwhile(to);
         let roomy = placer.place(&others, |to| is_usable(to) && !cramped.contains(&to));
         let to = roomy.or_else(|| placer.place(&others, |to| is_urgent && is_usable(to)))?;
         *load.entry(from).or_default() -= 1;
@@ -310,10 +324,15 @@ impl<'a> Planner<'a> {
         Some(to)
     }
 
-    fn should_leave(&self, node: NodeId, shard: &ShardState, reason: Reason) -> bool {
+    fn should_leave(&self, node: NodeId, shard_ref: ShardRef, shard: &ShardState, reason: Reason) -> bool {
         match reason {
             Reason::Dead => self.health(node) == Health::Dead && self.has_source(shard),
             Reason::Draining => is_leaving(self.state, node) && self.has_source(shard),
+            Reason::Unerased => {
+                self.without_room.contains(&(node, shard_ref))
+                    && shard.holder(node).is_some_and(|replica| replica.owes_erasure(shard))
+                    && self.is_healthy(shard)
+            }
             Reason::TooFew => false,
             Reason::Full => self.is_healthy(shard) && self.load[&node].saturating_sub(self.lightest) > 1,
         }

@@ -103,6 +103,38 @@ async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_nee
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
 }
 
+/// The first pause lets the leader even out the load, so that it has no other reason for a move.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_no_room_to_erase_a_purge_is_moved_to_a_node_that_has() {
+    for replicas in 1..=3 {
+        let index = tideline_index::Settings::default();
+        let settings = Settings { index, reserve_bytes: 100_000, ..Settings::small() };
+        let mut cluster = Cluster::rebalancing(settings, replicas).await;
+        cluster.open_spare().await;
+        cluster
+            .try_write(Write { changes: (0..100).flat_map(|id| upsert(id).changes).collect() }, None)
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let shard = purge(0).changes[0].id().shard(2);
+        let holders = |cluster: &Cluster| {
+            Vec::from_iter(cluster.collection("cases").shard(shard).unwrap().holders().map(|it| it.node))
+        };
+        let full = holders(&cluster)[0];
+        let disk = cluster.node(full.0).disk.clone();
+        disk.set_capacity(Some(disk.used_bytes() + 110_000));
+        cluster.try_write(purge(0), None).await.unwrap();
+        sleep(Duration::from_secs(25)).await;
+        assert!(cluster.collection("cases").erasing().contains(&full) && holders(&cluster).contains(&full));
+
+        until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+        assert!(!holders(&cluster).contains(&full) && holders(&cluster).len() == replicas as usize);
+        let folder = format!("shards/{}-{shard}", cluster.collection("cases").id);
+        assert!(disk.files().iter().all(|file| !file.0.starts_with(&folder)), "{:?}", disk.files());
+        cluster.try_write(upsert(0), None).await.unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn peers_do_not_keep_purged_parts_for_a_replica_that_is_too_full_to_save_them() {
     let mut cluster = patient_with_copies(3).await;
