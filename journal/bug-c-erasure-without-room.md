@@ -6,7 +6,7 @@ No node serves it, and `erasing` names the node.
 **Cause.** An erasure needs its purge saved, with all writes before it, and then room for one more file. No room that is kept can be enough for that, since the
 writes before the purge have no bound.
 
-**Not fixed.** Two cures were built, and both were undone.
+**Fixed only where another node has room,** [by a move](erasure-by-a-move.md). Before that, two cures were built, and both were undone.
 
 - *Keeping the room.* A replica that lacked it kept serving its peers' writes, but neither stored the parts that it fetched nor wrote checkpoints, unless a purge, a move or
   the majority needed them. The simulator's `shortages` then lost a write at seed 7, and passed with only that change switched off. One node came back with an old disk

@@ -9,3 +9,5 @@ It was found in the fix of [C9](bug-c9-patch-races-purge.md).
 **Fix.** A repeated check now asks only which ids were purged since the last.
 
 **Test.** `a_large_patch_by_id_gets_through_beside_purges_of_other_documents`.
+
+**Since version 5** writes to other documents cause no repeated check, so this shortcut is gone: see [conditional writes](conditional-writes.md).

@@ -11,3 +11,5 @@
 **Test.** `a_repeated_check_misses_no_document_that_was_deleted_and_then_written_hidden`.
 
 **Cost.** A repeated check looks at all changes since the full one.
+
+**Since version 5** writes to other documents cause no repeated check, so this shortcut is gone: see [conditional writes](conditional-writes.md).

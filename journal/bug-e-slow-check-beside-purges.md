@@ -8,4 +8,6 @@ The purges also expire the write's parts. It happens with and without [the rule 
 **What was tried.** The last round relied on the check of the round before, so that its parts had no time to expire. The log refused that check as overtaken.
 A cure needs the state to remember the ids of recent purges, which is a new rule.
 
-**Test.** `a_slow_write_gets_through_beside_frequent_purges`, which is expected to fail.
+**Fix.** Version 5 has that rule, so the last round now does rely on the check before: see [conditional writes](conditional-writes.md).
+
+**Test.** `a_slow_write_gets_through_beside_frequent_purges`.

@@ -15,3 +15,5 @@ before. The rule in the log has not changed. The short check waits for version 4
 
 **Cost.** A check that finds something hidden takes one round more. It is still a race: loads that leave no gap of one round
 and one commit can still make the write lose 16 times. Ending that would need the log to hold other writers back.
+
+**Since version 5** writes to other documents cause no repeated check, so this shortcut is gone: see [conditional writes](conditional-writes.md).

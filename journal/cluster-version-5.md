@@ -18,7 +18,7 @@ such as which cluster a log belongs to, whether a part was ever committed, or wh
 | A collection's random `uid` | `Collection`, its parts and its manifests. `CollectionId` stays the position that created it, which a log that has gone back can give out twice. | Guessing whether one number means two collections |
 | Which part a write was | Its name, in the replica's checkpoint | Guessing whether a part is a saved write |
 | That a part was committed | A commit note, synced on a majority of the shard's replicas before the write is acknowledged | Unclaimed parts, and their handover |
-| Which ids a write changed | Short hashes in `PartCopies`, kept for a while after trimming. They may force another check. Only whole ids refuse a write. | 128 bits, in which every large write overlaps every other; `if_unchanged_since` |
+| Which ids a write changed | Short hashes in `Commit`, kept in [one window](conditional-writes.md) of the cluster state. They may force another check. Only whole ids refuse a write. | 128 bits, in which every large write overlaps every other; `if_unchanged_since` |
 | A collection's token rule | `Schema`, and so receipts and seals. Absent means the first rule. | Folding accents without moving an old score |
 | Which write a restored idempotency key belongs to | The hash chain after that write | Acknowledging a resend that the restored history lacks |
 | A hash chain for each scope | See below | Verifying one matter alone |

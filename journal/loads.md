@@ -1,0 +1,53 @@
+# Loading a batch without overwriting anything
+
+`POST /load` compares each record with the last version of its id, and writes what it has chosen on condition that nothing has changed since.
+It inserts by default, names every record that it skips, and keeps the other fields when it is told to replace. This is in the server, so
+`import` and Python's `upload` only send batches and add up the answers.
+
+## The problem
+
+Loading the same records again wiped their privilege marks, because an upsert replaces the whole document. To resume safely, `import` had grown to
+2,228 lines that compared texts to guess who had written them, and Python had none of that.
+
+## Options
+
+| option | why not |
+|---|---|
+| Clients use `if_unchanged_since: 0`, and fetch the conflicting ids to compare | No route gives a version as it was upserted, or says why an id is gone. The logic would exist twice, and a repeated import would store every batch before it learned that it must not. |
+| Replace by patches | A patch can't change a text, a vector or the scope. The version as upserted would also stay the old one, so the next plain load would call the record different. |
+| An upsert that merges when it is applied | It never conflicts, but a write's digest would no longer fix its content. Archives, receipts and purges depend on that. |
+| **Read, merge, and write on a condition** | History has only ordinary upserts. A replace can be overtaken by a tag. |
+
+## Decisions
+
+**What is compared.** Only the record's own fields, with the version as it was upserted. A replace copies tags into the new version, so comparing all
+attributes would make every later load differ. The client names the input's columns, since an empty cell and a missing column look the same in a record.
+
+**A replace overwrites a patched column.** A three-way merge would keep a reviewer's value where the input has not changed. But the merged version would then be
+the upserted one, and the next run of the same file would undo the value after all. So the input's columns win at once, and only when `replace` is given.
+
+**A resend.** An insert needs no key to be safe, but a resend would then report the client's own documents as skipped. With a key, the log gives the first try's
+number. That try may have had another plan, or may still be racing the resend, and the log doesn't say whose commit it took. So the shards are always asked which
+versions begin at that number. I looked for a way to skip that round when every id was new. There is none that is safe, because the other try may have left some records pending.
+
+**Contention.** A large replace beside steady tagging is overtaken every time. After its second conflict a load therefore writes only some records, and lists the rest as `pending`.
+At first it halved the batch. In the test with three importers, three taggers and 60 documents, that took about five plans to reach a size that got through, and one busy
+document at the front held up all the others. It now divides by the number of ids that changed, and leaves those for last. That test's four seeds went from 62 s to 42 s, in one run each.
+A single document that is patched more often than a write takes still can't be replaced, and the load is then `overloaded`.
+
+**Confined keys.** A hidden id makes the whole load `forbidden`, as it does a write. A list of hidden ids would let one dry run enumerate a million Bates numbers.
+If a document was hidden when it was upserted, the key's record is compared with it as it is now, or the key could test guesses at what was removed before its release.
+
+**Vectors.** Scaling a vector to unit length twice can change its last bits, as it does for (1, 6, 34). So records are validated once, and the merged documents are not scaled again.
+
+## What it costs
+
+The method is that of [conditional writes](conditional-writes.md#what-it-costs), with four batches in flight, each with a key. The figures are µs of CPU on all three nodes for each document.
+
+| | plain upserts | load into a fresh collection | the same load again |
+|---|---|---|---|
+| 100,000 documents of about 140 words and 384 dimensions | 249, 268, 256 | 280, 286, 305 | 59, 53, 55 |
+| 400,000 documents of about 4 words | 26.7, 23.4, 28.8 | 35.1, 31.9, 35.7 | 12.9, 12.7, 12.8 |
+
+So a load costs 6 to 19% more than plain upserts of ordinary documents, and a quarter to a third more for tiny ones. A profile shows no single cause. Each id is looked up in every
+segment twice more, and each document is copied and hashed once more. Without a key the second look-up and the hash fall away.
