@@ -1,6 +1,5 @@
 """The runbook's steps that get documents out of the nodes when the log has lost their writes."""
 
-import json
 import os
 import shutil
 from pathlib import Path
@@ -50,8 +49,7 @@ def salvage(cluster, *indices):
     assert files(folders) == before
     assert not any(b"secret" in content for content in files(["salvaged"]).values())
     [doubts] = Path("salvaged").glob("*.doubts.jsonl")
-    unconfirmed = {json.loads(line)["id"] for line in doubts.read_text().splitlines()}
-    assert unconfirmed <= {"late", "D00000", "D00021", "D00022"}
+    assert doubts.read_text() == ""
     [flags] = [line.split("NAME ")[1] for line in said.splitlines() if "collection create" in line]
     return str(doubts).replace(".doubts", ""), flags.replace("'", "").split()
 

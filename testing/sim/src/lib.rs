@@ -81,6 +81,8 @@ pub enum Scenario {
     AbsentWitness,
     /// The same, but an operator forces the voters on before the witness is back.
     LateWitness,
+    /// The logs and all marks go back, and a salvage must return every acknowledged write.
+    LostLog,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -104,6 +106,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::FoundDisks => incidents::found_disks(seed),
         Scenario::AbsentWitness => incidents::absent_witness(seed),
         Scenario::LateWitness => incidents::late_witness(seed),
+        Scenario::LostLog => return incidents::lost_log(seed),
         Scenario::Shortages => simulate_random_faults(seed, scenario, shortages::limited_cluster(rng())),
         _ => simulate_random_faults(seed, scenario, Cluster::new(rng(), Settings::small())),
     }

@@ -92,7 +92,7 @@ impl Shortages {
         cluster.machines.iter().find_map(|(id, machine)| {
             let node = &machine.process.as_ref()?.node;
             let status = node.replication.status();
-            if let bytes @ 1.. = status.part_bytes.saturating_sub(status.unclaimed_bytes) {
+            if let bytes @ 1.. = status.part_bytes {
                 return Some(format!("node {id} still has {bytes} bytes of parts"));
             }
             let cluster_state = node.log.cluster_state();

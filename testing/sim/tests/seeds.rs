@@ -78,6 +78,11 @@ fn a_late_witness_stops_the_cluster_until_it_is_forced() {
 }
 
 #[test]
+fn a_salvage_returns_every_acknowledged_write_that_the_log_has_lost_and_no_purged_content() {
+    pass_first_seeds(Scenario::LostLog);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| {
         assert_eq!(run(seed, Scenario::Ordinary), run(seed, Scenario::Ordinary), "seed {seed}")

@@ -113,13 +113,15 @@ impl Node {
             cluster_state = self.log.read_index().await?;
         }
         let seen = cluster_state.position();
-        self.commit_creation(&cluster_state, spec, |spec| Command::BeginRestore {
+        let begin = |spec| Command::BeginRestore {
             spec,
             seen,
             origin: origin.clone(),
             sealed_by: None,
             key_ends: key_ends.clone(),
-        })
-        .await
+        };
+        let collection = self.commit_creation(&cluster_state, spec, begin).await?;
+        self.replication.note_restored(collection.id).await?;
+        Ok(collection)
     }
 }

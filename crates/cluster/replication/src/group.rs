@@ -1,7 +1,7 @@
 //! Group commit: the small writes that a node coordinates at about the same time share their round trips.
 //!
-//! A write takes three round trips: a read of the log, a call to each replica, and a commit. Each costs about
-//! the same for a hundred writes as for one, so a group makes each of them once for all its members.
+//! A write takes four round trips: a read of the log, a call to each replica, a commit, and a note to each replica.
+//! Each costs about the same for a hundred writes as for one, so a group makes each of them once for all its members.
 //!
 //! Nothing else is shared. Every write keeps its own task, parts, idempotency key, preconditions, log entry,
 //! number and refusal. A write that has to repeat a step repeats it alone.
@@ -10,13 +10,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_consensus::Log;
-use tideline_model::{Error, ErrorCode, NodeId, Result};
-use tideline_state::{ClusterState, Command, Incarnation, Outcome};
+use tideline_model::{Error, ErrorCode, Result};
+use tideline_state::{ClusterState, Command, Outcome};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Replication;
+use crate::calls::{Call, Errand, Reply, reply_to_each};
 use crate::messages::Store;
+use crate::notes::Notes;
 
 pub(crate) const MAX_WRITES: usize = 256;
 /// How long the members that have reached a step wait for the others, whose replicas may be slow.
@@ -30,33 +32,28 @@ pub(crate) struct WaitingWrite {
 
 /// One write's membership of a group. Each step can be shared only once. Dropping this tells the other
 /// members not to wait for the write.
+#[derive(Default)]
 pub(crate) struct Group {
-    stores: Option<mpsc::UnboundedSender<Vec<StoreCall>>>,
+    stores: SharedCalls<Store>,
     commits: Option<mpsc::UnboundedSender<CommitCall>>,
+    notes: SharedCalls<Notes>,
 }
 
-/// The channel on which a member gets its result from a shared call. An error here is that of the whole call.
-type Reply<T> = oneshot::Sender<Result<T>>;
+type SharedCalls<E> = Option<mpsc::UnboundedSender<Vec<Call<E>>>>;
 type CommitCall = (Command, Reply<Outcome>);
-
-/// One write's request to one node, which may be sent together with those of other writes.
-pub(crate) struct StoreCall {
-    pub node: NodeId,
-    pub store: Store,
-    pub reply: Reply<Result<Incarnation>>,
-}
 
 impl Group {
     /// The membership of a write that is in no group, and makes all its calls alone.
     pub fn none() -> Self {
-        Self { stores: None, commits: None }
+        Self::default()
     }
 
-    pub fn store(&mut self, node: &Arc<Replication>, calls: Vec<StoreCall>) {
-        match self.stores.take() {
-            Some(stores) => _ = stores.send(calls),
-            None => node.send_stores(calls),
-        }
+    pub fn store(&mut self, node: &Arc<Replication>, calls: Vec<Call<Store>>) {
+        send(self.stores.take(), node, calls);
+    }
+
+    pub fn note(&mut self, node: &Arc<Replication>, calls: Vec<Call<Notes>>) {
+        send(self.notes.take(), node, calls);
     }
 
     pub async fn commit(&mut self, log: &Log, command: Command) -> Result<Outcome> {
@@ -112,24 +109,39 @@ impl Replication {
     /// don't count as having been under way together with these.
     async fn run_group(self: Arc<Self>, members: Vec<WaitingWrite>, running: Arc<oneshot::Sender<()>>) {
         let cluster_state = self.log.read_index().await;
-        let (stores, mut store_calls) = mpsc::unbounded_channel();
+        let (stores, store_calls) = mpsc::unbounded_channel();
         let (commits, mut commit_calls) = mpsc::unbounded_channel();
+        let (notes, note_calls) = mpsc::unbounded_channel();
         for member in members {
-            let group = Group { stores: Some(stores.clone()), commits: Some(commits.clone()) };
+            let group = Group {
+                stores: Some(stores.clone()),
+                commits: Some(commits.clone()),
+                notes: Some(notes.clone()),
+            };
             _ = member.joined.send(cluster_state.clone().map(|cluster_state| (cluster_state, group)));
         }
-        drop((stores, commits));
-        let storing = async {
-            while let Some(calls) = next_batch(&mut store_calls).await {
-                self.send_stores(calls.into_iter().flatten());
-            }
-        };
+        drop((stores, commits, notes));
+        tokio::spawn(self.clone().send_together(note_calls));
+        let storing = self.clone().send_together(store_calls);
         let committing = async {
             while let Some(calls) = next_batch(&mut commit_calls).await {
                 tokio::spawn(commit_together(self.log.clone(), calls, running.clone()));
             }
         };
         tokio::join!(biased; storing, committing);
+    }
+
+    async fn send_together<E: Errand>(self: Arc<Self>, mut calls: mpsc::UnboundedReceiver<Vec<Call<E>>>) {
+        while let Some(calls) = next_batch(&mut calls).await {
+            self.send_calls(calls.into_iter().flatten());
+        }
+    }
+}
+
+fn send<E: Errand>(shared: SharedCalls<E>, node: &Arc<Replication>, calls: Vec<Call<E>>) {
+    match shared {
+        Some(shared) => _ = shared.send(calls),
+        None => node.send_calls(calls),
     }
 }
 
@@ -149,11 +161,4 @@ async fn next_batch<T>(calls: &mut mpsc::UnboundedReceiver<T>) -> Option<Vec<T>>
         batch.push(call);
     }
     Some(batch)
-}
-
-pub(crate) fn reply_to_each<T>(replies: Vec<Reply<T>>, results: Result<Vec<T>>) {
-    match results {
-        Ok(results) => replies.into_iter().zip(results).for_each(|(reply, it)| _ = reply.send(Ok(it))),
-        Err(error) => replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone()))),
-    }
 }

@@ -146,7 +146,7 @@ impl Replication {
             is_limit_lowered: is_rejoining && self.lowered_limit.applies(),
         };
         let decode_part = move || {
-            let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.shares())?;
+            let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.decode())?.shares;
             let part_bytes = part.size();
             drop(part);
             let memory = budget.reserve(&schema, &shares)?;

@@ -3,34 +3,37 @@
 //! The documents of a write never pass through the log. The node that coordinates the write splits it into
 //! one *part* for each shard, and stores each part on a majority of that shard's replicas (`write`, `parts`).
 //! The log then orders one small record that names the parts. Replicas watch the cluster state, find the
-//! parts that it names, and apply them in order (`replica`).
+//! parts that it names, and apply them in order (`replica`). Before the client is answered, a majority of the
+//! replicas sync a note of the commit, so that the write outlasts even a log that loses it (`notes`, `salvage`).
 //!
 //! A replica never trusts its own disk. After every start it checks its files, replays the writes that it
 //! lacks, and compares its content with the hash chain in the cluster state. Only then does it serve.
 //!
 //! Concurrent small writes share their calls and syncs (`group`), and replicas index them together
 //! (`replica::apply_batch`). `docs/explanation/safety/writes.md` argues why no acknowledged write is lost.
-//! This crate keeps two folders and three files:
+//! This crate keeps two folders and two files:
 //!
 //! ```text
-//! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
+//! parts/0000000000000007   the node's log of parts and notes, which is also its write-ahead log
 //! shards/12-3/             the index of shard 3 of collection 12
 //! followed                 which log these come from, so that no other can have them deleted (`unexplained`)
-//! unclaimed                the parts that stay in case the log has lost their writes (`unclaimed`)
 //! memory-limit             the limit under which the node has held them (`lowered_limit`)
 //! ```
 
+mod calls;
 mod chains;
 mod conditions;
 mod exports;
+mod followed;
 mod group;
-mod handover;
 mod history;
 mod in_flight;
 mod indexing;
 mod inventory;
+mod kept_purges;
 mod lowered_limit;
 mod messages;
+mod notes;
 mod parts;
 mod peers;
 mod prepared;
@@ -49,7 +52,7 @@ mod status;
 mod supervisor;
 #[cfg(test)]
 mod tests;
-mod unclaimed;
+mod unconfirmed;
 mod unexplained;
 mod usage;
 mod write;
@@ -70,17 +73,18 @@ use tokio::time::timeout;
 
 pub use conditions::{Check, Checked};
 use exports::Exports;
+use followed::FollowedFile;
 use in_flight::{InFlightLimit, PeerLimits};
 pub use inventory::Inventory;
 use lowered_limit::LoweredLimit;
-pub use parts::Lease;
 use parts::PartStore;
+pub use parts::{Lease, LogPlace};
 use prepared::PreparedCache;
 use removals::RemovalAccounts;
 use replay_turns::ReplayTurns;
 pub use replica::EMPTY_REPLICA_BYTES;
 use replica::Replica;
-pub use salvage::{Salvage, Salvaged};
+pub use salvage::{Doubt, Salvage, Salvaged, SalvagedCollection, SalvagedHistory};
 pub use settings::Settings;
 use space::SpaceReservations;
 pub use status::{ReplicaPhase, ReplicaStatus, ReplicationStatus};
@@ -110,12 +114,9 @@ pub struct Replication {
     unexplained: watch::Sender<BTreeSet<ShardRef>>,
     /// Signalled when a replica has a new checkpoint to report.
     progressed: Notify,
-    /// How many parts the file `unclaimed` lists, once this start has written it.
-    listed_unclaimed: tokio::sync::Mutex<Option<usize>>,
-    /// Limits the KiB of the unclaimed parts that moves are fetching.
-    taking_over: Semaphore,
-    /// Lets one unclaimed part at a time be read for the targets of moves.
-    handing_over: Semaphore,
+    followed: FollowedFile,
+    /// Held while a kept replica is opened, or has purged documents erased.
+    kept_turn: tokio::sync::Mutex<()>,
     /// Limits the bytes of the writes that this node is coordinating.
     coordinating: InFlightLimit,
     /// Limits the bytes of the parts that this node is storing for coordinators.
@@ -173,9 +174,8 @@ impl Replication {
             has_retired: Notify::new(),
             unexplained: watch::Sender::default(),
             progressed: Notify::new(),
-            listed_unclaimed: Default::default(),
-            handing_over: Semaphore::new(1),
-            taking_over: Semaphore::new((settings.memory_bytes >> 10).min(u32::MAX.into()) as usize),
+            followed: FollowedFile::default(),
+            kept_turn: Default::default(),
             coordinating: InFlightLimit::new(settings.memory_bytes),
             storing: InFlightLimit::new(settings.memory_bytes),
             // All peers together may have four times what is being coordinated. Each write goes to about
@@ -294,7 +294,6 @@ impl Replication {
             incarnation,
             replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
             part_bytes: self.parts.get().map_or(0, PartStore::bytes),
-            unclaimed_bytes: self.parts.get().map_or(0, PartStore::unclaimed_bytes),
             merges: self.merges.load(Relaxed),
         }
     }

@@ -12,6 +12,7 @@ use tideline_scheduler::Account;
 use tideline_state::ShardRef;
 use tideline_transport::Service;
 
+use crate::notes::Notes;
 use crate::parts::Part;
 
 /// A call to `Service::Replication` or `Service::Copy`.
@@ -20,6 +21,9 @@ pub(crate) enum Request {
     /// Asks the node to sync the parts of some writes. The reply has a `Result<Incarnation>` for each write,
     /// which names the start of the node that did so.
     Store(Vec<Store>),
+    /// Asks the node to sync the commit notes of some writes. The reply is like that to `Store`. This needs cluster
+    /// version 5.
+    Note(Vec<Notes>),
     /// Asks for the part with this name. The reply is a `Supply<Bytes>`.
     Part(Digest),
     /// Asks for a checkpoint that includes the write `through`. The reply is a `Supply` of the list of its files.
@@ -32,16 +36,24 @@ pub(crate) enum Request {
     Usage,
     /// The reply is a `Result<HistoryPage>`.
     History(HistoryRange),
-    /// The reply is a `Result<Vec<DocId>>`. This needs cluster version 4.
+    /// The reply is a `Result<Vec<DocId>>`.
     Purges(PurgeQuestion),
-    /// The reply is a `Result<Vec<(Snapshot, Digest)>>`. Programs up to 0.3.0 drop this.
+    /// The reply is a `Result<Vec<(Snapshot, Digest)>>`.
     Chains(ChainRange),
     /// Asks for which of these shards the node has no use for the parts up to the last purge. The reply is a
-    /// `Vec<ShardRef>`. Programs up to 0.4.0 drop this.
+    /// `Vec<ShardRef>`.
     PastPurges(Vec<ShardRef>),
-    /// Asks which unclaimed parts of the shard the node has. The reply is a `Result<Vec<(Digest, Unclaimed)>>`, in
-    /// the order in which they were stored. Programs up to 0.5.0 drop this.
-    Unclaimed(ShardRef),
+    /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. This needs cluster version 5.
+    AllPurges(PurgeRange),
+}
+
+/// Asks a shard that has applied the write `needs` for its purges after the write `after`, even those that found
+/// nothing to erase.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PurgeRange {
+    pub shard: ShardRef,
+    pub needs: Snapshot,
+    pub after: Snapshot,
 }
 
 /// Asks one shard for the collection's hash chain after each of its first `count` writes in a range.
@@ -80,14 +92,8 @@ pub(crate) struct Store {
     pub parts: Vec<Part>,
     /// Whether the whole write is small. Its parts are then indexed only after the commit, together with other writes.
     pub is_small: bool,
-    /// Whose share of the CPU is charged for the write. Older programs send none with a small write.
-    pub account: Option<Account>,
-}
-
-impl Store {
-    pub fn bytes(&self) -> u64 {
-        self.parts.iter().map(Part::size).sum()
-    }
+    /// Whose share of the CPU is charged for the write.
+    pub account: Account,
 }
 
 /// Asks one shard for about `bytes` bytes of its writes after `after` and up to `through`.
@@ -98,7 +104,6 @@ pub(crate) struct HistoryRange {
     pub after: Snapshot,
     pub through: Snapshot,
     pub bytes: u64,
-    #[serde(default)]
     pub account: Account,
 }
 
@@ -109,12 +114,13 @@ impl Request {
             | Request::Part(_)
             | Request::Status
             | Request::Usage
-            | Request::Unclaimed(_)
+            | Request::Note(_)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
             | Request::Chunk { .. }
             | Request::History(_)
             | Request::Purges(_)
+            | Request::AllPurges(_)
             | Request::Chains(_) => Service::Copy,
         }
     }

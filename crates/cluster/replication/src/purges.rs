@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tideline_model::{DocId, NodeId, Result, ShardId, Snapshot, Version};
+use tideline_model::{DocId, NodeId, Result, ShardId, Snapshot};
 use tideline_scheduler::Lane;
 use tideline_state::{Collection, ShardState};
 
@@ -20,15 +20,12 @@ impl Replication {
         self.ask_about_purges(collection, wanted).await
     }
 
-    /// Asks each shard for the ids that `wanted` names, if any. Below version 4 no shard can be asked.
+    /// Asks each shard for the ids that `wanted` names, if any.
     pub(crate) async fn ask_about_purges(
         &self,
         collection: &Collection,
         mut wanted: impl FnMut(ShardId, &ShardState) -> Option<WantedIds>,
     ) -> Result<BTreeSet<DocId>> {
-        if self.log.cluster_state().version() < Version::V4 {
-            return Ok(BTreeSet::new());
-        }
         let mut asks = Vec::new();
         for (shard_ref, shard) in collection.shards_with_refs() {
             let Some(wanted) = wanted(shard_ref.shard, shard) else { continue };

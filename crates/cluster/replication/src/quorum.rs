@@ -1,8 +1,9 @@
-//! Counts the replies to one round of storing a write's parts, and says when each part is on a majority of
+//! Counts the replies to one round of storing a write's parts or its notes, and says when each is on a majority of
 //! its replicas. This module does no IO.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{Stream, StreamExt};
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId};
 use tideline_state::{Collection, Incarnation, ShardState};
 
@@ -45,6 +46,19 @@ impl<'a> QuorumTracker<'a> {
             }
         }
         failed_shards.first().copied().map_or(Ok(()), |first| Err(self.quorum_error(first).at(failed_shards)))
+    }
+
+    /// Records replies, one from each node, until every shard has a majority or one can't get it.
+    pub async fn gather(
+        &mut self,
+        mut replies: impl Stream<Item = (NodeId, Result<Incarnation>)> + Unpin,
+    ) -> Result<()> {
+        while !self.is_complete() {
+            let (node, reply) =
+                replies.next().await.expect("the last reply completes the quorum or fails it");
+            self.record(node, reply)?;
+        }
+        Ok(())
     }
 
     pub fn is_complete(&self) -> bool {

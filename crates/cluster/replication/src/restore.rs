@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tideline_model::{Change, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Write};
+use tideline_model::{
+    Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Write,
+};
 use tideline_scheduler::Lane;
 use tideline_state::{ChainLink, Collection, Command, IdBits, IdempotencyHash, RestoreBatch, ShardState};
 
@@ -46,11 +48,12 @@ impl Replication {
         if writes.iter().any(|(number, _)| *number > last_write) {
             return Err(Error::invalid(format!("writes: the archive ends with write {last_write}")));
         }
+        let (id, group) = (collection.id, &mut Group::none());
+        let first = writes.first().map_or(Snapshot(0), |(number, _)| *number);
         writes.retain(|(number, _)| *number > collection.last_write);
         if writes.is_empty() {
-            return Ok(());
+            return self.note_commit(id, first, group).await.map(drop);
         }
-        let id = collection.id;
         let after = collection.chain;
         let split_bytes = writes.iter().map(|(_, write)| memory_to_split(&collection, write)).sum();
         let _memory = self.reserve_to_split(split_bytes)?;
@@ -74,9 +77,14 @@ impl Replication {
         let _permit = self.coordinating.try_acquire(split.bytes())?;
         let command =
             |commit| Command::Restore(RestoreBatch { commit, after, head, shard_heads: shard_heads.clone() });
-        self.store_and_commit(id, &split, IdempotencyHash::drawn(salt), command, None, Group::none())
-            .await
-            .map(drop)
+        self.store_and_commit(id, &split, IdempotencyHash::drawn(salt), command, None, group).await?;
+        self.note_commit(id, first, group).await.map(drop)
+    }
+
+    /// Makes sure that all the batches which a collection has been restored from so far are noted. A restore that is
+    /// resumed skips them, although the last may have ended with `outcome_unknown`.
+    pub async fn note_restored(self: &Arc<Self>, collection: CollectionId) -> Result<()> {
+        self.note_commit(collection, Snapshot(0), &mut Group::none()).await.map(drop)
     }
 
     /// Fails if the archive's last writes would open a collection that lacks content which nobody purged.

@@ -35,17 +35,13 @@ impl Replication {
         Some(match self.transcode(request.len() as u64, move || decode(&request)).await? {
             Request::Store(stores) => encode(&self.store_all(stores).await),
             Request::Part(name) => {
-                let is_unclaimed = self.parts.get().is_some_and(|parts| parts.is_unclaimed(name));
-                let _turn = if is_unclaimed { Some(self.handing_over.acquire().await) } else { None };
                 let supply = self.supply_part(name).await;
                 let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
                 self.transcode(bytes, move || encode(&supply)).await
             }
             Request::Status => encode(&self.status().replicas),
             Request::PastPurges(shards) => encode(&self.past_purges(shards)),
-            Request::Unclaimed(shard) => {
-                encode(&self.await_incarnation().await.map(|_| self.parts().unclaimed_of(shard)))
-            }
+            Request::Note(writes) => encode(&self.store_notes(writes).await),
             Request::Usage => encode(&self.usage()),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {
@@ -56,6 +52,10 @@ impl Replication {
             Request::Purges(question) => {
                 let ids = self.read_purges(question, from).await;
                 self.env.compute_in(Lane::Long, move || encode(&ids)).await
+            }
+            Request::AllPurges(range) => {
+                let purges = self.read_all_purges(range, from).await;
+                self.env.compute_in(Lane::Long, move || encode(&purges)).await
             }
             Request::Chains(range) => encode(&self.read_chains(range, from).await),
             Request::History(range) => {
@@ -71,9 +71,7 @@ impl Replication {
     /// Stores the parts of several writes. Each write succeeds or fails alone, but they reach the disk
     /// together and so share a sync.
     pub(crate) async fn store_all(&self, stores: Vec<Store>) -> Vec<Result<Incarnation>> {
-        let store_parts = |store: Store| {
-            RequestContext::new(store.account.unwrap_or_default()).scope(self.store_parts(store))
-        };
+        let store_parts = |store: Store| RequestContext::new(store.account).scope(self.store_parts(store));
         join_all(stores.into_iter().map(store_parts)).await
     }
 
@@ -188,7 +186,7 @@ impl Replication {
         cluster_state.collections().any(|collection| collection.erasing().contains(&self.me()))
     }
 
-    async fn await_incarnation(&self) -> Result<Incarnation> {
+    pub(crate) async fn await_incarnation(&self) -> Result<Incarnation> {
         let mut replica_table = self.replica_table.subscribe();
         let registered = async {
             replica_table

@@ -11,8 +11,6 @@ pub struct ReplicationStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// The size of the log of parts.
     pub part_bytes: u64,
-    /// How much of that is kept only in case the log has lost its writes.
-    pub unclaimed_bytes: u64,
     /// How many merges of segment files have ended since the node started.
     pub merges: u64,
 }

@@ -11,7 +11,7 @@ use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, ShardId, Sn
 use tideline_state::{CheckpointProgress, ClusterState, Command, Incarnation, ShardRef, ShardState};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::handover::Handovers;
+use crate::followed::{Followed, Start};
 use crate::messages::Request;
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
@@ -54,18 +54,20 @@ impl Replication {
             sleep(RETRY_AFTER).await;
         };
         tracing::info!(position = %incarnation.0, "registered");
-        while let Err(error) = self.hold_unclaimed().await {
+        while let Err(error) = self.keep_unconfirmed_parts().await {
             tracing::error!(%error, "can't read the data folder");
             sleep(DISK_RETRY_AFTER).await;
         }
+        let start = Start { incarnation, nonce };
+        self.record_history(start).await;
         // The last node to register thus serves nothing under the older rules.
         self.raise_version_if_supported().await;
         tokio::spawn(self.clone().raise_version_once_supported());
         // From here on the cluster state includes the registration. It therefore also includes every commit
         // that counted on an earlier start of this node.
-        tokio::spawn(self.clone().keep_recording_history(incarnation, nonce));
+        tokio::spawn(self.clone().keep_recording_history(start));
         tokio::spawn(self.clone().keep_reporting_unexplained(incarnation));
-        tokio::spawn(self.clone().report_progress(incarnation));
+        tokio::spawn(self.clone().report_progress(start));
         tokio::spawn(self.clone().keep_reporting_deletions());
         tokio::spawn(self.clone().keep_collecting_garbage());
         tokio::spawn(self.clone().keep_expiring_parts());
@@ -81,9 +83,11 @@ impl Replication {
         let survey = move || {
             let on_disk = replica::on_disk(&*disk)?;
             let is_lowered = lowered_limit::is_lowered(&*disk, limit_bytes);
-            io::Result::Ok((unexplained::marked(&*disk, on_disk.clone())?, on_disk, is_lowered))
+            let followed = Followed::read(&*disk)?;
+            io::Result::Ok((unexplained::marked(&*disk, on_disk.clone())?, on_disk, is_lowered, followed))
         };
-        let (marked, on_disk, is_lowered) = self.env.blocking(survey).await?;
+        let (marked, on_disk, is_lowered, followed) = self.env.blocking(survey).await?;
+        self.followed.set(followed);
         self.lowered_limit.set(is_lowered);
         self.unexplained.send_replace(marked);
         let _ = self.parts.set(PartStore::open(self.env.clone(), &self.settings).await?);
@@ -93,6 +97,7 @@ impl Replication {
     async fn register(&self, nonce: u64, on_disk: &[ShardRef]) -> Result<Incarnation> {
         let node = self.me();
         let cluster_state = self.log.read_index().await?;
+        self.state_with_noted_commits().await?;
         self.compare_disk_with_log(&cluster_state, on_disk).await?;
         // Each refusal would take an entry of the log, for as long as the node runs.
         if cluster_state.has_removed(node) {
@@ -183,8 +188,7 @@ impl Replication {
     }
 
     /// Reports to the log every checkpoint that the cluster state doesn't know of yet.
-    async fn report_progress(self: Arc<Self>, incarnation: Incarnation) {
-        let mut handovers = Handovers::default();
+    async fn report_progress(self: Arc<Self>, start @ Start { incarnation, .. }: Start) {
         loop {
             self.progressed.notified().await;
             sleep(self.settings.maintenance_interval).await;
@@ -198,7 +202,7 @@ impl Replication {
             };
             let mut news =
                 Vec::from_iter(self.replicas().iter().filter_map(|each| each.progress()).filter(is_news));
-            handovers.hold_back(&self, &cluster_state, &mut news).await;
+            self.hold_back_unrecorded(start, &mut news).await;
             let (awaited, others): (Vec<_>, Vec<_>) = news.into_iter().partition(|progress| {
                 cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it))
             });
@@ -215,6 +219,20 @@ impl Replication {
                     self.progressed.notify_one();
                 }
             }
+        }
+    }
+
+    /// A report lets the log trim writes, and end a move. Their notes and the old replica then go, so this disk must
+    /// be able to show that its checkpoint is wanted, even to a log that has lost those writes or that move.
+    async fn hold_back_unrecorded(&self, start: Start, news: &mut Vec<CheckpointProgress>) {
+        if news.is_empty() {
+            return;
+        }
+        self.record_history(start).await;
+        let is_unrecorded =
+            |it: &mut CheckpointProgress| it.since.max(it.durable) > self.followed.explained_through();
+        if news.extract_if(.., is_unrecorded).count() > 0 {
+            self.progressed.notify_one();
         }
     }
 
@@ -302,7 +320,7 @@ impl Replication {
         };
         let saved: BTreeMap<_, _> = shards.into_iter().filter_map(saved_purge).collect();
         if !saved.is_empty() {
-            self.parts().release_saved(saved).await;
+            self.parts().with_files(move |files| files.release_saved(&saved)).await;
         }
     }
 
@@ -355,16 +373,10 @@ impl Replication {
 
     async fn keep_collecting_garbage(self: Arc<Self>) {
         let mut changes = self.log.changes();
-        let mut cleared = BTreeMap::new();
         loop {
-            let cluster_state = changes.borrow_and_update().clone();
-            let is_waiting =
-                self.review_unclaimed(&cluster_state, &mut cleared).await.unwrap_or_else(|error| {
-                    self.env.failures.report("collect_parts", &error);
-                    true
-                });
-            if let Err(error) = self.parts().collect(cluster_state).await {
-                self.env.failures.report("collect_parts", &Error::disk("collecting parts", &error));
+            changes.mark_unchanged();
+            if let Err(error) = self.collect_garbage().await {
+                self.env.failures.report("collect_parts", &error);
             }
             for (shard, write) in self.parts().damaged_writes() {
                 self.replica(shard).inspect(|replica| replica.note_unstored(write, true));
@@ -372,9 +384,14 @@ impl Replication {
             self.prepared.drop_stale();
             self.exports.drop_stale();
             sleep(self.settings.maintenance_interval).await;
-            if !is_waiting {
-                let _ = tokio::time::timeout(IDLE_MAINTENANCE_INTERVAL, changes.changed()).await;
-            }
+            let _ = tokio::time::timeout(IDLE_MAINTENANCE_INTERVAL, changes.changed()).await;
         }
+    }
+
+    /// Only a cluster state that has the noted commits may say that a part is garbage.
+    async fn collect_garbage(&self) -> Result<()> {
+        let Ok(cluster_state) = self.state_with_noted_commits().await else { return Ok(()) };
+        let collected = self.parts().with_files(move |files| files.collect(&cluster_state)).await;
+        collected.map_err(|error| Error::disk("collecting parts", &error))
     }
 }

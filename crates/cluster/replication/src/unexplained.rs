@@ -4,81 +4,37 @@
 //! it was stored: a drop, a move or an expiry has then made it so. A log that was recovered by force, rolled
 //! back or founded anew explains nothing, and may even use the same numbers for other things.
 //!
-//! So the file `followed` says which history the data folder has followed. If the log doesn't continue it,
-//! the node marks all that it has as *unexplained* before it does anything else:
+//! So the file `followed` and the commit notes say which history the data folder has followed. If the log doesn't
+//! continue it, the node marks all that it has as *unexplained* before it does anything else:
 //!
 //! ```text
 //! shards/12-3/unexplained       a mark, which goes once the replica has matched the log's hash chain
 //! shards/12-3/forced            a second mark, if a forced recovery came since: see `replica::rebuild`
 //! shards/12-3.4711.kept/        a marked replica that had to make way for another
 //! parts/0000000000000007.kept   a file of parts, from which only parts that the log names are read
-//! shards/12-3/elder             a mark on a replica that had saved writes before any file of parts was kept
 //! ```
 //!
-//! Only an operator deletes these. Nothing in them is served, and no purge reaches them.
+//! Only an operator deletes these. Nothing in them is served, and `kept_purges` erases purged documents from them.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tideline_index::ShardStore as Index;
-use tideline_model::{Error, Lineage, NodeId, Result, Snapshot, Version};
+use tideline_model::{Error, Result, Snapshot};
 use tideline_runtime::Disk;
-use tideline_state::{ClusterState, Command, Incarnation, Reign, ShardRef};
+use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::sleep;
 
-use crate::parts::{KEPT, Settled};
-use crate::{Replication, parts, replica, sealed, unclaimed};
+use crate::kept_purges::{Erasure, Kept};
+use crate::parts::{KEPT, kept_files_on};
+use crate::{Replication, replica};
 
-const ELDER: &str = "elder";
-const FOLLOWED: &str = "followed";
 const MARK: &str = "unexplained";
 /// Says that an operator has given up the writes which the log lacks. Without it they may have been acknowledged,
 /// and the shard must not serve without them.
 const FORCED: &str = "forced";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A point in the history of a log.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Followed {
-    lineage: Lineage,
-    position: Snapshot,
-    /// The reign at `position`. It shows the history even when the log has long forgotten the node's start.
-    reign: Option<Reign>,
-    /// A log that was rolled back soon passes `position` again, but this only once a replica is placed anew.
-    placed_at: Snapshot,
-    version: Version,
-    /// The node's start, and the random number that it registered with, which no other history has.
-    incarnation: Incarnation,
-    nonce: u64,
-    /// Which parts that history had decided on by `position`.
-    #[serde(default)]
-    settled: Settled,
-}
-
-impl Followed {
-    /// Returns `None` if the file is damaged or absent, as it is in the folder of an earlier program.
-    fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        sealed::read(disk, FOLLOWED)
-    }
-
-    fn leads_to(&self, lineage: Lineage, cluster_state: &ClusterState, me: NodeId) -> bool {
-        let reign = cluster_state.moment_at(self.position).and_then(|moment| moment.reign);
-        let is_same_reign = reign.is_some() && reign == self.reign;
-        let is_other_reign = reign.zip(self.reign).is_some_and(|(theirs, own)| theirs != own);
-        // Only later starts make the log forget one, and before version 4 a single one does. The reign alone is no
-        // proof if the state is from release 0.3, where an election may have taken the registration's position.
-        let is_forgotten = (self.version < Version::V4 || is_same_reign)
-            && cluster_state.incarnation(me) > Some(self.incarnation);
-        let knows_start =
-            is_forgotten || cluster_state.node(me).is_some_and(|it| it.started_with(self.nonce));
-        let is_as_far =
-            self.position <= cluster_state.position() && self.placed_at <= cluster_state.placed_at();
-        knows_start && is_as_far && !is_other_reign && self.lineage == lineage
-    }
-}
 
 impl Replication {
     /// Marks all replicas and parts as unexplained, unless the log continues the history that they come from.
@@ -88,13 +44,16 @@ impl Replication {
         cluster_state: &ClusterState,
         replicas: &[ShardRef],
     ) -> Result<()> {
-        let disk = self.env.disk.clone();
-        let followed = self.env.blocking(move || Followed::read(&*disk)).await;
-        let followed = followed.map_err(|error| Error::disk(FOLLOWED, &error))?;
-        let is_continued = match followed {
-            Some(followed) => followed.leads_to(self.log.lineage(), cluster_state, self.me()),
-            None => cluster_state.incarnation(self.me()).is_some(),
-        };
+        let (followed, lineage) = (self.followed.get(), self.log.lineage());
+        let is_continued = self
+            .parts()
+            .noted()
+            .iter()
+            .all(|it| (it.cluster, it.lineage) == (cluster_state.cluster_id(), lineage))
+            && match &followed {
+                Some(followed) => followed.leads_to(lineage, cluster_state, self.me()),
+                None => cluster_state.incarnation(self.me()).is_some(),
+            };
         let unmarked: Vec<_> =
             replicas.iter().copied().filter(|&shard| !self.is_unexplained(shard)).collect();
         if is_continued
@@ -104,32 +63,20 @@ impl Replication {
                 .chain(self.parts().shards())
                 .all(|shard| cluster_state.may_have_had(shard))
         {
+            self.followed.mark_explained();
             return Ok(());
         }
         for shard in unmarked {
             self.mark_unexplained(shard).await?;
         }
         // An earlier force says nothing about the writes that the log has lost since.
-        let was_forced = followed.is_some_and(|followed| followed.lineage < self.log.lineage());
+        let was_forced = followed.as_ref().is_some_and(|followed| followed.lineage < lineage);
         let (disk, change) = (self.env.disk.clone(), if was_forced { create_mark } else { remove_mark });
         let change_all = move || folders(&*disk)?.try_for_each(|it| change(&*disk, &it, FORCED));
         self.env.blocking(change_all).await.map_err(|error| Error::disk("marking a replica", &error))?;
-        self.parts().keep_all().await.map_err(|error| Error::disk("setting parts aside", &error))
-    }
-
-    /// Finds the parts whose writes the log may have lost after `followed` was last written. The cluster state
-    /// must include this start's registration, so that it has every commit of them that there will ever be.
-    pub(crate) async fn hold_unclaimed(&self) -> io::Result<()> {
-        let disk = self.env.disk.clone();
-        let read = move || io::Result::Ok((Followed::read(&*disk)?, unclaimed::read(&*disk)?));
-        let (followed, earlier) = self.env.blocking(read).await?;
-        let cluster_state = self.log.cluster_state();
-        // A leader loses none of its own commits.
-        let reign = followed.and_then(|followed| followed.reign);
-        let may_have_gone_back = reign.is_none() || reign != cluster_state.moment().reign;
-        let settled = followed.map(|followed| followed.settled).unwrap_or_default();
-        self.parts().hold_unclaimed(earlier, settled, may_have_gone_back, cluster_state).await;
-        Ok(())
+        let reigns = followed.map(|followed| followed.reigns).unwrap_or_default();
+        let kept = self.parts().with_files(move |files| files.keep_all(&reigns)).await;
+        kept.map_err(|error| Error::disk("setting parts aside", &error))
     }
 
     pub(crate) async fn mark_unexplained(&self, shard: ShardRef) -> Result<()> {
@@ -167,13 +114,7 @@ impl Replication {
         name: &'static str,
     ) -> Result<()> {
         let disk = self.env.disk.clone();
-        let mark = move || {
-            let folder = replica::folder(shard);
-            if name == MARK {
-                mark_if_elder(&disk, &folder)?;
-            }
-            change(&*disk, &folder, name)
-        };
+        let mark = move || change(&*disk, &replica::folder(shard), name);
         self.env.blocking(mark).await.map_err(|error| Error::disk("marking a replica", &error))
     }
 
@@ -216,44 +157,13 @@ impl Replication {
         Ok(())
     }
 
-    /// Keeps `followed` up to date. Nothing waits for that, so that a full disk stops no search. A file that
-    /// is out of date after a forced recovery only makes the next start keep more. But a log that goes back no
-    /// further than the file goes unnoticed, so every change is recorded at the next check.
-    pub(crate) async fn keep_recording_history(self: Arc<Self>, incarnation: Incarnation, nonce: u64) {
-        let mut recorded = None;
-        loop {
-            // This comes first, so that the cluster state is no older than what it rests on.
-            let settled = self.parts().settled();
-            let cluster_state = self.log.cluster_state();
-            let followed = Followed {
-                lineage: self.log.lineage(),
-                position: cluster_state.position(),
-                reign: cluster_state.moment().reign,
-                placed_at: cluster_state.placed_at(),
-                version: cluster_state.version(),
-                incarnation,
-                nonce,
-                settled,
-            };
-            // The unclaimed parts count as settled, so their list must be on the disk first.
-            if self.list_unclaimed().await && recorded != Some(followed) {
-                let disk = self.env.disk.clone();
-                match self.env.blocking(move || sealed::write(&*disk, FOLLOWED, &followed)).await {
-                    Ok(()) => recorded = Some(followed),
-                    Err(error) => tracing::debug!(%error, "can't record how far the log was followed"),
-                }
-            }
-            sleep(CHECK_INTERVAL).await;
-        }
-    }
-
-    /// Tells the operator what is kept, and tells the log whether anything is, until it has all gone.
+    /// Tells the operator what is kept, has purges reach it, and tells the log of both, until it has all gone.
     pub(crate) async fn keep_reporting_unexplained(self: Arc<Self>, incarnation: Incarnation) {
         let mut marks = self.unexplained.subscribe();
-        let mut reported = Vec::new();
+        let (mut reported, mut erasure) = (Vec::new(), Erasure::default());
         loop {
             marks.mark_unchanged();
-            match self.report_unexplained(incarnation, &mut reported).await {
+            match self.report_unexplained(incarnation, &mut reported, &mut erasure).await {
                 Ok(()) if reported.is_empty() => _ = marks.changed().await,
                 Ok(()) => {}
                 Err(error) => tracing::debug!(%error, "can't report unexplained data"),
@@ -262,22 +172,55 @@ impl Replication {
         }
     }
 
-    async fn report_unexplained(&self, incarnation: Incarnation, reported: &mut Vec<String>) -> Result<()> {
-        let disk = self.env.disk.clone();
-        let marked = self.unexplained.borrow().clone();
-        let paths = self.env.blocking(move || kept_paths(&*disk, marked)).await;
-        let paths = paths.map_err(|error| Error::disk("listing unexplained data", &error))?;
-        let keeps = !paths.is_empty();
-        if keeps && paths != *reported {
+    async fn report_unexplained(
+        &self,
+        incarnation: Incarnation,
+        reported: &mut Vec<String>,
+        erasure: &mut Erasure,
+    ) -> Result<()> {
+        let (disk, marked) = (self.env.disk.clone(), self.unexplained.borrow().clone());
+        let list = move || io::Result::Ok((kept_replicas(&*disk, marked)?, kept_files_on(&*disk)?));
+        let listed = self.env.blocking(list).await;
+        let (mut replicas, (files_of_parts, has_unexplained_parts)) =
+            listed.map_err(|error| Error::disk("listing unexplained data", &error))?;
+        let paths = Vec::from_iter(replicas.iter().map(|(_, path)| path).chain(&files_of_parts).cloned());
+        if (has_unexplained_parts || !replicas.is_empty()) && paths != *reported {
             tracing::error!(?paths, "keeping data that the log doesn't explain: see the runbook");
         }
+        let keeps = !paths.is_empty();
         *reported = paths;
+        // A replica that is still trying to match the log is left to its own task.
+        let has_started_all = self.replica_table.borrow().placed_at.is_some();
+        let is_in_use = |(shard, path): &mut (ShardRef, String)| {
+            !path.ends_with(KEPT) && (!has_started_all || self.replica(*shard).is_some())
+        };
+        let has_some_in_use = replicas.extract_if(.., is_in_use).count() > 0;
+        if !keeps {
+            return self.tell_log(incarnation, false, None).await;
+        }
+        let is_listed = self.log.cluster_state().node(self.me()).is_some_and(|it| it.keeps_unexplained);
+        if !is_listed {
+            self.tell_log(incarnation, true, None).await?;
+        }
+        let erased = self.erase_from_kept(Kept { replicas, files_of_parts }, erasure).await;
+        self.tell_log(incarnation, true, erasure.complete_through().filter(|_| !has_some_in_use)).await?;
+        if let Err(error) = erased {
+            self.env.failures.report("erase", &error);
+            sleep(erasure.next_pause()).await;
+        }
+        Ok(())
+    }
+
+    async fn tell_log(
+        &self,
+        incarnation: Incarnation,
+        keeps: bool,
+        erased_through: Option<Snapshot>,
+    ) -> Result<()> {
         let (node, cluster_state) = (self.me(), self.log.cluster_state());
-        let is_news = cluster_state.node(node).is_some_and(|it| it.keeps_unexplained != keeps);
-        if is_news && cluster_state.version() >= Version::V4 {
-            self.log
-                .commit(Command::NoteUnexplained { node, incarnation, keeps, erased_through: None })
-                .await??;
+        let known = cluster_state.node(node).map(|it| (it.keeps_unexplained, it.kept_erased_through));
+        if known.is_some_and(|known| known != (keeps, erased_through)) {
+            self.log.commit(Command::NoteUnexplained { node, incarnation, keeps, erased_through }).await??;
         }
         Ok(())
     }
@@ -295,27 +238,6 @@ fn folders(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>> 
 
 fn create_mark(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {
     disk.create(&format!("{folder}/{name}")).and_then(|_| disk.sync_folder(folder))
-}
-
-/// Notes that a replica is older than all kept parts, if it is. A part names only a collection's number, which a log
-/// that went back may give again. So nothing else tells a salvage that the parts are of the same collection.
-fn mark_if_elder(disk: &Arc<dyn Disk>, folder: &str) -> io::Result<()> {
-    let keeps_parts = disk.list(parts::FOLDER)?.iter().any(|name| name.ends_with(KEPT));
-    // A replica without writes would match any collection's hash chain.
-    if !keeps_parts && Index::has_saved_writes(disk.clone(), folder).unwrap_or(false) {
-        disk.create(&format!("{folder}/{ELDER}"))?;
-    }
-    Ok(())
-}
-
-/// Whether the replica in this folder had saved writes before its node kept any parts.
-pub(crate) fn is_elder(disk: &dyn Disk, folder: &str) -> bool {
-    disk.length(&format!("{folder}/{ELDER}")).is_ok()
-}
-
-/// The lineage and the reign of the log that the data folder last followed, as far as it says.
-pub(crate) fn history_of(disk: &dyn Disk) -> io::Result<(Option<Lineage>, Option<Reign>)> {
-    Ok(Followed::read(disk)?.map_or((None, None), |followed| (Some(followed.lineage), followed.reign)))
 }
 
 fn remove_mark(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {
@@ -359,11 +281,12 @@ fn forced_folders(disk: &dyn Disk, shard: ShardRef) -> io::Result<Vec<String>> {
     Ok(forced)
 }
 
-fn kept_paths(disk: &dyn Disk, replicas: BTreeSet<ShardRef>) -> io::Result<Vec<String>> {
-    let mut paths: Vec<String> = marked(disk, replicas)?.into_iter().map(replica::folder).collect();
-    for folder in [replica::FOLDER, parts::FOLDER] {
-        let names = disk.list(folder)?.into_iter().filter(|name| name.ends_with(KEPT));
-        paths.extend(names.map(|name| format!("{folder}/{name}")));
+/// The folders of the `replicas` that have the mark, and of those that have been set aside.
+fn kept_replicas(disk: &dyn Disk, replicas: BTreeSet<ShardRef>) -> io::Result<Vec<(ShardRef, String)>> {
+    let mut kept = Vec::from_iter(marked(disk, replicas)?.into_iter().map(|it| (it, replica::folder(it))));
+    for name in disk.list(replica::FOLDER)?.into_iter().filter(|name| name.ends_with(KEPT)) {
+        let shard = name.split('.').next().and_then(replica::shard_of);
+        kept.extend(shard.map(|shard| (shard, format!("{}/{name}", replica::FOLDER))));
     }
-    Ok(paths)
+    Ok(kept)
 }

@@ -1,31 +1,26 @@
 //! The coordinator's side of a write. It splits the write into parts, stores each on a majority of its
-//! shard's replicas, and commits a record of that to the log.
+//! shard's replicas, commits a record of that to the log, and has the replicas note the commit.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot, Write};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Write};
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
-use tideline_state::{ClusterState, Command, Commit, IdempotencyHash, Incarnation, PartCopies, Refusal};
-use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tideline_state::{ClusterState, Command, Commit, IdempotencyHash, PartCopies, Refusal};
 
 use crate::Replication;
+use crate::calls::Call;
 use crate::conditions::{Check, Checker};
-use crate::group::{Group, StoreCall, reply_to_each};
-use crate::messages::{Request, Store};
+use crate::group::Group;
+use crate::messages::Store;
 use crate::parts::{Split, memory_to_split};
 use crate::quorum::QuorumTracker;
 
 /// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, or
 /// its parts expired before the commit.
 const MAX_ROUNDS: usize = 4;
-/// A call to store parts that fails before its time is up is made once more, after this long.
-const STORE_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// The name under which a client may safely send a write again.
 #[derive(Clone, Copy)]
@@ -96,7 +91,7 @@ impl Replication {
         let is_small = bytes < self.settings.small_write_bytes;
         // The state must be up to date. Otherwise the write could be validated against the schema of a
         // collection that has since been dropped and made again.
-        let (cluster_state, group) = match is_small {
+        let (cluster_state, mut group) = match is_small {
             true => self.join_group().await?,
             false => (self.log.read_index().await?, Group::none()),
         };
@@ -120,36 +115,57 @@ impl Replication {
         let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
         let split = Split { fingerprint: key.and_then(|key| key.fingerprint), inherited_keys, ..split };
         let _permit = self.coordinating.try_acquire(split.bytes())?;
-        let Some(key) = key.map(|key| IdempotencyHash::chosen(id, key.name)) else {
-            return self
-                .store_and_commit(id, &split, IdempotencyHash::drawn(salt), Command::commit, check, group)
-                .await;
+        let number = match key.map(|key| IdempotencyHash::chosen(id, key.name)) {
+            Some(key) => self.commit_once(id, &split, key, check, &mut group).await?,
+            None => {
+                let key = IdempotencyHash::drawn(salt);
+                self.store_and_commit(id, &split, key, Command::commit, check, &mut group).await?
+            }
         };
+        self.note_commit(id, number, &mut group).await
+    }
+
+    /// Commits a write that has a client's key, or returns the outcome of an earlier try.
+    async fn commit_once(
+        self: &Arc<Self>,
+        id: CollectionId,
+        split: &Split,
+        key: IdempotencyHash,
+        check: Option<&Check<'_>>,
+        group: &mut Group,
+    ) -> Result<Snapshot> {
         // A large write first asks whether its key is known. One more entry in the log costs far less than
         // storing and indexing the write a second time.
         if split.bytes() >= BULK_BYTES
-            && let Some(outcome) = self.look_up_outcome(id, &split, key).await
+            && let Some(outcome) = self.look_up_outcome(id, split, key).await
         {
             return outcome;
         }
         // If this try fails before its commit, an earlier try may still have succeeded, and the client must
         // then get that outcome.
-        match self.store_and_commit(id, &split, key, Command::commit, check, group).await {
+        match self.store_and_commit(id, split, key, Command::commit, check, group).await {
             Err(error) if may_follow_a_successful_try(error.code) => {
-                self.look_up_outcome(id, &split, key).await.unwrap_or(Err(error))
+                self.look_up_outcome(id, split, key).await.unwrap_or(Err(error))
             }
             outcome => outcome,
         }
     }
 
     /// Returns the outcome of an earlier write with this key and fingerprint, or `None` if none was committed.
-    pub async fn first_answer(&self, collection: &str, key: IdempotencyKey<'_>) -> Option<Result<Snapshot>> {
+    pub async fn first_answer(
+        self: &Arc<Self>,
+        collection: &str,
+        key: IdempotencyKey<'_>,
+    ) -> Option<Result<Snapshot>> {
         let cluster_state = self.log.cluster_state();
         let collection = cluster_state.collection(collection).ok()?;
         let id = collection.id;
         let inherited_keys = cluster_state.inherited_keys(collection, key.name);
         let nothing = Split { fingerprint: key.fingerprint, inherited_keys, ..Split::default() };
-        self.look_up_outcome(id, &nothing, IdempotencyHash::chosen(id, key.name)).await
+        Some(match self.look_up_outcome(id, &nothing, IdempotencyHash::chosen(id, key.name)).await? {
+            Ok(number) => self.note_commit(id, number, &mut Group::none()).await,
+            failure => failure,
+        })
     }
 
     /// Reserves the memory for the copies of a write's edits. If that is little, it is left to the replicas to
@@ -168,7 +184,7 @@ impl Replication {
     }
 
     /// Stores the parts and commits them. If the commit is refused because too few copies still count, or
-    /// because the parts have expired, it stores them again.
+    /// because the parts have expired, it stores them again. The write must be noted before it is acknowledged.
     pub(crate) async fn store_and_commit(
         self: &Arc<Self>,
         id: CollectionId,
@@ -176,7 +192,7 @@ impl Replication {
         key: IdempotencyHash,
         command: impl Fn(Commit) -> Command,
         check: Option<&Check<'_>>,
-        mut group: Group,
+        group: &mut Group,
     ) -> Result<Snapshot> {
         let mut round = 1;
         let mut margin = 0;
@@ -184,8 +200,8 @@ impl Replication {
         loop {
             let cluster_state = self.log.cluster_state();
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
-            let commit = self.store(&cluster_state, id, split, key, expires, &mut group).await?;
-            match self.commit_if(commit, &command, checker.as_mut(), round == MAX_ROUNDS, &mut group).await? {
+            let commit = self.store(&cluster_state, id, split, key, expires, group).await?;
+            match self.commit_if(commit, &command, checker.as_mut(), round == MAX_ROUNDS, group).await? {
                 Err(Refusal::TooFewCopies(_)) if round < MAX_ROUNDS => {}
                 // Otherwise a steady stream of abandoned parts would expire a slow write every time.
                 Err(Refusal::Expired) if round < MAX_ROUNDS => margin += self.settings.part_lifetime,
@@ -231,23 +247,19 @@ impl Replication {
         let collection = cluster_state.collection_by_id(id)?;
         let mut quorum = QuorumTracker::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
         let is_small = split.bytes() < self.settings.small_write_bytes;
-        let account = Some(RequestContext::current().account);
-        let mut replies = FuturesUnordered::new();
+        let account = RequestContext::current().account;
+        let replies = FuturesUnordered::new();
         let mut calls = Vec::new();
         for (&node, shards) in quorum.shares() {
             let parts = split.parts.iter().map(|(part, _)| part);
             let parts = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
             let store = Store { schema: collection.schema.clone(), expires, parts, is_small, account };
-            let (reply, replied) = oneshot::channel();
-            calls.push(StoreCall { node, store, reply });
-            replies.push(replied.map_ok(move |reply| (node, reply)));
+            let (call, reply) = Call::new(node, store);
+            calls.push(call);
+            replies.push(reply.map(move |reply| (node, reply)));
         }
         group.store(self, calls);
-        while !quorum.is_complete() {
-            let stopping = || Error::new(ErrorCode::ShardUnavailable, "the node is stopping");
-            let (node, reply) = replies.next().await.and_then(|reply| reply.ok()).ok_or_else(stopping)?;
-            quorum.record(node, reply.flatten())?;
-        }
+        quorum.gather(replies).await?;
         let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {
             let shard = part.shard.shard;
             let name = part.name;
@@ -268,50 +280,6 @@ impl Replication {
             fingerprint: split.fingerprint,
             ..Commit::default()
         })
-    }
-
-    /// Makes one call to each node, for all the writes together. Each call has a task of its own, so that
-    /// slower replicas still get their parts after the commit.
-    pub(crate) fn send_stores(self: &Arc<Self>, calls: impl IntoIterator<Item = StoreCall>) {
-        let mut by_node = BTreeMap::<NodeId, (Vec<Store>, Vec<_>)>::new();
-        let mut all_bytes = 0;
-        for StoreCall { node, store, reply } in calls {
-            all_bytes += store.bytes();
-            by_node.entry(node).or_default().extend([(store, reply)]);
-        }
-        for (node, (stores, replies)) in by_node {
-            let this = self.clone();
-            tokio::spawn(async move {
-                let ends_at =
-                    Instant::now() + this.settings.timeout_for(stores.iter().map(Store::bytes).sum());
-                let mut stored = this.store_on(node, stores.clone(), all_bytes).await;
-                // It may be only the connection that has failed, and a write may still need this node. After a cut
-                // has healed, it takes seconds to find a connection dead.
-                let has_no_reply = stored.as_ref().is_err_and(|it| it.code == ErrorCode::ShardUnavailable);
-                if has_no_reply && Instant::now() < ends_at {
-                    tokio::time::sleep(STORE_AGAIN_AFTER).await;
-                    if replies.iter().any(|reply: &oneshot::Sender<_>| !reply.is_closed()) {
-                        stored = this.store_on(node, stores, all_bytes).await;
-                    }
-                }
-                reply_to_each(replies, stored);
-            });
-        }
-    }
-
-    async fn store_on(
-        &self,
-        node: NodeId,
-        stores: Vec<Store>,
-        all_bytes: u64,
-    ) -> Result<Vec<Result<Incarnation>>> {
-        if node == self.me() {
-            return Ok(self.store_all(stores).await);
-        }
-        let bytes = stores.iter().map(Store::bytes).sum();
-        let _permits = self.sending.try_acquire(node, bytes)?;
-        let replies = self.ask_among(node, Request::Store(stores), bytes, all_bytes).await;
-        replies.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "no reply"))
     }
 }
 

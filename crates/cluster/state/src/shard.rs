@@ -68,7 +68,7 @@ pub struct Move {
 }
 
 /// A write's number, and the hash chain up to and including that write. The default stands for no writes at all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChainLink {
     pub number: Snapshot,
     /// Built with [`Digest::then`] over the number and the changes of each write.

@@ -2,7 +2,7 @@
 //! through one.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
@@ -440,19 +440,6 @@ impl View {
     /// nothing to erase may be left out.
     pub fn purged_after(&self, after: Snapshot) -> impl Iterator<Item = DocId> {
         purge::purges_after(&self.0.segments, after).map(|(id, _)| id.into())
-    }
-
-    /// Whether [`Self::purged_after`] would name this id for any write.
-    pub fn was_purged(&self, id: &DocId) -> bool {
-        purge::is_purged_after(&self.0.segments, id.as_str(), Snapshot(0))
-    }
-
-    /// Whether one of the purges that [`Self::purged_after`] leaves out names one of these ids. It is also true
-    /// if the id of a purge that seems to do so is damaged.
-    pub fn may_have_purged_idly(&self, ids: &BTreeSet<&DocId>, after: Snapshot) -> bool {
-        let checksums = BTreeSet::from_iter(ids.iter().map(|id| crc32fast::hash(id.as_str().as_bytes())));
-        let mut purges = self.0.segments.iter().flat_map(|it| it.idle_purges_among(&checksums, after));
-        purges.any(|purge| purge.map_or(true, |purge| ids.contains(purge.id())))
     }
 
     /// The id and the number of every purge after `after`, even beyond the view's snapshot, and even if it found

@@ -121,7 +121,7 @@ fn give_up_writes(run: &mut Run, kept: usize) -> Outcome {
 }
 
 /// Starts the voters, and forces each in turn once it is clear that they are waiting.
-fn force(run: &mut Run, voters: &[NodeId]) -> Outcome {
+pub(super) fn force(run: &mut Run, voters: &[NodeId]) -> Outcome {
     run.cluster.network.conditions.jitter_ms = *run.rng.pick(&[0, 0, 40, 150]);
     voters.iter().for_each(|&id| run.bring_back(id));
     run.pass(MARKING_MS)?;

@@ -6,10 +6,12 @@
 mod disks;
 mod forced;
 mod founding;
+mod lost_log;
 mod run;
 mod voters;
 
 pub use disks::{absent_witness, foreign_disks};
 pub use forced::{found_disks, late_witness};
 pub use founding::founding;
+pub use lost_log::lost_log;
 pub use voters::{former_voters, shrinking};

@@ -1,46 +1,43 @@
-//! The node's write-ahead log of parts. It consists of numbered files under `parts/`, each a sequence of these records:
-//!
-//! | bytes | little-endian |
-//! |---|---|
-//! | 4 | magic and version, `TLP1` |
-//! | 8, 4 | collection, shard |
-//! | 4 | the length of the part |
-//! | 32 | its name, which is the BLAKE3 hash of its bytes, checked whenever it is read |
-//! | 4 | CRC-32 of the above |
-//! | length | the part |
+//! The node's write-ahead log of parts and commit notes. It consists of numbered files under `parts/`, whose format
+//! is in `records`. `kept` has the files that are set aside.
 //!
 //! A file is never appended to after a restart or a failure, so only the records of its last append can be
 //! torn. They may have their headers and their full length all the same.
 //!
 //! Leases are not stored. Once this start of the node has registered, no commit can count on what an earlier
-//! start confirmed. So a part that was found on disk is either committed, or free to go, or [`Unclaimed`].
+//! start confirmed. So a part that was found on disk is either committed, or free to go. That holds only if the log
+//! has every commit that the notes name, which the caller must have checked.
+
+mod kept;
+mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
-use tideline_model::{CollectionId, Digest, Error, Result, ShardId, Snapshot};
+use tideline_model::{Digest, Lineage, Snapshot};
 use tideline_runtime::{Disk, File, is_shortage};
-use tideline_state::{ClusterState, ShardRef};
+use tideline_state::{ClusterId, ClusterState, Reign, ShardRef};
 use tokio::time::Instant;
 
+use self::kept::{DRAFT, UNCONFIRMED, kept_path_of};
+pub(crate) use self::kept::{Purges, kept_files_on};
+use self::records::{HEADER_BYTES, header, is_intact_on_device, scan};
+pub(crate) use self::records::{Record, records_on};
 use super::reader::FileReader;
-use super::{Lease, Part, Settled, Unclaimed, Uncommitted};
+use super::{Lease, LogPlace, Note, Part, Uncommitted};
 
 pub(crate) const FOLDER: &str = "parts";
 /// Ends the name of whatever has been set aside because the log doesn't explain it.
 pub(crate) const KEPT: &str = ".kept";
-const MAGIC: &[u8; 4] = b"TLP1";
-const HEADER_BYTES: usize = 56;
 /// A full file is rewritten once less than one in this many of its bytes are still needed.
 const SPARSE: u64 = 4;
 /// Parts are moved to another file in batches of at least this size, since each costs a sync.
 const LEAST_MOVED_BYTES: u64 = 1 << 20;
 
 /// The files of parts, and a catalog of them in memory. Its methods block on the disk.
-pub(super) struct PartFiles {
+pub(crate) struct PartFiles {
     disk: Arc<dyn Disk>,
     file_bytes: u64,
     /// Moving parts out of a file takes space before it frees any, so it is done only if this much of the
@@ -74,19 +71,18 @@ struct Catalog {
     has_released: bool,
     /// The position of the cluster state at the last garbage collection.
     reviewed_at: Snapshot,
-    /// The file and the offset before which all parts so far are.
-    end: (u64, u64),
-    /// These entries stay although their leases are over.
-    unclaimed: BTreeMap<Digest, Unclaimed>,
+    /// For each reign that the notes outside the kept files are of, the newest of their commits.
+    noted: BTreeMap<(Option<ClusterId>, Lineage, Option<Reign>), LogPlace>,
 }
 
-/// Where one part is stored, and for how long.
+/// Where one part or note is stored, and for how long.
 #[derive(Clone, Copy)]
 struct Entry {
     shard: ShardRef,
     file: u64,
     offset: u64,
     length: usize,
+    is_note: bool,
     lease: Lease,
     /// See [`Uncommitted::overdue_at`].
     overdue_at: Instant,
@@ -109,20 +105,23 @@ impl PartFiles {
         let mut catalog = Catalog::default();
         let mut last_number = 0;
         for name in disk.list(FOLDER)? {
-            let Ok(number) = name.trim_end_matches(KEPT).parse() else { continue };
             let path = format!("{FOLDER}/{name}");
-            let mut content = FileReader::open(&*disk, &path)?;
-            let records = scan(number, &mut content)?;
-            if name.ends_with(KEPT) {
-                add_records(&*disk, &path, records, &mut catalog.kept)?;
-            } else if content.has_unreadable_blocks {
+            if name == DRAFT {
+                disk.remove(&path)?;
+            }
+            let Ok(number) = name.trim_end_matches(KEPT).parse() else { continue };
+            let scanned = scan(number, FileReader::open(&*disk, &path)?)?;
+            if name.ends_with(KEPT) || number == UNCONFIRMED {
+                add_records(&*disk, &path, scanned.records, &mut catalog.kept)?;
+            } else if !scanned.is_readable {
                 // The fault may pass, and the blocks may hold the only copy of a write.
                 disk.rename(&path, &kept_path_of(number))?;
-                add_records(&*disk, &kept_path_of(number), records, &mut catalog.kept)?;
+                add_records(&*disk, &kept_path_of(number), scanned.records, &mut catalog.kept)?;
             } else {
                 // A process that was killed may not have synced. If this fails, reading a part shows the damage.
-                _ = disk.reopen(&path, content.length as u64).and_then(|mut file| file.sync());
-                add_records(&*disk, &path, records, &mut catalog.entries)?;
+                _ = disk.reopen(&path, scanned.length).and_then(|mut file| file.sync());
+                add_records(&*disk, &path, scanned.records, &mut catalog.entries)?;
+                scanned.notes.values().for_each(|note| catalog.add_note(note));
                 catalog.file_lengths.insert(number, disk.length(&path)?);
             }
             last_number = number;
@@ -136,82 +135,14 @@ impl PartFiles {
         self.catalog.lock().file_lengths.values().sum()
     }
 
-    /// How much of [`Self::bytes`] the unclaimed parts take.
-    pub fn unclaimed_bytes(&self) -> u64 {
-        self.catalog.lock().unclaimed_bytes().values().sum()
+    /// The newest commit of each reign that a note here names, or has named since the start.
+    pub fn noted(&self) -> Vec<LogPlace> {
+        self.catalog.lock().noted.values().copied().collect()
     }
 
-    /// How far the cluster state of the last garbage collection has decided what becomes of the parts.
-    pub fn settled(&self) -> Settled {
-        let catalog = self.catalog.lock();
-        let mut settled = Settled { place: catalog.end, position: catalog.reviewed_at };
-        for (name, entry) in &catalog.entries {
-            if matches!(entry.lease, Lease::Until(_)) && !catalog.unclaimed.contains_key(name) {
-                settled.place = settled.place.min((entry.file, entry.offset));
-                settled.position = settled.position.min(entry.stored_after);
-            }
-        }
-        settled
-    }
-
-    /// Holds on to the `earlier` unclaimed parts, and if the log `may_have_gone_back`, to all that come after
-    /// `settled` and that it doesn't name. This must come before the first append and garbage collection.
-    pub fn hold_unclaimed(
-        &self,
-        earlier: BTreeMap<Digest, Unclaimed>,
-        settled: Settled,
-        may_have_gone_back: bool,
-        cluster_state: &ClusterState,
-    ) {
-        let tail = &mut *self.tail.lock();
-        // If all files have been deleted, new ones must not pass for settled.
-        tail.number = tail.number.max(settled.place.0);
-        let catalog = &mut *self.catalog.lock();
-        catalog.end = (tail.number, u64::MAX);
-        catalog.unclaimed = earlier;
-        for (&name, entry) in &catalog.entries {
-            if may_have_gone_back && (entry.file, entry.offset) >= settled.place {
-                let part = Unclaimed::new(entry.shard, entry.length as u64, settled, cluster_state);
-                catalog.unclaimed.entry(name).or_insert(part);
-            }
-        }
-        catalog.review(cluster_state);
-    }
-
-    pub fn unclaimed(&self) -> BTreeMap<Digest, Unclaimed> {
-        self.catalog.lock().unclaimed.clone()
-    }
-
-    pub fn is_unclaimed(&self, name: Digest) -> bool {
-        self.catalog.lock().unclaimed.contains_key(&name)
-    }
-
-    /// A shard's unclaimed parts in the order in which they are stored, without those that are set aside.
-    pub fn unclaimed_of(&self, shard: ShardRef) -> Vec<(Digest, Unclaimed)> {
-        let Catalog { entries, unclaimed, .. } = &*self.catalog.lock();
-        let own = unclaimed.iter().filter(|(name, part)| part.shard == shard && entries.contains_key(name));
-        let mut own = Vec::from_iter(own.map(|(&name, &part)| (name, part)));
-        own.sort_by_key(|(name, _)| (entries[name].file, entries[name].offset));
-        own
-    }
-
-    /// Stores these parts as unclaimed ones. Any that is here already moves to the end of the log.
-    pub fn append_unclaimed(&self, parts: &[(Part, Unclaimed)]) -> io::Result<()> {
-        let tail = &mut *self.tail.lock();
-        self.require_room_for(parts.iter().map(|(part, _)| part.bytes.len()))?;
-        let leased = Vec::from_iter(parts.iter().map(|(part, _)| (part.clone(), Lease::Until(Snapshot(0)))));
-        // They get a file to themselves, so that they need not be moved again.
-        tail.file = None;
-        self.append_to(tail, &leased, Instant::now())?;
-        tail.file = None;
-        let unclaimed = &mut self.catalog.lock().unclaimed;
-        parts.iter().for_each(|(part, about)| _ = unclaimed.entry(part.name).or_insert(*about));
-        Ok(())
-    }
-
-    /// Leaves an unclaimed part to the next garbage collection.
-    pub fn let_go(&self, name: Digest) {
-        self.catalog.lock().unclaimed.remove(&name);
+    /// Whether the device has the record intact, outside the kept files.
+    pub fn has_on_device(&self, name: Digest) -> bool {
+        self.read_unless_kept(name).is_ok_and(|part| part.is_some()) && !self.is_damaged(name)
     }
 
     /// Stores the parts with one sync. After a failure none of them counts as stored.
@@ -227,28 +158,12 @@ impl PartFiles {
             }
             Lease::Committed(_) => None,
         };
-        let catalog = self.catalog.lock();
-        let waiting = catalog.entries.iter().filter(|(name, _)| !catalog.unclaimed.contains_key(name));
-        waiting.filter_map(|(_, entry)| describe(entry)).collect()
+        self.catalog.lock().entries.values().filter_map(describe).collect()
     }
 
     /// The shards that have a part here which may be collected.
     pub fn shards(&self) -> BTreeSet<ShardRef> {
         self.catalog.lock().entries.values().map(|entry| entry.shard).collect()
-    }
-
-    /// Takes all files out of the reach of garbage collection, for good. Their parts can still be read.
-    pub fn keep_all(&self) -> io::Result<()> {
-        let tail = &mut *self.tail.lock();
-        tail.file = None;
-        let files = self.catalog.lock().file_lengths.clone();
-        for &number in files.keys() {
-            self.disk.rename(&path_of(number), &kept_path_of(number))?;
-            let Catalog { entries, file_lengths, kept, .. } = &mut *self.catalog.lock();
-            kept.extend(entries.extract_if(.., |_, entry| entry.file == number));
-            file_lengths.remove(&number);
-        }
-        if self.catalog.lock().kept.is_empty() { Ok(()) } else { self.disk.sync_folder(FOLDER) }
     }
 
     /// Returns the part, or `None` if it is absent or damaged.
@@ -318,17 +233,12 @@ impl PartFiles {
         let files = self.catalog.lock().file_lengths.clone();
         let has_released = self.catalog.lock().has_released;
         let must_sweep = has_released || self.catalog.lock().swept_at < cluster_state.discarded_at();
-        let unclaimed_bytes = self.catalog.lock().unclaimed_bytes();
         let mut sparse = None;
-        let mut outlived = Vec::new();
         let mut tainted = Vec::new();
         for (number, length) in files {
             match needed_bytes.get(&number) {
                 None => self.remove(tail, number)?,
                 Some(&needed) if must_sweep && needed < length => tainted.push(number),
-                Some(needed) if unclaimed_bytes.get(&number) == Some(needed) => {
-                    outlived.extend((*needed < length).then_some((number, *needed)))
-                }
                 Some(needed) if needed * SPARSE < length && length >= self.file_bytes => {
                     sparse = Some(number)
                 }
@@ -341,36 +251,11 @@ impl PartFiles {
             (catalog.swept_at, catalog.has_released) = (cluster_state.discarded_at(), false);
         }
         self.copy_kept(tail, cluster_state)?;
-        sparse.map_or(Ok(()), |number| self.vacate(tail, number))?;
-        self.isolate_some(tail, &outlived)
-    }
-
-    /// Isolates these files, each with its needed bytes, until about one batch is moved. Writes wait meanwhile.
-    fn isolate_some(&self, tail: &mut Tail, files: &[(u64, u64)]) -> io::Result<()> {
-        let (mut outcome, mut moved_bytes) = (Ok(()), 0);
-        for &(file, bytes) in files {
-            match self.isolate(tail, file) {
-                Ok(()) => moved_bytes += bytes,
-                failed => outcome = failed,
-            }
-            if moved_bytes >= self.batch_bytes() {
-                break;
-            }
-        }
-        outcome
+        sparse.map_or(Ok(()), |number| self.vacate(tail, number))
     }
 
     fn batch_bytes(&self) -> u64 {
         LEAST_MOVED_BYTES.max(self.file_bytes / SPARSE)
-    }
-
-    /// Replaces a file of which only unclaimed parts are needed. Nothing is added to the new one, so they need
-    /// not be moved again.
-    fn isolate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
-        tail.file = None;
-        self.vacate(tail, file)?;
-        tail.file = None;
-        self.remove(tail, file)
     }
 
     /// Copies the kept parts that the log names to the end of the log, once. They may be in no checkpoint yet,
@@ -403,27 +288,9 @@ impl PartFiles {
         tail.file.take_if(|_| files.contains(&tail.number));
         let mut outcome = Ok(());
         for &file in files {
-            let moved = self.vacate(tail, file);
-            if let Err(error) = &moved {
-                self.make_way_for_erasure(file, error);
-            }
-            outcome = moved.and_then(|()| self.remove(tail, file)).and(outcome);
+            outcome = self.vacate(tail, file).and_then(|()| self.remove(tail, file)).and(outcome);
         }
         outcome
-    }
-
-    /// Unclaimed parts must not keep an erasure waiting for room, or for a block that can't be read. Any other
-    /// fault is waited out, since each may be the last copy of a write.
-    fn make_way_for_erasure(&self, file: u64, cause: &io::Error) {
-        let lacks_room = matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        for name in self.unclaimed().into_keys() {
-            let entry = self.catalog.lock().entries.get(&name).copied();
-            if let Some(entry) = entry.filter(|entry| entry.file == file)
-                && (lacks_room || self.read_entry(name, entry).is_err_and(|error| !is_shortage(&error)))
-            {
-                self.let_go(name);
-            }
-        }
     }
 
     /// Copies the parts of a file that are still needed to the end of the log, so that the file can be deleted.
@@ -470,8 +337,10 @@ impl PartFiles {
         };
         let stored_after = self.catalog.lock().reviewed_at;
         let mut records = Vec::new();
-        let mut entries = Vec::new();
+        let (mut entries, mut notes) = (Vec::new(), Vec::new());
         for (part, lease) in parts {
+            let note = Note::in_record(part.name, &part.bytes);
+            notes.extend(note);
             records.extend(header(part));
             let offset = tail.length + records.len() as u64;
             let length = part.bytes.len();
@@ -482,6 +351,7 @@ impl PartFiles {
                     file: tail.number,
                     offset,
                     length,
+                    is_note: note.is_some(),
                     lease: *lease,
                     overdue_at,
                     stored_after,
@@ -497,7 +367,7 @@ impl PartFiles {
         tail.file = Some(file);
         tail.length += records.len() as u64;
         let mut catalog = self.catalog.lock();
-        catalog.end = (tail.number, tail.length);
+        notes.iter().for_each(|note| catalog.add_note(note));
         for (name, entry) in entries {
             let old = catalog.entries.get(&name).copied().unwrap_or(entry);
             let lease = old.lease.extended(entry.lease);
@@ -546,6 +416,12 @@ impl PartFiles {
 }
 
 impl Catalog {
+    fn add_note(&mut self, note: &Note) {
+        let LogPlace { cluster, lineage, moment } = note.commit;
+        let newest = self.noted.entry((cluster, lineage, moment.reign)).or_insert(note.commit);
+        newest.moment.position = newest.moment.position.max(moment.position);
+    }
+
     /// A power loss may have torn the copy of a kept part. It must not pass for one that need not be made again.
     fn forget_torn_copies_of_kept(&mut self, disk: &dyn Disk) -> io::Result<()> {
         for &name in self.kept.keys() {
@@ -562,7 +438,7 @@ impl Catalog {
     fn kept_to_copy(&self, cluster_state: &ClusterState) -> BTreeMap<u64, BTreeMap<Digest, Entry>> {
         let mut files = BTreeMap::<u64, BTreeMap<_, _>>::new();
         for (&name, &entry) in self.kept.iter().take_while(|_| !self.has_copied_kept) {
-            if !self.entries.contains_key(&name)
+            if !(entry.is_note || self.entries.contains_key(&name))
                 && let Some(lease @ Lease::Committed(_)) =
                     entry.lease.reviewed(entry.shard, name, cluster_state)
             {
@@ -576,11 +452,8 @@ impl Catalog {
     fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
         self.reviewed_at = cluster_state.position();
         let mut needed_bytes = BTreeMap::new();
-        self.unclaimed.retain(|_, part| part.may_stay(cluster_state));
         self.entries.retain(|&name, entry| {
-            let is_held = matches!(entry.lease, Lease::Until(_)) && self.unclaimed.contains_key(&name);
-            let lease = entry.lease.reviewed(entry.shard, name, cluster_state);
-            let Some(lease) = lease.or(is_held.then_some(entry.lease)) else {
+            let Some(lease) = entry.lease.reviewed(entry.shard, name, cluster_state) else {
                 // The part may have arrived after the sweep that should have erased it, so another sweep is due.
                 if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
                     self.swept_at = Snapshot(0);
@@ -593,75 +466,12 @@ impl Catalog {
             *needed_bytes.entry(entry.file).or_default() += (HEADER_BYTES + entry.length) as u64;
             true
         });
-        self.unclaimed.retain(|name, _| match self.entries.get(name) {
-            Some(entry) => matches!(entry.lease, Lease::Until(_)),
-            // A salvage must still learn how old such a part is.
-            None => self.kept.contains_key(name),
-        });
         needed_bytes
     }
-
-    /// How many bytes the unclaimed parts take in each file that has any.
-    fn unclaimed_bytes(&self) -> BTreeMap<u64, u64> {
-        let mut bytes = BTreeMap::new();
-        for entry in self.unclaimed.keys().filter_map(|name| self.entries.get(name)) {
-            *bytes.entry(entry.file).or_default() += (HEADER_BYTES + entry.length) as u64;
-        }
-        bytes
-    }
-}
-
-/// A part in a file of a node that is not running.
-pub(crate) struct Record {
-    path: Arc<str>,
-    name: Digest,
-    entry: Entry,
-}
-
-impl Record {
-    pub fn shard(&self) -> ShardRef {
-        self.entry.shard
-    }
-
-    pub fn name(&self) -> Digest {
-        self.name
-    }
-
-    pub fn is_kept(&self) -> bool {
-        self.path.ends_with(KEPT)
-    }
-
-    /// The part may be damaged.
-    pub fn read(&self, disk: &dyn Disk) -> Result<Part> {
-        let bytes = disk.read_at(&self.path, self.entry.offset, self.entry.length);
-        let bytes = bytes.map_err(|error| Error::disk(&self.path, &error))?;
-        Ok(Part { shard: self.entry.shard, name: self.name, bytes })
-    }
-}
-
-/// Lists all parts, kept or not, in the order of their records, and the files that hold anything else. It
-/// changes nothing.
-pub(crate) fn records_on(disk: &dyn Disk) -> io::Result<(Vec<Record>, Vec<Arc<str>>)> {
-    let (mut records, mut damaged) = (Vec::new(), Vec::new());
-    for name in disk.list(FOLDER)? {
-        let Ok(number) = name.trim_end_matches(KEPT).parse() else { continue };
-        let path = Arc::<str>::from(format!("{FOLDER}/{name}"));
-        let mut content = FileReader::open(disk, &path)?;
-        let found = scan(number, &mut content)?;
-        if found.iter().map(|(_, entry)| HEADER_BYTES + entry.length).sum::<usize>() < content.length {
-            damaged.push(path.clone());
-        }
-        records.extend(found.into_iter().map(|(name, entry)| Record { path: path.clone(), name, entry }));
-    }
-    Ok((records, damaged))
 }
 
 fn path_of(number: u64) -> String {
     format!("{FOLDER}/{number:016}")
-}
-
-fn kept_path_of(number: u64) -> String {
-    path_of(number) + KEPT
 }
 
 /// Adds the records of a file to `entries`.
@@ -682,62 +492,11 @@ fn add_records(
     Ok(())
 }
 
-fn is_intact_on_device(disk: &dyn Disk, path: &str, name: Digest, entry: Entry) -> io::Result<bool> {
-    match disk.read_uncached(path, entry.offset, entry.length) {
-        Err(error) if is_shortage(&error) => Err(error),
-        read => Ok(read.is_ok_and(|bytes| Digest::of(&bytes) == name)),
-    }
-}
-
-/// Parts keep their order when they are copied, since it is all that tells which came later if the log is lost.
+/// Parts keep their order when they are copied, since a salvage lists unconfirmed ones in that order.
 fn in_stored_order(entries: BTreeMap<Digest, Entry>) -> Vec<(Digest, Entry)> {
     let mut entries = Vec::from_iter(entries);
     entries.sort_by_key(|(_, entry)| entry.offset);
     entries
-}
-
-fn header(part: &Part) -> Vec<u8> {
-    let mut header = MAGIC.to_vec();
-    header.put_u64_le(part.shard.collection.0);
-    header.put_u32_le(part.shard.shard.0);
-    header.put_u32_le(part.bytes.len().try_into().expect("a part is smaller than 4 GiB"));
-    header.put_slice(&part.name.0);
-    header.put_u32_le(crc32fast::hash(&header));
-    header
-}
-
-/// Returns the shard, name and length of the record at the start of `bytes`, or `None` if no header starts
-/// there.
-fn parse_header(bytes: &[u8]) -> Option<(ShardRef, Digest, usize)> {
-    let (covered, mut checksum) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
-    let mut fields = covered.strip_prefix(MAGIC)?;
-    let shard =
-        ShardRef { collection: CollectionId(fields.get_u64_le()), shard: ShardId(fields.get_u32_le()) };
-    let length = fields.get_u32_le() as usize;
-    let is_sound = checksum.get_u32_le() == crc32fast::hash(covered);
-    is_sound.then_some((shard, Digest(fields.try_into().ok()?), length))
-}
-
-/// Finds a file's records. After damage it searches byte by byte for the next header, so only the damaged
-/// records are lost.
-fn scan(file: u64, content: &mut FileReader) -> io::Result<Vec<(Digest, Entry)>> {
-    let mut entries = Vec::new();
-    let mut at = 0;
-    while at < content.length {
-        let header = parse_header(content.read(at, HEADER_BYTES)?);
-        let Some((shard, name, length)) = header.filter(|it| at + HEADER_BYTES + it.2 <= content.length)
-        else {
-            at += 1;
-            continue;
-        };
-        let offset = (at + HEADER_BYTES) as u64;
-        let (lease, overdue_at, stored_after) = (Lease::Until(Snapshot(0)), Instant::now(), Snapshot(0));
-        let condition = Condition::Unknown;
-        entries
-            .push((name, Entry { shard, file, offset, length, lease, overdue_at, stored_after, condition }));
-        at += HEADER_BYTES + length;
-    }
-    Ok(entries)
 }
 
 #[cfg(test)]

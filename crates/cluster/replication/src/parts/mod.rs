@@ -6,9 +6,9 @@
 mod abandoned;
 mod files;
 mod lease;
+mod note;
 mod reader;
 mod store;
-mod unclaimed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,15 +17,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_model::{Change, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Version, Write};
+use tideline_model::{
+    Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Version, Write,
+};
 use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
-pub(crate) use files::{FOLDER, KEPT, Record, records_on};
+pub(crate) use files::{FOLDER, KEPT, Purges, Record, kept_files_on, records_on};
 pub use lease::Lease;
-
+pub use note::LogPlace;
+pub(crate) use note::Note;
 pub(crate) use store::PartStore;
-pub(crate) use unclaimed::{Settled, Unclaimed, beyond_budget};
 
 /// One shard's share of a write, as it is sent and stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,9 +46,24 @@ struct Content {
     /// deleted as soon as its write is trimmed.
     salt: u128,
     shares: Vec<StoredChanges>,
-    /// The shard's last write when the part was made. By this a salvage tells a repeat from an earlier write with
-    /// the same changes. Programs up to 0.5.0 leave it out.
+    /// The shard's last write when the part was made, which tells a salvage what an unconfirmed part came after.
+    /// Programs up to 0.5.0 left it out.
     follows: Option<Snapshot>,
+    /// The part's collection, from cluster version 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    uid: Option<CollectionUid>,
+    /// The name that the part had, if a purge has erased some of its content in a kept file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_name: Option<Digest>,
+}
+
+/// What a part says. The fields are explained in [`Content`].
+pub(crate) struct DecodedContent {
+    pub shares: Vec<ShardChanges>,
+    pub follows: Option<Snapshot>,
+    pub uid: Option<CollectionUid>,
+    /// The name by which the log, commit notes and checkpoints know the part.
+    pub first_name: Digest,
 }
 
 /// The stored form of [`ShardChanges`], in which an edit that many patches have in common is written only once.
@@ -140,10 +157,6 @@ fn patched_attributes(write: &Write) -> Option<AttributeBits> {
     Some(AttributeBits::of(names))
 }
 
-pub(crate) fn is_erased(change: &Change) -> bool {
-    matches!(change, Change::Erased { .. } | Change::ErasedPatch { .. })
-}
-
 pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {
     let mut shares = BTreeMap::<ShardId, Vec<Change>>::new();
     for change in write.changes {
@@ -156,8 +169,13 @@ impl Part {
     pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: Vec<ShardChanges>) -> Self {
         let shares = shares.into_iter().map(StoredChanges::from).collect();
         let follows = collection.shard(shard).map(|shard| shard.last_write());
-        let bytes = Bytes::from(stored::encode(&Content { salt, shares, follows }));
-        Self { shard: ShardRef { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
+        let content = Content { salt, shares, follows, uid: collection.uid, first_name: None };
+        Self::of(ShardRef { collection: collection.id, shard }, &content)
+    }
+
+    fn of(shard: ShardRef, content: &Content) -> Self {
+        let bytes = Bytes::from(stored::encode(content));
+        Self { shard, name: Digest::of(&bytes), bytes }
     }
 
     pub fn size(&self) -> u64 {
@@ -168,32 +186,33 @@ impl Part {
         Digest::of(&self.bytes) == self.name
     }
 
-    /// The part with the content of these documents erased, or `None` if nothing else is left. The digests of its
-    /// changes stay the same, so a salvage can still tell whether its write is saved.
-    pub fn without(&self, ids: &BTreeSet<DocId>) -> Option<Self> {
-        let Content { salt, shares, follows } = stored::decode(&self.bytes).ok()?;
+    /// The part with the content of these documents erased. The digests of its changes stay the same, and so does
+    /// the hash chain.
+    pub fn without(&self, ids: &BTreeSet<DocId>) -> Result<Self> {
+        let content = self.content()?;
         let erase = |change: Change| if ids.contains(change.id()) { change.erased(None) } else { change };
-        let mut has_rest = false;
-        let shares = shares.into_iter().map(ShardChanges::from).map(|ShardChanges { restores, changes }| {
-            let changes = Vec::from_iter(changes.into_iter().map(erase));
-            has_rest |= !changes.iter().all(is_erased);
-            StoredChanges::from(ShardChanges { restores, changes })
-        });
-        let bytes = Bytes::from(stored::encode(&Content { salt, shares: shares.collect(), follows }));
-        has_rest.then(|| Self { shard: self.shard, name: Digest::of(&bytes), bytes })
+        let shares =
+            content.shares.into_iter().map(ShardChanges::from).map(|ShardChanges { restores, changes }| {
+                StoredChanges::from(ShardChanges {
+                    restores,
+                    changes: changes.into_iter().map(erase).collect(),
+                })
+            });
+        let first_name = content.first_name.or(Some(self.name));
+        Ok(Self::of(self.shard, &Content { shares: shares.collect(), first_name, ..content }))
     }
 
-    pub fn shares(&self) -> Result<Vec<ShardChanges>> {
-        Ok(self.decode()?.0)
+    pub fn decode(&self) -> Result<DecodedContent> {
+        let Content { shares, follows, uid, first_name, .. } = self.content()?;
+        let shares = shares.into_iter().map(ShardChanges::from).collect();
+        Ok(DecodedContent { shares, follows, uid, first_name: first_name.unwrap_or(self.name) })
     }
 
-    /// The shares, and a write that was committed before the part was made, if it names one.
-    pub fn decode(&self) -> Result<(Vec<ShardChanges>, Option<Snapshot>)> {
+    fn content(&self) -> Result<Content> {
         if !self.is_intact() {
             return Err(Error::corrupt(format!("part {} is damaged", self.name)));
         }
-        let content: Content = stored::decode(&self.bytes)
-            .map_err(|error| Error::corrupt(format!("part {} can't be decoded: {error}", self.name)))?;
-        Ok((content.shares.into_iter().map(ShardChanges::from).collect(), content.follows))
+        stored::decode(&self.bytes)
+            .map_err(|error| Error::corrupt(format!("part {} can't be decoded: {error}", self.name)))
     }
 }

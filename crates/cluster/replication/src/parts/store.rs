@@ -1,18 +1,19 @@
 //! The async front of the log of parts. It runs the disk IO on blocking threads, and lets concurrent appends
 //! share a sync.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
+use std::mem::take;
 use std::sync::Arc;
 
 use tideline_model::{Digest, Error, Result, Snapshot};
 use tideline_runtime::{Env, is_shortage};
-use tideline_state::{ClusterState, ShardRef};
+use tideline_state::ShardRef;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::files::PartFiles;
-use super::{Lease, Part, Settled, Unclaimed, Uncommitted};
+use super::{Lease, LogPlace, Part, Uncommitted};
 use crate::settings::Settings;
 use crate::space::require_free_space;
 
@@ -27,8 +28,8 @@ pub(crate) struct PartStore {
 }
 
 struct Append {
-    parts: Vec<Part>,
-    lease: Lease,
+    records: Vec<(Part, Lease)>,
+    may_use_reserve: bool,
     synced: oneshot::Sender<Result<()>>,
 }
 
@@ -46,8 +47,17 @@ impl PartStore {
     /// Stores the parts, and returns once they are synced. Fails with `disk_full` if they would cut into the
     /// disk's reserve.
     pub async fn put(&self, parts: Vec<Part>, lease: Lease) -> Result<()> {
+        self.append(parts.into_iter().map(|part| (part, lease)).collect(), false).await
+    }
+
+    /// Like [`Self::put`], for commit notes. They may use the reserve, since their writes can't be refused any more.
+    pub async fn put_notes(&self, notes: Vec<(Part, Lease)>) -> Result<()> {
+        if notes.is_empty() { Ok(()) } else { self.append(notes, true).await }
+    }
+
+    async fn append(&self, records: Vec<(Part, Lease)>, may_use_reserve: bool) -> Result<()> {
         let (synced, outcome) = oneshot::channel();
-        let _ = self.queue.send(Append { parts, lease, synced }).await;
+        let _ = self.queue.send(Append { records, may_use_reserve, synced }).await;
         outcome
             .await
             .unwrap_or_else(|_| Err(Error::disk("storing parts", &io::ErrorKind::Interrupted.into())))
@@ -82,67 +92,22 @@ impl PartStore {
         self.files.extend(name, Lease::Committed(number));
     }
 
-    /// See [`PartFiles::collect`].
-    pub async fn collect(&self, cluster_state: Arc<ClusterState>) -> io::Result<()> {
-        let files = self.files.clone();
-        self.env.blocking(move || files.collect(&cluster_state)).await
-    }
-
-    /// See [`PartFiles::release_saved`].
-    pub async fn release_saved(&self, saved: BTreeMap<ShardRef, Snapshot>) {
-        let files = self.files.clone();
-        self.env.blocking(move || files.release_saved(&saved)).await
-    }
-
-    /// See [`PartFiles::keep_all`].
-    pub async fn keep_all(&self) -> io::Result<()> {
-        let files = self.files.clone();
-        self.env.blocking(move || files.keep_all()).await
-    }
-
-    /// See [`PartFiles::hold_unclaimed`].
-    pub async fn hold_unclaimed(
+    /// Runs blocking `work` on the files.
+    pub async fn with_files<T: Send + 'static>(
         &self,
-        earlier: BTreeMap<Digest, Unclaimed>,
-        settled: Settled,
-        may_have_gone_back: bool,
-        cluster_state: Arc<ClusterState>,
-    ) {
+        work: impl FnOnce(&PartFiles) -> T + Send + 'static,
+    ) -> T {
         let files = self.files.clone();
-        self.env
-            .blocking(move || files.hold_unclaimed(earlier, settled, may_have_gone_back, &cluster_state))
-            .await
+        self.env.blocking(move || work(&files)).await
     }
 
-    pub fn settled(&self) -> Settled {
-        self.files.settled()
+    /// See [`PartFiles::noted`].
+    pub fn noted(&self) -> Vec<LogPlace> {
+        self.files.noted()
     }
 
-    pub fn unclaimed(&self) -> BTreeMap<Digest, Unclaimed> {
-        self.files.unclaimed()
-    }
-
-    pub fn is_unclaimed(&self, name: Digest) -> bool {
-        self.files.is_unclaimed(name)
-    }
-
-    /// See [`PartFiles::unclaimed_of`].
-    pub fn unclaimed_of(&self, shard: ShardRef) -> Vec<(Digest, Unclaimed)> {
-        self.files.unclaimed_of(shard)
-    }
-
-    /// See [`PartFiles::append_unclaimed`].
-    pub async fn append_unclaimed(&self, parts: Vec<(Part, Unclaimed)>) -> io::Result<()> {
-        let files = self.files.clone();
-        self.env.blocking(move || files.append_unclaimed(&parts)).await
-    }
-
-    pub fn unclaimed_bytes(&self) -> u64 {
-        self.files.unclaimed_bytes()
-    }
-
-    pub fn let_go(&self, name: Digest) {
-        self.files.let_go(name);
+    pub fn kept_shards(&self) -> BTreeSet<ShardRef> {
+        self.files.kept_shards()
     }
 
     pub fn shards(&self) -> BTreeSet<ShardRef> {
@@ -167,21 +132,23 @@ async fn append_in_groups(
 ) {
     let mut group = Vec::new();
     while appends.recv_many(&mut group, QUEUE_LENGTH).await > 0 {
-        let leased =
-            group.iter().flat_map(|append| append.parts.iter().map(|part| (part.clone(), append.lease)));
-        let parts: Vec<_> = leased.collect();
-        let disk = env.disk.clone();
-        let files = files.clone();
-        let bytes = parts.iter().map(|(part, _)| part.size()).sum();
+        let (disk, files) = (env.disk.clone(), files.clone());
+        let bytes = group.iter().flat_map(|append| &append.records).map(|(part, _)| part.size()).sum();
         let room_bytes = settings.reserve_bytes + bytes;
         let overdue_at = Instant::now() + settings.timeout_for(bytes);
-        let outcome = env.blocking_on(bytes, move || {
-            require_free_space(&*disk, room_bytes)?;
-            files.append(&parts, overdue_at).map_err(|error| Error::disk("storing parts", &error))
-        });
-        let outcome = outcome.await;
+        let requests = Vec::from_iter(group.iter_mut().map(|it| (take(&mut it.records), it.may_use_reserve)));
+        let store = move || {
+            let room = require_free_space(&*disk, room_bytes);
+            let admitted =
+                requests.into_iter().filter(|(_, may_use_reserve)| room.is_ok() || *may_use_reserve);
+            let records = Vec::from_iter(admitted.flat_map(|(records, _)| records));
+            let stored = if records.is_empty() { Ok(()) } else { files.append(&records, overdue_at) };
+            (room, stored.map_err(|error| Error::disk("storing parts", &error)))
+        };
+        let (room, stored) = env.blocking_on(bytes, store).await;
         for append in group.drain(..) {
-            let _ = append.synced.send(outcome.clone());
+            let room = if append.may_use_reserve { Ok(()) } else { room.clone() };
+            let _ = append.synced.send(room.and(stored.clone()));
         }
     }
 }

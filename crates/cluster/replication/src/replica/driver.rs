@@ -133,6 +133,10 @@ impl ReplicaDriver {
         if self.replica.state.borrow().is_suspect {
             self.close().await;
         }
+        // A purge may be rewriting the folder. None begins now that the replica is in the table.
+        if self.replica.index().is_none() && self.node.is_unexplained(self.replica.shard_ref) {
+            drop(self.node.kept_turn.lock().await);
+        }
         // A log that has lost its end may give a new collection the number of one that it has forgotten.
         if self.replica.phase() == ReplicaPhase::Starting {
             self.node.set_aside(self.replica.shard_ref).await?;
@@ -270,6 +274,10 @@ impl ReplicaDriver {
                 return self.reject_fork(error).await;
             }
             self.node.mark_explained(self.replica.shard_ref).await?;
+            if let Err(error) = self.node.note_queue(self.replica.shard_ref).await {
+                self.replica.note_unstored(number, false);
+                self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
+            }
             tracing::debug!(shard = %self.replica.shard_ref, write = %number, "serving");
         }
         self.replica.state.send_modify(|state| {

@@ -164,9 +164,7 @@ impl Replica {
     /// Returns a view at snapshot `at`, after waiting until write `needs` is applied. It fails if the replica
     /// is not serving, or takes too long to fetch a missing part.
     pub async fn view(&self, needs: Snapshot, at: Snapshot) -> Result<View> {
-        if *self.wanted.borrow() < needs {
-            self.wanted.send_modify(|wanted| *wanted = needs.max(*wanted));
-        }
+        self.want(needs);
         let mut states = self.state.subscribe();
         let is_decided = |state: &State| match state.phase {
             ReplicaPhase::Starting => false,
@@ -186,6 +184,13 @@ impl Replica {
                 Some(cause) => Error { code: ErrorCode::ShardRejoining, ..cause.clone() },
                 None => Error::new(ErrorCode::ShardRejoining, "the replica is rejoining"),
             }),
+        }
+    }
+
+    /// Has the replica apply the write without delay.
+    pub fn want(&self, write: Snapshot) {
+        if *self.wanted.borrow() < write {
+            self.wanted.send_modify(|wanted| *wanted = write.max(*wanted));
         }
     }
 

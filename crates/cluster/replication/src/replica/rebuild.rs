@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tideline_index::{CommittedWrite, ShardStore as Index, View, memory_to_prepare};
 use tideline_model::{Error, ErrorCode, Lineage, Result, Snapshot};
-use tideline_runtime::{Charge, Memory, Purpose};
+use tideline_runtime::{Charge, Memory};
 use tideline_state::{ChainLink, ShardState};
 
 use super::driver::ReplicaDriver;
@@ -101,18 +101,15 @@ impl ReplicaDriver {
     }
 
     async fn open_source(&self, goal: &Goal, folder: String) -> Result<Option<Source>> {
-        let (env, goal, settings) = (self.node.env.clone(), goal.clone(), self.node.settings.index);
-        let open = move || {
-            Index::check_files(env.disk.clone(), &folder)?;
-            let fits =
-                |[held, step]: [u64; 2]| env.memory.reserve(held + step, Purpose::Maintenance).map(drop);
-            let index =
-                Index::open_within(env.disk.clone(), &folder, (*goal.schema).clone(), settings, Some(&fits))?;
-            let _memory = env.memory.charge(index.heap_bytes());
-            let view = last_common_write(&index, &goal.shard).map(|number| index.view(number));
-            Ok(view.map(|view| Source { index: Arc::new(index), view, _memory }))
+        let turn = self.node.kept_turn.lock().await;
+        let (index, _memory) = self.node.open_kept(folder, goal.schema.clone()).await?;
+        drop(turn);
+        let shard = goal.shard.clone();
+        let find = move || {
+            let view = last_common_write(&index, &shard).map(|number| index.view(number));
+            view.map(|view| Source { index: Arc::new(index), view, _memory })
         };
-        self.node.run_limited(&self.node.work_limits.checking, 0, open).await
+        Ok(self.node.run_limited(&self.node.work_limits.checking, 0, find).await)
     }
 
     /// The replica's index, if it holds nothing but the first writes of `source`.

@@ -97,7 +97,8 @@ async fn a_rebuilt_replica_needs_neither_its_peers_nor_the_kept_files() {
 }
 
 /// A force has lost a write that nodes 1 to 3 have, and one of its documents has been purged since.
-async fn purged_after_a_force() -> (Cluster, [MemoryDisk; 3]) {
+#[tokio::test(start_paused = true)]
+async fn a_purge_reaches_the_files_that_are_kept_after_a_force() {
     let mut cluster = cluster().await;
     let old_log = cluster.node(VOTER).disk.copy();
     cluster.try_write(given_up(), None).await.unwrap();
@@ -110,35 +111,10 @@ async fn purged_after_a_force() -> (Cluster, [MemoryDisk; 3]) {
     (1..).zip(disks.clone()).for_each(|(node, disk)| cluster.start(node, disk));
     cluster.await_ready().await;
     cluster.try_write(Write { changes: vec![Change::Purge("d1".into())] }, None).await.unwrap();
-    (cluster, disks)
-}
-
-/// A known issue: see the README.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the kept files are still to be erased")]
-async fn a_purge_reaches_the_files_that_are_kept_after_a_force() {
-    let (cluster, _disks) = purged_after_a_force().await;
     sleep(Duration::from_secs(60)).await;
     let erasing = cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
     assert!(erasing.is_empty(), "the kept files are still to be erased");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_with_kept_parts_is_erasing_until_they_are_deleted() {
-    let (cluster, disks) = purged_after_a_force().await;
-    let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
-    let remove_kept = |disk: &MemoryDisk, folder: &str| {
-        let kept = disk.files().into_iter().filter(|it| it.0.starts_with(folder) && it.0.contains(".kept"));
-        kept.map(|it| disk.remove(&it.0).unwrap()).count()
-    };
-    disks.iter().for_each(|disk| _ = remove_kept(disk, "shards/"));
     assert!(disks.iter().all(|disk| !contents(disk, ".kept").is_empty()));
-    for _ in 0..300 {
-        sleep(Duration::from_millis(100)).await;
-        assert_eq!(erasing().len(), 3);
-    }
-    disks.iter().for_each(|disk| _ = remove_kept(disk, "parts/"));
-    until("nothing is left", || erasing().is_empty()).await;
 }
 
 /// The peers confirm the new writes while they are waiting for node 1.
@@ -213,7 +189,17 @@ async fn go_back_without_a_force(cluster: &mut Cluster) -> MemoryDisk {
 
 async fn assert_refuses(cluster: &Cluster, disk: &MemoryDisk) {
     start_with_empty_peers(cluster, disk);
-    cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
+    let is_lost = || {
+        cluster
+            .node(1)
+            .replication
+            .status()
+            .replicas
+            .iter()
+            .any(|it| matches!(it.phase, ReplicaPhase::Lost(_)))
+    };
+    let objects = || cluster.node(VOTER).log.waiting_for().is_some_and(|it| it.contains("the log has lost"));
+    until("the node objects, or finds its replica lost", || objects() || is_lost()).await;
     sleep(Duration::from_secs(30)).await;
     assert!(cluster.view(1, 0).await.is_err() && cluster.view(1, 1).await.is_err());
 }

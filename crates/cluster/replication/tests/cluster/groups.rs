@@ -38,14 +38,14 @@ async fn write_at_once(
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_writes_share_one_call_to_each_replica_and_get_a_number_each() {
+async fn concurrent_writes_share_their_calls_to_each_replica_and_get_a_number_each() {
     let mut cluster = cluster().await;
     // Each id is written five times, so a replica's run of writes has to keep their versions apart.
     let write = |n| ("cases", one_document(&format!("d{}", n % 20), &format!("version {n}")), None);
     let writes: Vec<_> = (0..100).map(write).collect();
     write_at_once(&mut cluster, &writes).await;
     assert_eq!(cluster.history.len(), 100);
-    assert_eq!(cluster.calls(SPARE, Service::Replication), 3);
+    assert_eq!(cluster.calls(SPARE, Service::Replication), 2 * 3, "one for the parts and one for the notes");
     cluster.check().await;
 }
 

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_consensus::{Config, Log};
 use tideline_index::View;
-use tideline_model::{Change, Document, NodeId, Result, ShardId, Snapshot, VersionRange, Write};
+use tideline_model::{Change, Digest, Document, NodeId, Result, ShardId, Snapshot, VersionRange, Write};
 use tideline_replication::{ReplicaPhase, Replication, Settings};
 use tideline_runtime::{Env, MemoryDisk};
 use tideline_scheduler::Scheduler;
-use tideline_state::{Collection, CollectionSpec, Command, NodeSpec, ShardRef};
+use tideline_state::{Collection, CollectionSpec, Command, NodeSpec, Origin, ShardRef};
 use tideline_transport::{Network, NoReply, Service};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -41,8 +41,8 @@ struct NetworkState {
     copied_bytes: AtomicU64,
     /// Whether large pieces of files arrive with a flipped bit, as from a peer whose damage nobody has noticed.
     spoils_chunks: AtomicBool,
-    /// Whether the requests for unclaimed parts are lost.
-    loses_handovers: AtomicBool,
+    /// For a kind of request, the nodes that never get it.
+    deaf: Mutex<BTreeMap<&'static str, BTreeSet<u32>>>,
     /// How many calls each node has made to each service.
     calls: Mutex<BTreeMap<(u32, Service), u64>>,
     /// For a sender and a receiver, how many more calls to `Service::Replication` arrive but lose their reply.
@@ -85,8 +85,12 @@ impl Network for TestNetwork {
         let peer = self.network_state.processes.lock().get(&to.0).cloned();
         let peer = peer.filter(|_| !self.is_dead.load(Relaxed)).ok_or(NoReply::NotSent)?;
         *self.network_state.calls.lock().entry((self.me, service)).or_default() += 1;
-        let is_handover = || request.windows(9).any(|it| it == b"Unclaimed");
-        if self.network_state.loses_handovers.load(Relaxed) && is_handover() {
+        // The name of a request's variant comes after the two bytes that begin a map and a string.
+        let is_of = |kind: &str| {
+            service == Service::Replication
+                && request.get(2..).is_some_and(|it| it.starts_with(kind.as_bytes()))
+        };
+        if self.network_state.deaf.lock().iter().any(|(kind, nodes)| is_of(kind) && nodes.contains(&to.0)) {
             return Err(NoReply::Lost);
         }
         let from = self.me();
@@ -126,10 +130,11 @@ impl Network for TestNetwork {
 pub struct Cluster {
     network_state: Arc<NetworkState>,
     settings: Settings,
-    versions: VersionRange,
     concurrent_moves: usize,
     starts: AtomicU64,
     /// For the nodes that start from now on.
+    pub versions: VersionRange,
+    /// Likewise.
     pub memory_limit_bytes: u64,
     /// Likewise. Without one, no work is charged.
     pub scheduler: Option<Scheduler>,
@@ -255,8 +260,13 @@ impl Cluster {
         self.network_state.spoils_chunks.store(spoils, Relaxed);
     }
 
-    pub fn lose_handovers(&self) {
-        self.network_state.loses_handovers.store(true, Relaxed);
+    /// From now on, the commit notes for just these nodes are lost.
+    pub fn lose_notes_for(&self, nodes: impl IntoIterator<Item = u32>) {
+        self.network_state.deaf.lock().insert("Note", nodes.into_iter().collect());
+    }
+
+    pub fn lose_stores_for(&self, nodes: impl IntoIterator<Item = u32>) {
+        self.network_state.deaf.lock().insert("Store", nodes.into_iter().collect());
     }
 
     pub fn copied_bytes(&self) -> u64 {
@@ -310,6 +320,20 @@ impl Cluster {
             seen: self.node(VOTER).log.cluster_state().position(),
         })
         .await;
+    }
+
+    /// Begins to restore an archive of these writes, and returns its hash chain.
+    pub async fn begin_restore(&self, name: &str, writes: &[(Snapshot, Write)]) -> Digest {
+        let chain =
+            writes.iter().fold(Digest::default(), |chain, (number, it)| chain.then(*number, it.digest()));
+        let (last_write, seen) =
+            (writes[writes.len() - 1].0, self.node(VOTER).log.cluster_state().position());
+        let (created, signers, holds, lost) = Default::default();
+        let origin = Origin { created, last_write, through: last_write, chain, signers, holds, lost };
+        let spec = CollectionSpec { name: name.into(), shards: Some(1), ..CollectionSpec::default() };
+        let (sealed_by, key_ends) = Default::default();
+        self.commit(Command::BeginRestore { spec, seen, origin, sealed_by, key_ends }).await;
+        chain
     }
 
     pub fn collection(&self, name: &str) -> Arc<Collection> {

@@ -258,14 +258,14 @@ async fn a_lost_shard_takes_no_writes_and_comes_back_when_its_file_can_be_read_a
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shard_that_all_replicas_have_lost_takes_no_writes_but_answers_a_repeated_one() {
+async fn a_shard_that_all_replicas_have_lost_takes_no_writes_and_acknowledges_no_repeat_of_the_lost_one() {
     let mut cluster = Cluster::new().await;
-    let number = cluster.try_write(sample(0), Some("a")).await;
+    cluster.try_write(sample(0), Some("a")).await.unwrap();
     (1..=3).for_each(|node| _ = cluster.kill(node));
     (1..=3).for_each(|node| cluster.start(node, MemoryDisk::default()));
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.try_write(sample(1), None).await.unwrap_err().code, ErrorCode::CorruptData);
-    assert_eq!(cluster.try_write(sample(0), Some("a")).await, number);
+    assert_eq!(cluster.try_write(sample(0), Some("a")).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
     cluster.kill(3);
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.try_write(sample(1), None).await.unwrap_err().code, ErrorCode::CorruptData);

@@ -1,6 +1,6 @@
 //! Documents that are read from the disks of stopped nodes, without the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,14 +9,15 @@ use std::{fs, io};
 use bytes::Bytes;
 use futures::future::join_all;
 use tideline_model::{Change, CollectionId, DocId, Document, Error, NodeId, Snapshot, Write};
-use tideline_replication::{Salvage, Salvaged, Settings};
+use tideline_replication::{Doubt, Salvage, Salvaged, Settings};
 use tideline_runtime::{Disk, File, MemoryDisk, RealDisk};
 use tideline_state::{Backlog, Command};
 use tideline_transport::Service;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SPARE, VOTER};
+use crate::harness::{Cluster, SPARE, VOTER, until};
+use crate::unexplained::{force, go_on_with_log};
 
 const CHECKPOINT_AGE: Duration = Duration::from_secs(20);
 
@@ -42,24 +43,59 @@ pub fn disks(cluster: &Cluster) -> Vec<MemoryDisk> {
     [1, 2, 3].map(|node| cluster.node(node).disk.copy()).into()
 }
 
-/// The documents, and what is damaged.
-pub fn salvage(disks: &[MemoryDisk]) -> (BTreeMap<DocId, Document>, Vec<String>) {
+/// What a salvage gives of one collection.
+#[derive(Default)]
+struct Output {
+    documents: BTreeMap<DocId, Document>,
+    doubts: Vec<(DocId, Doubt)>,
+}
+
+/// The output for each collection, and what is damaged.
+fn salvage_each(disks: &[MemoryDisk]) -> (Vec<Output>, Vec<String>) {
     let mut salvage = Salvage::default();
     disks.iter().for_each(|disk| salvage.add("disk", Arc::new(disk.clone())).unwrap());
-    let mut documents = BTreeMap::new();
-    for shard in salvage.shards() {
-        let take = |found| {
-            if let Salvaged::Saved(it)
-            | Salvaged::Unrelated(it)
-            | Salvaged::Unconfirmed { latest: Some(it), .. } = found
-            {
-                documents.insert(it.id.clone(), it);
+    let mut outputs = Vec::new();
+    for (collection, shards) in salvage.collections() {
+        let mut output = Output::default();
+        let mut take = |found| {
+            match found {
+                Salvaged::Document(it) => assert_eq!(output.documents.insert(it.id.clone(), it), None),
+                Salvaged::Doubt(id, doubt) => output.doubts.push((id, doubt)),
             }
             Ok::<_, Error>(())
         };
-        salvage.read(shard, take).unwrap();
+        shards.into_iter().for_each(|shard| _ = salvage.read(collection, shard, &mut take).unwrap());
+        outputs.push(output);
     }
-    (documents, salvage.damage)
+    (outputs, salvage.damage)
+}
+
+/// The documents of all collections, and what is damaged.
+pub fn salvage(disks: &[MemoryDisk]) -> (BTreeMap<DocId, Document>, Vec<String>) {
+    let (outputs, damage) = salvage_each(disks);
+    (outputs.into_iter().flat_map(|output| output.documents).collect(), damage)
+}
+
+pub fn doubts(disks: &[MemoryDisk]) -> Vec<(DocId, Doubt)> {
+    salvage_each(disks).0.into_iter().flat_map(|output| output.doubts).collect()
+}
+
+/// Fails unless exactly these documents come out, without any doubt.
+fn assert_exact(disks: &[MemoryDisk], expected: BTreeMap<DocId, Document>) {
+    assert_eq!(salvage(disks), (expected, vec![]));
+    assert_eq!(Vec::from_iter(doubts(disks).into_iter().map(|(id, _)| id)), []);
+}
+
+/// Fails unless the lost collection and the new one with its number come out apart, with these numbers of documents.
+fn assert_apart(disks: &[MemoryDisk], new_documents: usize) {
+    let (outputs, damage) = salvage_each(disks);
+    let counts = |output: &Output| {
+        let new = output.documents.keys().filter(|id| id.as_str().starts_with("new")).count();
+        (new, output.documents.len(), output.doubts.len())
+    };
+    let mut found = Vec::from_iter(outputs.iter().map(counts));
+    found.sort();
+    assert_eq!((found, damage), (vec![(0, 20, 0), (20, new_documents, 0)], vec![]));
 }
 
 pub fn acknowledged(cluster: &Cluster) -> BTreeMap<DocId, Document> {
@@ -149,19 +185,29 @@ async fn a_part_that_is_dropped_for_a_saved_purge_leaves_its_id_in_doubt() {
     cluster.hold(VOTER, [3], Service::Log);
     write(&mut cluster, [Change::Purge("a".into())]).await;
     sleep(Duration::from_secs(2)).await;
-    let mut salvage = Salvage::default();
-    disks(&cluster).into_iter().for_each(|disk| salvage.add("disk", Arc::new(disk)).unwrap());
-    let mut found = Vec::new();
-    for shard in salvage.shards() {
-        let take = |it| {
-            found.push(it);
-            Ok::<_, Error>(())
-        };
-        salvage.read(shard, take).unwrap();
-    }
+    assert_eq!(salvage(&disks(&cluster)).0, [].into());
+    let found = doubts(&disks(&cluster));
     assert!(
-        matches!(&found[..], [Salvaged::Unconfirmed { changes, latest: None, .. }] if changes.is_empty())
+        matches!(&found[..], [(_, Doubt::Unconfirmed { changes, confirmed: None, .. })] if changes.is_empty())
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_write_or_purge_is_listed_and_changes_nothing() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, [upsert("a", "acknowledged")]).await;
+    cluster
+        .commit(Command::PlaceHold { collection: cluster.collection("cases").id, label: "x".into() })
+        .await;
+    cluster.try_write(Write { changes: vec![Change::Purge("a".into())] }, None).await.unwrap_err();
+    cluster.lose_stores_for([1, 2]);
+    cluster.try_write(Write { changes: vec![upsert("a", "refused")] }, None).await.unwrap_err();
+    assert_eq!(salvage(&disks(&cluster)), (acknowledged(&cluster), vec![]));
+    let found = doubts(&disks(&cluster));
+    let [(_, Doubt::Unconfirmed { changes, is_applied: false, .. })] = &found[..] else {
+        panic!("not listed")
+    };
+    assert_eq!(changes, &[Change::Purge("a".into()), upsert("a", "refused")]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -194,11 +240,12 @@ async fn a_repeated_write_counts_although_only_a_node_that_lacks_it_has_saved_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_write_that_may_be_a_repeat_leaves_its_id_in_doubt() {
+async fn a_write_that_is_repeated_twice_counts() {
     let mut cluster = cluster().await;
     write(&mut cluster, [upsert("a", "privileged"), upsert("a", "")]).await;
     sleep(5 * CHECKPOINT_AGE).await;
-    assert_eq!(certain(&repeat_on_lagging_nodes(&mut cluster).await), [""; 0]);
+    let disks = repeat_on_lagging_nodes(&mut cluster).await;
+    assert_exact(&disks, acknowledged(&cluster));
 }
 
 #[tokio::test(start_paused = true)]
@@ -255,6 +302,7 @@ async fn the_lost_history_comes_out_without_what_the_new_one_has_purged() {
     let given = [own, old[1].clone(), old[2].clone(), MemoryDisk::default(), old_log];
     (1..).zip(given).for_each(|(node, disk)| cluster.start(node, disk));
     sleep(CHECKPOINT_AGE).await;
+    force(&cluster).await;
     write(&mut cluster, (0..30).map(|_| Change::Delete("c".into())).chain([Change::Purge("a".into())])).await;
     sleep(2 * CHECKPOINT_AGE).await;
     assert_eq!(Vec::from_iter(salvage(&disks(&cluster)).0.into_keys()), ["b".into()]);
@@ -294,7 +342,7 @@ async fn a_repeated_purge_or_write_counts_although_one_node_has_lost_its_checkpo
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_checkpoint_of_another_history_is_named() {
+async fn a_document_that_two_histories_have_changed_is_listed_with_both_versions() {
     let mut cluster = cluster().await;
     let old = [1, 2, 3, SPARE, VOTER].map(|node| cluster.node(node).disk.copy());
     write(&mut cluster, [upsert("a", "lost")]).await;
@@ -305,8 +353,32 @@ async fn a_checkpoint_of_another_history_is_named() {
     sleep(CHECKPOINT_AGE).await;
     write(&mut cluster, [upsert("a", "new")]).await;
     cluster.await_collection_of_parts().await;
-    let (_, damage) = salvage(&[vec![witness], disks(&cluster)].concat());
-    assert!(matches!(&damage[..], [it] if it.contains("another history")), "{damage:?}");
+    let disks = [vec![witness], disks(&cluster)].concat();
+    let found = doubts(&disks);
+    let [(id, Doubt::Forked(others))] = &found[..] else { panic!("not listed") };
+    let texts = others.iter().flatten().chain([&salvage(&disks).0[id]]).map(|it| it.text.clone()).collect();
+    assert_eq!(BTreeSet::from(["lost", "new"].map(String::from)), texts);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writes_of_both_histories_come_out_and_the_later_history_wins() {
+    for wait in [Duration::ZERO, 2 * CHECKPOINT_AGE] {
+        let mut cluster = cluster().await;
+        write(&mut cluster, ["kept", "deleted", "both"].map(|id| upsert(id, "early"))).await;
+        let old_log = cluster.node(VOTER).disk.copy();
+        let changes = (0..40).map(|round| upsert("both", &round.to_string()));
+        write(&mut cluster, changes.chain([upsert("lost", ""), Change::Delete("deleted".into())])).await;
+        sleep(wait).await;
+        go_on_with_log(&cluster, old_log).await;
+        write(&mut cluster, [upsert("both", "later"), upsert("new", "")]).await;
+        let (documents, damage) = salvage(&disks(&cluster));
+        let texts = Vec::from_iter(documents.iter().map(|(id, it)| (id.as_str(), it.text.as_str())));
+        assert_eq!(
+            (texts, damage),
+            (vec![("both", "later"), ("kept", "early"), ("lost", ""), ("new", "")], vec![])
+        );
+        assert!(matches!(&doubts(&disks(&cluster))[..], [(_, Doubt::Forked(others))] if others.len() == 1));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -325,7 +397,7 @@ async fn a_repeated_write_counts_although_the_last_saved_one_is_repeated_after_i
 /// `is_saved`, the lost one has had no checkpoint.
 async fn with_a_number_used_twice(is_saved: bool) -> Cluster {
     let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
-    restart_on(&cluster, old_log).await;
+    go_on_with_log(&cluster, old_log).await;
     use_number_again(&mut cluster, lost, 4).await;
     cluster
 }
@@ -354,13 +426,6 @@ fn twenty(prefix: &str) -> impl Iterator<Item = Change> {
     (0..20).map(move |number| upsert(&format!("{prefix}{number}"), ""))
 }
 
-async fn restart_on(cluster: &Cluster, old_log: MemoryDisk) {
-    let disks = [1, 2, 3, SPARE].map(|node| cluster.kill(node));
-    cluster.kill(VOTER);
-    (1..).zip(disks.into_iter().chain([old_log])).for_each(|(node, disk)| cluster.start(node, disk));
-    sleep(CHECKPOINT_AGE).await;
-}
-
 async fn use_number_again(cluster: &mut Cluster, lost: CollectionId, shards: u32) {
     let idle = Command::DrainNode { node: NodeId(SPARE), draining: true };
     let position = cluster.commit(Command::DrainNode { node: NodeId(SPARE), draining: false }).await.0;
@@ -374,51 +439,50 @@ async fn use_number_again(cluster: &mut Cluster, lost: CollectionId, shards: u32
     sleep(3 * CHECKPOINT_AGE).await;
 }
 
-/// The ids that come out without any doubt.
-fn certain(disks: &[MemoryDisk]) -> Vec<String> {
-    let mut salvage = Salvage::default();
-    disks.iter().for_each(|disk| salvage.add("disk", Arc::new(disk.clone())).unwrap());
-    let mut ids = Vec::new();
-    for shard in salvage.shards() {
-        let take = |found| {
-            if let Salvaged::Saved(document) = found {
-                ids.push(document.id.to_string());
-            }
-            Ok::<_, Error>(())
-        };
-        salvage.read(shard, take).unwrap();
-    }
-    ids
+#[tokio::test(start_paused = true)]
+async fn a_new_collection_with_the_number_of_a_lost_one_does_not_pass_for_it() {
+    assert_apart(&disks(&with_a_number_used_twice(true).await), 20);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_collection_with_the_number_of_a_lost_one_does_not_pass_for_it() {
-    let ids = certain(&disks(&with_a_number_used_twice(true).await));
-    assert!(ids.len() == 20 && ids.iter().all(|id| id.starts_with("lost")), "{ids:?}");
+async fn a_purge_spares_a_lost_collection_with_the_same_number_whose_nodes_are_named_until_it_is_deleted() {
+    for is_saved in [false, true] {
+        let mut cluster = with_a_number_used_twice(is_saved).await;
+        write(&mut cluster, [Change::Purge("lost3".into())]).await;
+        sleep(3 * CHECKPOINT_AGE).await;
+        assert_apart(&disks(&cluster), 20);
+        let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
+        assert_eq!(erasing(), [1, 2, 3].map(NodeId).into());
+        for disk in [1, 2, 3].map(|node| cluster.node(node).disk.clone()) {
+            disk.files()
+                .iter()
+                .filter(|it| it.0.contains(".kept"))
+                .for_each(|it| disk.remove(&it.0).unwrap());
+        }
+        until("nothing is left", || erasing().is_empty()).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_of_which_only_parts_are_left() {
-    let disks = disks(&with_a_number_used_twice(false).await);
-    assert_eq!(salvage(&disks).0.keys().filter(|id| id.to_string().starts_with("lost")).count(), 20);
-    assert!(certain(&disks).is_empty(), "new documents pass as certain");
+    assert_apart(&disks(&with_a_number_used_twice(false).await), 20);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_whose_writes_it_has_been_sent() {
     let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
-    restart_on(&cluster, old_log).await;
+    go_on_with_log(&cluster, old_log).await;
     use_number_again(&mut cluster, lost, 2).await;
     write(&mut cluster, twenty("lost")).await;
     sleep(3 * CHECKPOINT_AGE).await;
-    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+    assert_apart(&disks(&cluster), 40);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_after_it_has_lost_a_write_too() {
     let mut cluster = with_a_number_used_twice(false).await;
     lose_a_write(&mut cluster).await;
-    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+    assert_apart(&disks(&cluster), 21);
 }
 
 #[tokio::test(start_paused = true)]
@@ -430,9 +494,12 @@ async fn a_new_collection_does_not_pass_for_a_lost_one_on_a_node_that_returns_af
     cluster.start(VOTER, old_log);
     sleep(CHECKPOINT_AGE).await;
     use_number_again(&mut cluster, lost, 2).await;
-    cluster.replace_disk(1, found).await;
+    cluster.kill(1);
+    cluster.start(1, found);
+    sleep(CHECKPOINT_AGE).await;
+    force(&cluster).await;
     sleep(3 * CHECKPOINT_AGE).await;
-    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+    assert_apart(&disks(&cluster), 20);
 }
 
 #[tokio::test(start_paused = true)]
@@ -453,9 +520,7 @@ async fn a_new_collection_does_not_pass_for_a_lost_one_on_disks_from_before_the_
         cluster.await_ready().await;
         assert_eq!(cluster.node(1).log.lineage().0, 1);
         use_number_again(&mut cluster, lost, 4).await;
-        let ids = certain(&[found, disks(&cluster)].concat());
-        assert!(ids.iter().all(|id| id.starts_with("lost")), "{ids:?}");
-        assert_eq!(ids.len(), if is_saved { 20 } else { 0 });
+        assert_apart(&[found, disks(&cluster)].concat(), 20);
     }
 }
 
@@ -464,7 +529,7 @@ async fn lose_a_write(cluster: &mut Cluster) {
     let old_log = cluster.node(VOTER).disk.copy();
     write(cluster, [upsert("last", "")]).await;
     sleep(Duration::from_secs(2)).await;
-    restart_on(cluster, old_log).await;
+    go_on_with_log(cluster, old_log).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -475,7 +540,7 @@ async fn a_collection_that_goes_on_is_certain_beside_its_kept_parts() {
     lose_a_write(&mut cluster).await;
     let disks = disks(&cluster);
     assert!(disks[0].files().iter().any(|(path, _)| path.starts_with("parts/") && path.ends_with(".kept")));
-    assert_eq!((certain(&disks).len(), salvage(&disks).0.len()), (20, 21));
+    assert_exact(&disks, acknowledged(&cluster));
 }
 
 #[tokio::test(start_paused = true)]
@@ -491,26 +556,7 @@ async fn a_shard_that_lost_nothing_is_certain_beside_one_that_did() {
     let given = [own, old[1].clone(), old[2].clone(), MemoryDisk::default(), old_log];
     (1..).zip(given).for_each(|(node, disk)| cluster.start(node, disk));
     sleep(3 * CHECKPOINT_AGE).await;
-    assert_eq!(certain(&disks(&cluster)).len(), 21);
-}
-
-/// Fails unless each id comes out as in `expected`, or is listed among the doubts.
-fn assert_right_or_listed(disks: &[MemoryDisk], mut expected: BTreeMap<DocId, Document>) {
-    let mut salvage = Salvage::default();
-    disks.iter().for_each(|disk| salvage.add("disk", Arc::new(disk.clone())).unwrap());
-    for shard in salvage.shards() {
-        let take = |found| {
-            match found {
-                Salvaged::Saved(it) => assert_eq!(expected.remove(&it.id), Some(it), "certain, but wrong"),
-                Salvaged::Unrelated(Document { id, .. })
-                | Salvaged::Unconfirmed { id, .. }
-                | Salvaged::Withheld(id) => _ = expected.remove(&id),
-            }
-            Ok::<_, Error>(())
-        };
-        salvage.read(shard, take).unwrap();
-    }
-    assert_eq!(expected, [].into(), "missing, and not listed");
+    assert_exact(&disks(&cluster), acknowledged(&cluster));
 }
 
 fn neighbour_of(id: &str) -> DocId {
@@ -526,12 +572,11 @@ async fn an_old_copy_of_a_disk_hides_no_repeated_write() {
     let old = cluster.node(1).disk.copy();
     cluster.await_collection_of_parts().await;
     write(&mut cluster, [first, last]).await;
-    assert_right_or_listed(&[vec![old], disks(&cluster)].concat(), acknowledged(&cluster));
+    assert_exact(&[vec![old], disks(&cluster)].concat(), acknowledged(&cluster));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_write_that_repeats_a_saved_one_is_not_hidden_by_later_writes() {
-    // Its part is unclaimed if the nodes stop at once, and is kept otherwise.
     for wait in [0, 2].map(Duration::from_secs) {
         let mut cluster = cluster().await;
         write(&mut cluster, [upsert("a", "privileged"), upsert("a", "")]).await;
@@ -540,42 +585,41 @@ async fn a_lost_write_that_repeats_a_saved_one_is_not_hidden_by_later_writes() {
         write(&mut cluster, [upsert("a", "privileged")]).await;
         let mut expected = acknowledged(&cluster);
         sleep(wait).await;
-        restart_on(&cluster, old_log).await;
+        go_on_with_log(&cluster, old_log).await;
         let later = upsert(&neighbour_of("a").to_string(), "");
         expected.insert(later.id().clone(), later.document().unwrap().clone());
         write(&mut cluster, [later]).await;
         for _ in 0..60 {
             sleep(Duration::from_secs(1)).await;
-            assert_right_or_listed(&disks(&cluster), expected.clone());
+            assert_exact(&disks(&cluster), expected.clone());
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_document_is_listed_although_a_new_collection_has_been_sent_it_and_deleted_it() {
+async fn a_lost_document_comes_out_although_a_new_collection_has_been_sent_it_and_deleted_it() {
     let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
-    let expected = acknowledged(&cluster);
-    restart_on(&cluster, old_log).await;
+    go_on_with_log(&cluster, old_log).await;
     use_number_again(&mut cluster, lost, 2).await;
     write(&mut cluster, twenty("lost").chain([Change::Delete("lost3".into())])).await;
     for _ in 0..60 {
         sleep(Duration::from_secs(1)).await;
-        assert_right_or_listed(&disks(&cluster), expected.clone());
+        assert_apart(&disks(&cluster), 39);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_document_that_is_written_again_as_before_its_purge_is_listed() {
+async fn a_document_that_is_written_again_as_before_its_purge_counts() {
     let mut cluster = cluster().await;
     let [first, last] = [upsert("a", "again"), Change::Delete(neighbour_of("a"))];
     write(&mut cluster, [first.clone(), Change::Purge("a".into()), last.clone()]).await;
     cluster.await_collection_of_parts().await;
     write(&mut cluster, [first, last]).await;
-    assert_right_or_listed(&disks(&cluster), acknowledged(&cluster));
+    assert_exact(&disks(&cluster), acknowledged(&cluster));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeat_that_is_stored_before_the_last_saved_write_and_committed_after_it_is_listed() {
+async fn a_repeat_that_is_stored_before_the_last_saved_write_and_committed_after_it_counts() {
     let mut cluster = cluster().await;
     write(&mut cluster, [upsert("a", "privileged")]).await;
     sleep(CHECKPOINT_AGE - Duration::from_millis(500)).await;
@@ -594,7 +638,7 @@ async fn a_repeat_that_is_stored_before_the_last_saved_write_and_committed_after
     let later = repeating.await.unwrap().unwrap();
     assert!(later > earlier);
     cluster.history.insert(later, repeat);
-    assert_right_or_listed(&disks(&cluster), acknowledged(&cluster));
+    assert_exact(&disks(&cluster), acknowledged(&cluster));
 }
 
 /// Node 1 saves `first` and `then`, which node 3 misses. `first` is repeated without node 1, and node 2's disk is lost.
@@ -619,23 +663,23 @@ async fn repeat_on_a_node_that_missed_all(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeat_is_listed_although_its_node_knows_nothing_of_the_last_saved_write() {
+async fn a_repeat_counts_although_its_node_knows_nothing_of_the_last_saved_write() {
     for then in [vec![], vec![Change::Purge("a".into())]] {
         let then = [then, vec![upsert("a", "")]].concat();
         let (disks, cluster) = repeat_on_a_node_that_missed_all(vec![upsert("a", "privileged")], then).await;
-        assert_right_or_listed(&disks, acknowledged(&cluster));
+        assert_exact(&disks, acknowledged(&cluster));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_purged_document_that_is_written_again_is_listed_although_its_node_missed_the_purge() {
+async fn a_purged_document_that_is_written_again_counts_although_its_node_missed_the_purge() {
     let (first, then) = (vec![upsert("a", "again")], vec![Change::Purge("a".into())]);
     let (disks, cluster) = repeat_on_a_node_that_missed_all(first, then).await;
-    assert_right_or_listed(&disks, acknowledged(&cluster));
+    assert_exact(&disks, acknowledged(&cluster));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deleted_document_that_comes_back_beside_a_purged_one_is_listed() {
+async fn a_deleted_document_that_comes_back_beside_a_purged_one_counts() {
     let mut cluster = cluster().await;
     let neighbour = neighbour_of("a");
     let both = Write { changes: vec![upsert("a", "again"), upsert(neighbour.as_str(), "again")] };
@@ -645,7 +689,7 @@ async fn a_deleted_document_that_comes_back_beside_a_purged_one_is_listed() {
     let furthest = cluster.node(1).disk.copy();
     cluster.try_write(both, None).await.unwrap();
     sleep(Duration::from_millis(100)).await;
-    assert_right_or_listed(&[furthest, parts_of(&cluster.node(3).disk)], acknowledged(&cluster));
+    assert_exact(&[furthest, parts_of(&cluster.node(3).disk)], acknowledged(&cluster));
 }
 
 fn parts_of(disk: &MemoryDisk) -> MemoryDisk {
@@ -667,7 +711,8 @@ async fn stall(cluster: &Cluster, write: Write) -> JoinHandle<Result<Snapshot, E
     writing
 }
 
-/// Commits `meanwhile` while a write of the document is stalled. The disks have saved all but that write.
+/// Commits `meanwhile` while a write of the document is stalled. One disk has saved all but that write, one
+/// has only its part, and one has its note too.
 async fn repeat_that_overlaps(cluster: &mut Cluster, meanwhile: Vec<Change>) -> Vec<MemoryDisk> {
     let repeat = Write { changes: vec![upsert("a", "again")] };
     let repeating = stall(cluster, repeat.clone()).await;
@@ -681,28 +726,25 @@ async fn repeat_that_overlaps(cluster: &mut Cluster, meanwhile: Vec<Change>) -> 
     parts.for_each(|(path, _)| furthest.remove(&path).unwrap());
     cluster.release(SPARE, [VOTER], Service::Log);
     cluster.history.insert(repeating.await.unwrap().unwrap(), repeat);
-    vec![furthest, early]
+    vec![furthest, early, parts_of(&cluster.node(2).disk)]
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeat_that_is_stored_before_the_purge_and_committed_after_it_is_listed() {
+async fn a_repeat_that_is_stored_before_the_purge_and_committed_after_it_counts() {
     let mut cluster = cluster().await;
     write(&mut cluster, [upsert("a", "again")]).await;
     let disks = repeat_that_overlaps(&mut cluster, vec![Change::Purge("a".into())]).await;
-    assert_right_or_listed(&disks, acknowledged(&cluster));
+    assert_exact(&disks, acknowledged(&cluster));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeat_that_overlaps_both_the_purged_write_and_the_purge_is_counted() {
+async fn a_repeat_that_overlaps_both_the_purged_write_and_the_purge_counts() {
     let mut cluster = cluster().await;
     let meanwhile = vec![upsert("a", "again"), Change::Purge("a".into())];
     let disks = repeat_that_overlaps(&mut cluster, meanwhile).await;
-    let mut salvage = Salvage::default();
-    disks.into_iter().for_each(|disk| salvage.add("disk", Arc::new(disk)).unwrap());
-    for shard in salvage.shards() {
-        salvage.read::<Error>(shard, |_| panic!("a purged id is listed")).unwrap();
-    }
-    assert_eq!(salvage.taken_for_purged.values().sum::<usize>(), 1);
+    assert_exact(&disks, acknowledged(&cluster));
+    // The disks without the note can't tell that it was committed, but they name its document.
+    assert!(matches!(&doubts(&disks[..2])[..], [(id, Doubt::Unconfirmed { .. })] if id.as_str() == "a"));
 }
 
 /// A disk that calls a function whenever a file of parts is read.
@@ -769,15 +811,15 @@ async fn a_document_that_is_misread_for_a_moment_hides_no_repeated_delete() {
     salvage.add("behind", Arc::new(Watched(behind, move || spoil(1)))).unwrap();
     flip(0);
     // The file reads wrong from when the parts are read until the first document comes out.
-    let mut is_listed = false;
+    let mut ids = Vec::new();
     let take = |found| {
         flip(0);
-        is_listed |= matches!(found, Salvaged::Unconfirmed { id, .. } if id.as_str() == "z");
+        ids.extend(if let Salvaged::Document(it) = found { Some(it.id) } else { None });
         Ok::<_, Error>(())
     };
-    let shard = salvage.shards().into_iter().find(|it| it.shard == DocId::from("z").shard(2)).unwrap();
-    salvage.read(shard, take).unwrap();
-    assert_eq!((is_listed, salvage.damage), (true, vec![]));
+    let collection = salvage.collections().into_keys().next().unwrap();
+    salvage.read(collection, DocId::from("z").shard(2), take).unwrap();
+    assert_eq!((ids.is_empty(), ids.contains(&"z".into()), salvage.damage), (false, false, vec![]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -787,11 +829,7 @@ async fn an_old_copy_of_a_disk_lists_no_purged_id() {
     let old = disks(&cluster);
     write(&mut cluster, [Change::Purge("a".into())]).await;
     cluster.await_collection_of_parts().await;
-    let mut salvage = Salvage::default();
-    [old, disks(&cluster)].concat().into_iter().for_each(|disk| salvage.add("disk", Arc::new(disk)).unwrap());
-    for shard in salvage.shards() {
-        salvage.read::<Error>(shard, |_| panic!("a purged id is listed")).unwrap();
-    }
+    assert_exact(&[old, disks(&cluster)].concat(), [].into());
 }
 
 /// Starts the nodes on empty disks, and gives the number of a lost collection to a new one.
@@ -810,18 +848,17 @@ async fn go_on_without_the_disks(
 
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_on_disks_that_show_no_force() {
-    for (is_saved, is_of_an_earlier_program) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (is_saved, lacks_followed) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
         let found = disks(&cluster);
-        found.iter().filter(|_| is_of_an_earlier_program).for_each(|disk| disk.remove("followed").unwrap());
+        found.iter().filter(|_| lacks_followed).for_each(|disk| disk.remove("followed").unwrap());
         go_on_without_the_disks(&mut cluster, old_log, lost, 4).await;
-        let ids = certain(&[found, disks(&cluster)].concat());
-        assert!(ids.iter().all(|id| id.starts_with("lost")), "{ids:?}");
+        assert_apart(&[found, disks(&cluster)].concat(), 20);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_collection_does_not_pass_for_a_lost_one_of_which_only_unclaimed_parts_are_left() {
+async fn a_new_collection_does_not_pass_for_a_lost_one_that_only_its_notes_show() {
     let mut cluster = cluster().await;
     cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
     sleep(CHECKPOINT_AGE).await;
@@ -843,24 +880,23 @@ async fn a_new_collection_does_not_pass_for_a_lost_one_of_which_only_unclaimed_p
     use_number_again(&mut cluster, lost, 2).await;
     cluster.start(1, found);
     sleep(3 * CHECKPOINT_AGE).await;
-    assert!(cluster.node(1).replication.status().unclaimed_bytes > 0);
-    assert_eq!(certain(&disks(&cluster)), [""; 0]);
+    force(&cluster).await;
+    assert_apart(&disks(&cluster), 20);
 }
 
 #[tokio::test(start_paused = true)]
-async fn documents_are_certain_beside_an_unclaimed_part_of_their_own_collection() {
+async fn documents_are_certain_beside_a_write_that_was_lost_at_once() {
     let mut cluster = cluster().await;
     write(&mut cluster, twenty("early")).await;
     sleep(3 * CHECKPOINT_AGE).await;
     let old_log = cluster.node(VOTER).disk.copy();
     write(&mut cluster, [upsert("last", "")]).await;
-    restart_on(&cluster, old_log).await;
-    assert!((1..=3).any(|node| cluster.node(node).replication.status().unclaimed_bytes > 0));
-    assert_eq!(certain(&disks(&cluster)).len(), 20);
+    go_on_with_log(&cluster, old_log).await;
+    assert_exact(&disks(&cluster), acknowledged(&cluster));
 }
 
 #[test]
-fn whatever_comes_out_wrong_is_listed() {
+fn exactly_the_acknowledged_documents_come_out_amid_repeats() {
     for seed in 0..8 {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(salvage_amid_repeats(seed));
@@ -897,10 +933,10 @@ async fn salvage_amid_repeats(seed: u64) {
         }));
         copies.push(disks[roll(3) as usize].clone());
         println!("seed {seed}, step {step}");
-        assert_right_or_listed(&disks, acknowledged(&cluster));
+        assert_exact(&disks, acknowledged(&cluster));
         disks.push(copies[roll(copies.len() as u64) as usize].clone());
         disks.rotate_left(roll(4) as usize);
-        assert_right_or_listed(&disks, acknowledged(&cluster));
+        assert_exact(&disks, acknowledged(&cluster));
         match down.take_if(|_| roll(4) == 0) {
             Some((node, disk)) => {
                 cluster.start(node, disk);

@@ -38,6 +38,21 @@ pub async fn restart_with_log(cluster: &Cluster, log: MemoryDisk) {
     sleep(Duration::from_secs(20)).await;
 }
 
+/// Like [`restart_with_log`], and then forces a recovery if a node has noted a commit that this log lacks.
+pub async fn go_on_with_log(cluster: &Cluster, log: MemoryDisk) {
+    restart_with_log(cluster, log).await;
+    if cluster.node(VOTER).log.read_index().await.is_err() {
+        force(cluster).await;
+    }
+}
+
+pub async fn force(cluster: &Cluster) {
+    cluster.node(VOTER).log.force_recovery();
+    sleep(Duration::from_secs(20)).await;
+    // Every node that ran through a force must start again.
+    restart_with_log(cluster, cluster.node(VOTER).disk.copy()).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn replicas_and_parts_outlast_an_empty_log_and_serve_again_under_their_own() {
     let checkpoint_age = Duration::from_secs(3600);
@@ -68,7 +83,7 @@ async fn a_replica_that_moved_in_a_lost_stretch_of_the_log_is_kept() {
     until("the move ends", || cluster.collection("cases").shards[0].moving.is_none()).await;
     sleep(Duration::from_secs(5)).await;
     let segments = contents(&cluster.node(SPARE).disk, ".segment");
-    restart_with_log(&cluster, old_log).await;
+    go_on_with_log(&cluster, old_log).await;
     cluster.start(SPARE, cluster.kill(SPARE));
     sleep(Duration::from_secs(5)).await;
     assert_kept(&cluster.node(SPARE).disk, &segments);
@@ -76,7 +91,7 @@ async fn a_replica_that_moved_in_a_lost_stretch_of_the_log_is_kept() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_of_another_history_is_set_aside_and_named_after_a_purge_until_it_is_deleted() {
+async fn a_replica_of_another_history_is_set_aside_and_reached_by_a_purge() {
     let mut other = Cluster::new().await;
     other.write(30).await;
     sleep(Duration::from_secs(20)).await;
@@ -84,6 +99,8 @@ async fn a_replica_of_another_history_is_set_aside_and_named_after_a_purge_until
     let segments = contents(&disk, ".segment");
     let mut cluster = with_checkpoints().await;
     assert_eq!(cluster.shard(0), other.shard(0), "the same numbers stand for other things");
+    // Without this file, only the hash chain shows that the replicas are of another history.
+    disk.remove("followed").unwrap();
     cluster.replace_disk(1, disk.clone()).await;
     cluster.check().await;
     assert_kept(&disk, &segments);
@@ -91,10 +108,10 @@ async fn a_replica_of_another_history_is_set_aside_and_named_after_a_purge_until
     cluster.try_write(Write { changes: vec![Change::Purge("d1".into())] }, None).await.unwrap();
     let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
     sleep(Duration::from_secs(20)).await;
-    assert_eq!(erasing(), [NodeId(1)].into());
-    let kept = disk.files().into_iter().filter(|(path, _)| path.contains(".kept"));
-    kept.for_each(|(path, _)| disk.remove(&path).unwrap());
-    until("nothing is left", || erasing().is_empty()).await;
+    assert_eq!(erasing(), [].into());
+    assert!(
+        !contents(&disk, ".kept").is_empty() && segments.iter().any(|it| !contents(&disk, "").contains(it))
+    );
     assert!(cluster.node(1).replication.status().replicas.iter().all(|it| it.phase == ReplicaPhase::Serving));
 }
 
@@ -119,7 +136,7 @@ async fn deleting_kept_parts_loses_no_write_that_the_log_has() {
     let old_log = cluster.node(VOTER).disk.copy();
     restart_with_log(&cluster, old_log.copy()).await;
     // This log has the write, but has lost the nodes' last start, so they set their parts aside.
-    restart_with_log(&cluster, old_log).await;
+    go_on_with_log(&cluster, old_log).await;
     for node in [1, 2, 3] {
         let disk = cluster.node(node).disk.clone();
         let kept: Vec<_> = disk.files().into_iter().filter(|(path, _)| path.contains(".kept")).collect();
@@ -178,9 +195,13 @@ async fn lose_a_write_and_return_later(is_start_lost: bool) {
     let parts = contents(&own, "parts/");
     cluster.replace_disk(1, MemoryDisk::default()).await;
     restart_with_log(&cluster, old_log).await;
-    cluster.replace_disk(1, own.clone()).await;
+    cluster.kill(1);
+    cluster.start(1, own.clone());
     sleep(Duration::from_secs(20)).await;
     assert_kept(&own, &parts);
+    force(&cluster).await;
+    cluster.await_ready().await;
+    assert_kept(&cluster.node(1).disk, &parts);
 }
 
 #[tokio::test(start_paused = true)]

@@ -52,10 +52,23 @@ async fn a_key_is_answered_even_when_its_shards_are_down() {
     assert_eq!(cluster.node(1).replication.write("cases", sample(0), Some("a")).await, Ok(number));
     cluster.kill(1);
     cluster.kill(2);
-    assert_eq!(cluster.try_write(sample(0), Some("a")).await, Ok(number));
+    // Nothing says whether the first try was noted, so the resend names the write but doesn't acknowledge it.
+    let doubt = cluster.try_write(sample(0), Some("a")).await.unwrap_err();
+    assert!(
+        doubt.code == ErrorCode::OutcomeUnknown && doubt.message.starts_with(&format!("write {number} "))
+    );
     assert_eq!(cluster.try_write(sample(1), Some("a")).await.unwrap_err().code, ErrorCode::Conflict);
     let refusal = cluster.try_write(sample(1), Some("b")).await.unwrap_err();
     assert_eq!((refusal.code, refusal.shards.len()), (ErrorCode::ShardUnavailable, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_of_a_trimmed_write_is_acknowledged_even_when_its_shards_are_down() {
+    let mut cluster = Cluster::new().await;
+    let number = cluster.try_write(sample(0), Some("a")).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    (1..=3).for_each(|node| _ = cluster.kill(node));
+    assert_eq!(cluster.try_write(sample(0), Some("a")).await, Ok(number));
 }
 
 /// Starts a write that gets its parts onto nodes 1 and 2 only, and whose commit is held up.

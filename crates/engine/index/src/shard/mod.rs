@@ -138,11 +138,6 @@ impl ShardStore {
         })
     }
 
-    /// Whether the last checkpoint in `folder` holds any write. Only its manifest is read.
-    pub fn has_saved_writes(disk: Arc<dyn Disk>, folder: &str) -> Result<bool> {
-        Ok(!Folder::new(disk, folder).listing()?.files.is_empty())
-    }
-
     /// Reads the manifest in `folder`, and no other file.
     pub fn listing_of(disk: Arc<dyn Disk>, folder: &str) -> Result<FileListing> {
         Folder::new(disk, folder).listing()

@@ -1,6 +1,6 @@
 //! `tideline salvage`, which gets documents out of data folders whose log is lost, as files that `import` takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{DirBuilder, File};
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -12,18 +12,17 @@ use serde::Serialize;
 use serde_json::json;
 use tideline_api::{DocumentBody, Vector, WriteRequest};
 use tideline_files::ProposedSchema;
-use tideline_model::{AttributeKind, Change, Document};
-use tideline_replication::{Salvage, Salvaged};
+use tideline_model::{AttributeKind, Change, DocId, Document, ShardId};
+use tideline_replication::{Doubt, Salvage, Salvaged, SalvagedCollection, SalvagedHistory};
 use tideline_runtime::RealDisk;
-use tideline_state::ShardRef;
 
 use super::schema::described;
 
 const LIMITS: &str = "\
 Only the log knew the following, so check it by other means:
-- each collection's name, metric, model, cluster_by and holds, and whether it was dropped;
-- whether shards, or later writes and purges, are on disks that were not given;
-- whether the unconfirmed changes were ever acknowledged, and in which order.";
+- each collection's name, metric, model, token rule, cluster_by and holds, and whether it was dropped;
+- whether shards, or later writes and purges, are on disks that were not given.
+An unconfirmed change was never acknowledged, unless it is from before cluster version 5, or half or more of its shard's disks are missing.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,8 +40,8 @@ struct Output {
     doubts: BufWriter<File>,
     written: u64,
     unconfirmed: u64,
+    forked: u64,
     withheld: u64,
-    unrelated: u64,
     dimensions: Option<usize>,
     attributes: BTreeMap<String, AttributeKind>,
 }
@@ -56,11 +55,16 @@ pub fn run(Arguments { data, output }: Arguments) -> Result<()> {
         let disk = RealDisk::open(folder.clone()).with_context(|| format!("opening {name}"))?;
         salvage.add(&name, Arc::new(disk)).with_context(|| format!("reading {name}"))?;
     }
-    let shards = salvage.shards();
-    ensure!(!shards.is_empty(), "these folders hold no replica and no part");
+    let collections = salvage.collections();
+    ensure!(!collections.is_empty(), "these folders hold no replica and no part");
     DirBuilder::new().mode(0o700).create(&output).with_context(|| format!("making {}", output.display()))?;
-    for shards in shards.chunk_by(|a, b| a.collection == b.collection) {
-        write_collection(&mut salvage, shards, &output)?;
+    for (&collection, shards) in &collections {
+        let is_shared = collections.keys().any(|other| other.id == collection.id && *other != collection);
+        let name = match collection.uid.filter(|_| is_shared) {
+            Some(uid) => format!("{}-{uid}", collection.id),
+            None => collection.id.to_string(),
+        };
+        write_collection(&mut salvage, collection, shards, &output.join(name))?;
     }
     File::open(&output)?.sync_all()?;
     println!("{LIMITS}");
@@ -72,73 +76,85 @@ pub fn run(Arguments { data, output }: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn write_collection(salvage: &mut Salvage, shards: &[ShardRef], folder: &Path) -> Result<()> {
-    let id = shards[0].collection;
-    let [documents, doubts] = ["jsonl", "doubts.jsonl"].map(|it| folder.join(format!("{id}.{it}")));
+/// `stem` is the path of its two files, without their extensions.
+fn write_collection(
+    salvage: &mut Salvage,
+    collection: SalvagedCollection,
+    shards: &BTreeSet<ShardId>,
+    stem: &Path,
+) -> Result<()> {
+    let [documents, doubts] = ["jsonl", "doubts.jsonl"].map(|it| stem.with_extension(it));
     let mut output = Output::create(&documents, &doubts)?;
-    println!("Collection {id}");
+    println!(
+        "Collection {}{}",
+        collection.id,
+        collection.uid.map_or(String::new(), |uid| format!(", uid {uid}"))
+    );
     for &shard in shards {
-        match salvage.read(shard, |found| output.add(found))? {
-            Some((path, last)) => {
-                println!("  shard {}: up to write {last} from {path}, then parts", shard.shard)
-            }
-            None => println!("  shard {}: only parts", shard.shard),
-        }
+        let histories = salvage.read(collection, shard, |found| output.add(found))?;
+        println!("  shard {shard}: {}", histories.first().map_or("only unconfirmed parts".into(), reach));
+        histories.iter().skip(1).for_each(|history| println!("    and another history, {}", reach(history)));
     }
     for file in [&mut output.documents, &mut output.doubts] {
         file.flush()?;
         file.get_ref().sync_all()?;
     }
-    let Output { written, unconfirmed, withheld, unrelated, .. } = output;
+    let Output { written, unconfirmed, forked, withheld, .. } = output;
     println!("  {}: {written} documents", documents.display());
     println!(
-        "  {}: {unconfirmed} ids with unconfirmed changes, {withheld} withheld for a purge",
+        "  {}: {unconfirmed} ids with unconfirmed changes, {forked} that differ between histories, \
+         {withheld} withheld for a purge",
         doubts.display()
     );
-    if unrelated > 0 {
-        println!(
-            "  it also lists {unrelated} documents that may be of a later collection with the same number"
-        );
-    }
-    if let count @ 1.. = shards.iter().map(|shard| salvage.taken_for_purged[shard]).sum::<usize>() {
-        println!(
-            "  {count} purged or deleted ids are left out and not listed, since their parts are older than the purge; \
-             if one write was sent twice at once, and one try was answered only after the purge, load it again"
-        );
-    }
     println!("  they fit: tideline collection create NAME {}", output.schema_flags());
     Ok(())
+}
+
+fn reach(SalvagedHistory { checkpoint, last_write }: &SalvagedHistory) -> String {
+    match checkpoint {
+        Some((path, saved)) if saved == last_write => format!("up to write {saved} from {path}"),
+        Some((path, saved)) => {
+            format!("up to write {saved} from {path}, and up to {last_write} from noted parts")
+        }
+        None => format!("up to write {last_write} from noted parts"),
+    }
 }
 
 impl Output {
     fn create(documents: &Path, doubts: &Path) -> Result<Self> {
         let create = |path| File::create_new(path).map(BufWriter::new);
-        let (written, unconfirmed, withheld, unrelated, dimensions, attributes) = Default::default();
+        let (written, unconfirmed, forked, withheld, dimensions, attributes) = Default::default();
         let (documents, doubts) = (create(documents)?, create(doubts)?);
-        Ok(Self { documents, doubts, written, unconfirmed, withheld, unrelated, dimensions, attributes })
+        Ok(Self { documents, doubts, written, unconfirmed, forked, withheld, dimensions, attributes })
     }
 
     fn add(&mut self, found: Salvaged) -> Result<()> {
         match found {
-            Salvaged::Saved(document) => self.write(document),
-            Salvaged::Unrelated(document) => {
-                self.unrelated += 1;
-                write_line(&mut self.doubts, &json!({"id": document.id, "doubt": "unrelated"}))?;
-                self.write(document)
-            }
-            Salvaged::Unconfirmed { id, changes, saved, latest } => {
-                self.unconfirmed += 1;
-                let doubt = if latest.is_some() { "written" } else { "deleted" };
-                let writes = Vec::from_iter(changes.into_iter().filter_map(request));
-                let line = json!({"id": id, "doubt": doubt, "saved": saved.map(body), "writes": writes});
-                write_line(&mut self.doubts, &line)?;
-                latest.map_or(Ok(()), |document| self.write(document))
-            }
-            Salvaged::Withheld(id) => {
-                self.withheld += 1;
-                write_line(&mut self.doubts, &json!({"id": id, "doubt": "purged"}))
-            }
+            Salvaged::Document(document) => self.write(document),
+            Salvaged::Doubt(id, doubt) => self.list(id, doubt),
         }
+    }
+
+    fn list(&mut self, id: DocId, doubt: Doubt) -> Result<()> {
+        let line = match doubt {
+            Doubt::Unconfirmed { confirmed, changes, is_applied } => {
+                self.unconfirmed += 1;
+                let purges = changes.iter().any(|change| matches!(change, Change::Purge(_)));
+                let writes = Vec::from_iter(changes.into_iter().filter_map(request));
+                json!({"id": id, "doubt": "unconfirmed", "saved": confirmed.map(body), "writes": writes,
+                    "purges": purges, "applied": is_applied})
+            }
+            Doubt::Forked(others) => {
+                self.forked += 1;
+                let others = Vec::from_iter(others.into_iter().map(|other| other.map(body)));
+                json!({"id": id, "doubt": "forked", "others": others})
+            }
+            Doubt::Purged => {
+                self.withheld += 1;
+                json!({"id": id, "doubt": "purged"})
+            }
+        };
+        write_line(&mut self.doubts, &line)
     }
 
     fn write(&mut self, document: Document) -> Result<()> {

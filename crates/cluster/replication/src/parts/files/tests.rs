@@ -1,6 +1,7 @@
 //! The log of parts under damage, failing disks and power losses.
 
 use bytes::Bytes;
+use tideline_model::{CollectionId, ShardId};
 use tideline_runtime::{DiskFault, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 
@@ -166,7 +167,7 @@ fn with_a_kept_part() -> (MemoryDisk, ClusterState, Digest) {
     let disk = MemoryDisk::default();
     let files = open(&disk);
     files.append(&[(Part { name, bytes, ..small }, lease)], Instant::now()).unwrap();
-    files.keep_all().unwrap();
+    files.keep_all(&[]).unwrap();
     (disk, crate::tests::cluster_state_after_purge_by(name), name)
 }
 
@@ -214,96 +215,4 @@ fn the_parts_of_a_file_from_under_a_higher_limit_are_moved_a_few_at_a_time() {
     let files = open(&disk.after_power_loss(0));
     let are_kept = parts.iter().map(|(part, _)| files.read(part.name).unwrap().is_some());
     assert!(are_kept.eq((0..10).map(|place| place < 9)));
-}
-
-#[test]
-fn an_unclaimed_part_that_cannot_be_read_does_not_hold_up_an_erasure() {
-    let mut cluster_state = after_a_drop();
-    let create = Command::CreateCollection { spec: CollectionSpec::default(), seen: Snapshot(30) };
-    cluster_state.apply(Snapshot(40), &create).unwrap();
-    let disk = MemoryDisk::default();
-    open(&disk).append(&[part(0, 40), part(1, 20)], Instant::now()).unwrap();
-    let files = open(&disk);
-    files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
-    assert_eq!(files.unclaimed_bytes(), RECORD_BYTES);
-    disk.set_unreadable(&path_of(1), Some(HEADER_BYTES));
-    (0..2).for_each(|_| _ = files.collect(&cluster_state));
-    assert_eq!(readable(&open(&disk.copy())), [0u8; 0]);
-}
-
-/// The file has the unclaimed parts 0 and 2, and part 1 of a collection that was dropped.
-#[test]
-fn an_erasure_gives_up_no_intact_unclaimed_part_while_there_is_room() {
-    let mut cluster_state = after_a_drop();
-    let create = Command::CreateCollection { spec: CollectionSpec::default(), seen: Snapshot(30) };
-    cluster_state.apply(Snapshot(40), &create).unwrap();
-    for (fault, bad_byte, survivors) in
-        [(DiskFault::FailingSync, None, &[0, 2][..]), (DiskFault::None, Some(HEADER_BYTES), &[2])]
-    {
-        let disk = MemoryDisk::default();
-        open(&disk).append(&[part(0, 40), part(1, 20), part(2, 40)], Instant::now()).unwrap();
-        let files = open(&disk);
-        files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
-        disk.set_fault(fault);
-        disk.set_unreadable(&path_of(1), bad_byte);
-        files.collect(&cluster_state).unwrap_err();
-        disk.set_fault(DiskFault::None);
-        files.collect(&cluster_state).unwrap();
-        assert_eq!(readable(&open(&disk.copy())), survivors);
-    }
-}
-
-/// Nothing has been dropped or purged, so no sweep is due.
-fn with_collection_40() -> ClusterState {
-    let mut cluster_state = ClusterState::default();
-    cluster_state.apply(Snapshot(10), &Command::AddNodes(vec![NodeSpec::default()])).unwrap();
-    let create = Command::CreateCollection { spec: CollectionSpec::default(), seen: Snapshot(10) };
-    cluster_state.apply(Snapshot(40), &create).unwrap();
-    cluster_state
-}
-
-#[test]
-fn a_power_loss_or_a_full_disk_loses_no_unclaimed_part_on_the_way_to_its_own_file() {
-    let cluster_state = with_collection_40();
-    let faults = (0..8).map(DiskFault::StopAfter).chain([DiskFault::Full, DiskFault::FailingSync]);
-    for (fault, seed) in faults.flat_map(|fault| (0..30).map(move |seed| (fault, seed))) {
-        let disk = MemoryDisk::default();
-        open(&disk).append(&[part(0, 40), part(1, 0), part(2, 40)], Instant::now()).unwrap();
-        let start = |disk: &MemoryDisk, fault| {
-            let files = open(disk);
-            files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
-            disk.set_fault(fault);
-            (0..2).for_each(|_| _ = files.collect(&cluster_state));
-            files
-        };
-        start(&disk, fault);
-        let files = start(&disk.after_power_loss(seed), DiskFault::None);
-        assert_eq!((readable(&files), files.bytes()), (vec![0, 2], 2 * RECORD_BYTES), "{fault:?}, {seed}");
-    }
-}
-
-#[test]
-fn a_new_file_does_not_pass_for_settled_because_all_earlier_ones_are_gone() {
-    let (disk, cluster_state) = (MemoryDisk::default(), with_collection_40());
-    let settled = Settled { place: (7, 0), position: Snapshot(40) };
-    let start = || {
-        let files = open(&disk);
-        files.hold_unclaimed(BTreeMap::new(), settled, true, &cluster_state);
-        files
-    };
-    start().append(&[part(0, 40)], Instant::now()).unwrap();
-    assert_eq!(start().unclaimed_bytes(), RECORD_BYTES);
-}
-
-/// An idle node collects garbage only every few seconds. The first file can't be read.
-#[test]
-fn one_collection_frees_all_the_files_that_a_few_unclaimed_parts_pin() {
-    let (disk, cluster_state) = (MemoryDisk::default(), with_collection_40());
-    (0..10).for_each(|fill| open(&disk).append(&[part(fill, 40), part(99, 0)], Instant::now()).unwrap());
-    let files = open(&disk);
-    files.hold_unclaimed(BTreeMap::new(), Settled::default(), true, &cluster_state);
-    disk.set_unreadable(&path_of(1), Some(HEADER_BYTES));
-    files.collect(&cluster_state).unwrap_err();
-    assert_eq!(files.bytes(), 11 * RECORD_BYTES);
-    assert_eq!(readable(&open(&disk.copy())), Vec::from_iter(0..10));
 }

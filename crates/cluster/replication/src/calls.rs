@@ -1,0 +1,116 @@
+//! A coordinator's calls to the replicas of a write. The calls of several writes to one node travel together.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_state::Incarnation;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::Replication;
+use crate::messages::{Request, Store};
+
+/// A call that fails before its time is up is made once more, after this long.
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+/// Something that one node is to sync for one write. It answers with the incarnation in which it did so.
+pub(crate) trait Errand: Clone + Send + Sync + 'static {
+    /// Whether it counts against the limit on the bytes that are on their way to a peer.
+    const MAY_BE_REFUSED: bool;
+
+    fn bytes(&self) -> u64;
+
+    fn request(all: Vec<Self>) -> Request;
+
+    fn run_here(node: &Replication, all: Vec<Self>) -> impl Future<Output = Vec<Result<Incarnation>>> + Send;
+}
+
+impl Errand for Store {
+    const MAY_BE_REFUSED: bool = true;
+
+    fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.size()).sum()
+    }
+
+    fn request(all: Vec<Self>) -> Request {
+        Request::Store(all)
+    }
+
+    async fn run_here(node: &Replication, all: Vec<Self>) -> Vec<Result<Incarnation>> {
+        node.store_all(all).await
+    }
+}
+
+/// The channel on which a write gets its result from a shared call. An error here is that of the whole call.
+pub(crate) type Reply<T> = oneshot::Sender<Result<T>>;
+
+/// One write's errand for one node.
+pub(crate) struct Call<E> {
+    node: NodeId,
+    errand: E,
+    reply: Reply<Result<Incarnation>>,
+}
+
+impl<E> Call<E> {
+    /// Also returns the node's reply, which comes once the call has been sent.
+    pub fn new(node: NodeId, errand: E) -> (Self, impl Future<Output = Result<Incarnation>> + use<E>) {
+        let (reply, replied) = oneshot::channel();
+        let stopping = |_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping");
+        (Self { node, errand, reply }, replied.map(move |reply| reply.map_err(stopping)??))
+    }
+}
+
+impl Replication {
+    /// Makes one call to each node, for all the writes together. Each call has a task of its own, so that
+    /// slower replicas still get theirs after a majority have answered.
+    pub(crate) fn send_calls<E: Errand>(self: &Arc<Self>, calls: impl IntoIterator<Item = Call<E>>) {
+        let mut by_node = BTreeMap::<NodeId, (Vec<E>, Vec<_>)>::new();
+        let mut all_bytes = 0;
+        for Call { node, errand, reply } in calls {
+            all_bytes += errand.bytes();
+            by_node.entry(node).or_default().extend([(errand, reply)]);
+        }
+        for (node, (errands, replies)) in by_node {
+            let this = self.clone();
+            tokio::spawn(async move {
+                let ends_at = Instant::now() + this.settings.timeout_for(errands.iter().map(E::bytes).sum());
+                let mut synced = this.run_on(node, errands.clone(), all_bytes).await;
+                // It may be only the connection that has failed, and a write may still need this node. After a cut
+                // has healed, it takes seconds to find a connection dead.
+                let has_no_reply = synced.as_ref().is_err_and(|it| it.code == ErrorCode::ShardUnavailable);
+                if has_no_reply && Instant::now() < ends_at {
+                    tokio::time::sleep(CALL_AGAIN_AFTER).await;
+                    if replies.iter().any(|reply: &oneshot::Sender<_>| !reply.is_closed()) {
+                        synced = this.run_on(node, errands, all_bytes).await;
+                    }
+                }
+                reply_to_each(replies, synced);
+            });
+        }
+    }
+
+    async fn run_on<E: Errand>(
+        &self,
+        node: NodeId,
+        errands: Vec<E>,
+        all_bytes: u64,
+    ) -> Result<Vec<Result<Incarnation>>> {
+        if node == self.me() {
+            return Ok(E::run_here(self, errands).await);
+        }
+        let bytes = errands.iter().map(E::bytes).sum();
+        let _permits = E::MAY_BE_REFUSED.then(|| self.sending.try_acquire(node, bytes)).transpose()?;
+        let replies = self.ask_among(node, E::request(errands), bytes, all_bytes).await;
+        replies.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "no reply"))
+    }
+}
+
+pub(crate) fn reply_to_each<T>(replies: Vec<Reply<T>>, results: Result<Vec<T>>) {
+    match results {
+        Ok(results) => replies.into_iter().zip(results).for_each(|(reply, it)| _ = reply.send(Ok(it))),
+        Err(error) => replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone()))),
+    }
+}

@@ -1,0 +1,171 @@
+//! Carries purges out in the data that a node keeps because the log doesn't explain it.
+//!
+//! Kept data is of a history that the log has lost, and the collection's uid says whose it is. The node asks the
+//! shard's replicas which ids have been purged, and erases their content from its kept replicas and parts. All else
+//! stays as it was, hash chains included. A purge that the lost history had too spares what was written after it.
+//!
+//! No purge reaches data of a collection that the log doesn't have, or that names none. A node that keeps any is
+//! named in `erasing` until an operator has deleted it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_index::ShardStore as Index;
+use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Schema, Snapshot, Version};
+use tideline_runtime::{Charge, Purpose};
+use tideline_scheduler::Lane;
+use tideline_state::{ClusterState, ShardRef};
+
+use crate::messages::{PurgeRange, Request};
+use crate::parts::Purges;
+use crate::{Replication, replica};
+
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(30)];
+
+/// The kept data in which nothing else is going on.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Kept {
+    pub replicas: Vec<(ShardRef, String)>,
+    pub files_of_parts: Vec<String>,
+}
+
+/// How far this start has got with that data.
+#[derive(Default)]
+pub(crate) struct Erasure {
+    kept: Kept,
+    /// The purges up to this position have been carried out wherever they can be.
+    through: Snapshot,
+    has_missed_some: bool,
+    /// How long to wait after the next failure. A pass may read all of the data.
+    pause: Duration,
+}
+
+impl Erasure {
+    /// The pause after a failure, which doubles with each.
+    pub fn next_pause(&mut self) -> Duration {
+        self.pause = (2 * self.pause).clamp(PAUSES[0], PAUSES[1]);
+        self.pause
+    }
+
+    /// The position up to which all purges have reached all of the data.
+    pub fn complete_through(&self) -> Option<Snapshot> {
+        Some(self.through).filter(|through| *through > Snapshot(0) && !self.has_missed_some)
+    }
+}
+
+impl Replication {
+    /// Carries out the purges that are new, or all of them if other data is kept than before.
+    pub(crate) async fn erase_from_kept(&self, kept: Kept, erasure: &mut Erasure) -> Result<()> {
+        if kept != erasure.kept {
+            *erasure = Erasure { kept, ..Erasure::default() };
+        }
+        let (state, after) = (self.log.cluster_state(), erasure.through);
+        let has_news = state.discarded_at() > after || state.shards().any(|(_, it)| it.last_purge > after);
+        if has_news && state.version() >= Version::V5 {
+            let mut shards = self.parts().kept_shards();
+            shards.extend(erasure.kept.replicas.iter().map(|&(shard, _)| shard));
+            let purges = Arc::new(self.purges_of(shards, &state, after).await?);
+            for (shard, folder) in &erasure.kept.replicas {
+                erasure.has_missed_some |= !self.erase_from_replica(*shard, folder, &state, &purges).await?;
+            }
+            let (memory, its_state) = (self.env.memory.clone(), state.clone());
+            let erased = self.parts().with_files(move |files| files.erase_kept(&its_state, &purges, &memory));
+            erasure.has_missed_some |= !erased.await?;
+            (erasure.through, erasure.pause) = (state.position(), Duration::ZERO);
+        }
+        Ok(())
+    }
+
+    /// Asks each of the shards for its purges after the position `after`.
+    async fn purges_of(
+        &self,
+        shards: BTreeSet<ShardRef>,
+        state: &ClusterState,
+        after: Snapshot,
+    ) -> Result<Purges> {
+        let mut purges = Purges::new();
+        for shard_ref in shards {
+            let Some(shard) = state.shard(shard_ref).filter(|it| it.last_purge > after) else { continue };
+            let range = PurgeRange { shard: shard_ref, needs: shard.last_purge, after };
+            let read_here = || self.read_all_purges(range, self.me());
+            let all = self.ask_replicas(shard_ref, shard, read_here, || Request::AllPurges(range)).await?;
+            purges.insert(shard_ref, all);
+        }
+        Ok(purges)
+    }
+
+    /// The last purge of each id that has been purged in the range.
+    pub(crate) async fn read_all_purges(
+        &self,
+        PurgeRange { shard, needs, after }: PurgeRange,
+        asker: NodeId,
+    ) -> Result<BTreeMap<DocId, Snapshot>> {
+        let view = self.view(shard, needs, needs, asker).await?;
+        let read = move || {
+            let mut purges = view.all_purges_after(after)?;
+            purges.sort_unstable();
+            Ok(BTreeMap::from_iter(purges))
+        };
+        self.env.compute_in(Lane::Long, read).await
+    }
+
+    /// Returns whether purges can reach the folder. They can't if it is damaged, or of another collection.
+    async fn erase_from_replica(
+        &self,
+        shard: ShardRef,
+        folder: &str,
+        state: &ClusterState,
+        purges: &Purges,
+    ) -> Result<bool> {
+        let _turn = self.kept_turn.lock().await;
+        if folder == replica::folder(shard) && self.replica(shard).is_some() {
+            return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
+        }
+        let erase = async {
+            let (disk, path) = (self.env.disk.clone(), folder.to_owned());
+            let listing = self.env.blocking(move || Index::listing_of(disk, &path)).await?;
+            let collection = state.collection_by_id(shard.collection).ok().filter(|it| it.uid == listing.uid);
+            if let Some((collection, purges)) = collection.zip(purges.get(&shard)) {
+                let (index, _memory) = self.open_kept(folder.to_owned(), collection.schema.clone()).await?;
+                self.erase_from_index(index, purges.clone()).await?;
+            }
+            Ok::<_, Error>(collection.is_some() || listing.files.is_empty())
+        };
+        erase.await.or_else(|error| if error.code == ErrorCode::CorruptData { Ok(false) } else { Err(error) })
+    }
+
+    async fn erase_from_index(&self, index: Index, mut purges: BTreeMap<DocId, Snapshot>) -> Result<()> {
+        let space = self.space.clone();
+        let erase = move || {
+            let reserve = |needs| space.reserve_to_erase(needs);
+            for (id, number) in index.view(index.durable()).all_purges_after(Snapshot(0))? {
+                if purges.get(&id) == Some(&number) {
+                    purges.remove(&id);
+                }
+            }
+            // The replica may have been stopped before it had carried out its own purges.
+            while index.erased_through() < index.durable() {
+                index.erase_once_within(reserve)?;
+            }
+            index.erase_documents(&purges.into_keys().collect(), reserve)
+        };
+        self.run_limited(&self.work_limits.merges, 0, erase).await
+    }
+
+    /// Checks and opens a kept replica, if there is the memory for it. The caller must hold `kept_turn`, since
+    /// opening a folder deletes its drafts.
+    pub(crate) async fn open_kept(&self, folder: String, schema: Arc<Schema>) -> Result<(Index, Charge)> {
+        let (env, settings) = (self.env.clone(), self.settings.index);
+        let open = move || {
+            Index::check_files(env.disk.clone(), &folder)?;
+            let fits =
+                |[held, step]: [u64; 2]| env.memory.reserve(held + step, Purpose::Maintenance).map(drop);
+            let index =
+                Index::open_within(env.disk.clone(), &folder, (*schema).clone(), settings, Some(&fits))?;
+            let memory = env.memory.charge(index.heap_bytes());
+            Ok((index, memory))
+        };
+        self.run_limited(&self.work_limits.checking, 0, open).await
+    }
+}

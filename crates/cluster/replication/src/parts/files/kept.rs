@@ -1,0 +1,258 @@
+//! The files of parts that garbage collection leaves alone, and how purges reach them.
+//!
+//! ```text
+//! parts/0000000000000007.kept          a file that the log didn't explain
+//! parts/0000000000000007.reigns.kept   the reigns of the history that it and the files before it come from
+//! parts/0000000000000000               the parts from before version 5 that have no commit: see `unconfirmed`
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use tideline_model::{Digest, DocId, Error, ErrorCode, Result, Snapshot};
+use tideline_runtime::{Disk, Memory, Purpose};
+use tideline_state::{ClusterState, Reign, ShardRef};
+
+use super::records::{HEADER_BYTES, Scanned, header, is_intact_on_device, scan};
+use super::{Entry, FOLDER, KEPT, PartFiles, path_of};
+use crate::parts::reader::FileReader;
+use crate::parts::{Note, Part};
+use crate::sealed;
+
+/// The number of the file of unconfirmed parts. To 0.6.0 it is an ordinary file, so a node can go back to that.
+pub(super) const UNCONFIRMED: u64 = 0;
+const REIGNS: &str = ".reigns.kept";
+/// A kept file that is being rewritten. A start deletes it.
+pub(super) const DRAFT: &str = "draft";
+/// Erasing from a part holds its bytes and its changes, both as they were and as they become.
+const COPIES_OF_A_PART: u64 = 4;
+
+/// For some shards, the number of the last purge of each of some ids.
+pub(crate) type Purges = BTreeMap<ShardRef, BTreeMap<DocId, Snapshot>>;
+
+/// What becomes of a record when its file is rewritten.
+enum Fate {
+    Stays,
+    /// It stays, although it may hold purged content.
+    OutOfReach,
+    Loses(BTreeSet<DocId>),
+    Goes,
+}
+
+pub(super) fn kept_path_of(number: u64) -> String {
+    if number == UNCONFIRMED { path_of(number) } else { path_of(number) + KEPT }
+}
+
+/// The paths of all kept files of parts, and whether any of them is there because the log didn't explain it.
+pub(crate) fn kept_files_on(disk: &dyn Disk) -> io::Result<(Vec<String>, bool)> {
+    let paths = disk.list(FOLDER)?.into_iter().map(|name| format!("{FOLDER}/{name}"));
+    let paths = Vec::from_iter(paths.filter(|it| it.ends_with(KEPT) || *it == kept_path_of(UNCONFIRMED)));
+    let has_unexplained = paths.iter().any(|path| path.ends_with(KEPT));
+    Ok((paths, has_unexplained))
+}
+
+impl PartFiles {
+    /// Takes all files out of the reach of garbage collection, for good. Their parts can still be read. `reigns` are
+    /// those of the history that the node has followed.
+    pub fn keep_all(&self, reigns: &[Reign]) -> io::Result<()> {
+        let tail = &mut *self.tail.lock();
+        tail.file = None;
+        let files = self.catalog.lock().file_lengths.clone();
+        let noted = Vec::from_iter(self.noted().into_iter().filter_map(|commit| commit.moment.reign));
+        if let Some(&last) = files.keys().next_back().filter(|_| !noted.is_empty()) {
+            // Without this file a purge erases more, so a full disk need not stop the start.
+            _ = sealed::write(&*self.disk, &(path_of(last) + REIGNS), &[reigns, &noted].concat());
+        }
+        for &number in files.keys() {
+            self.disk.rename(&path_of(number), &kept_path_of(number))?;
+            let catalog = &mut *self.catalog.lock();
+            catalog.kept.extend(catalog.entries.extract_if(.., |_, entry| entry.file == number));
+            catalog.file_lengths.remove(&number);
+        }
+        if !self.catalog.lock().kept.is_empty() {
+            self.disk.sync_folder(FOLDER)?;
+        }
+        self.catalog.lock().noted.clear();
+        Ok(())
+    }
+
+    /// Copies the parts that the log doesn't name to the file of unconfirmed parts, if they are in doubt by their
+    /// names and their places.
+    pub fn keep_unconfirmed(
+        &self,
+        state: &ClusterState,
+        is_in_doubt: impl Fn(Digest, (u64, u64)) -> bool,
+    ) -> io::Result<()> {
+        let _no_collection = self.tail.lock();
+        let catalog = self.catalog.lock();
+        let is_wanted = |&(&name, entry): &(&Digest, &Entry)| {
+            is_in_doubt(name, (entry.file, entry.offset))
+                && !(entry.is_note || catalog.kept.contains_key(&name))
+                && state.shard(entry.shard).is_some()
+                && entry.lease.reviewed(entry.shard, name, state).is_none()
+        };
+        let mut wanted =
+            Vec::from_iter(catalog.entries.iter().filter(is_wanted).map(|(&name, &it)| (name, it)));
+        drop(catalog);
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        wanted.sort_by_key(|(_, entry)| (entry.file, entry.offset));
+        let earlier = self.scan_kept(UNCONFIRMED)?.map_or_else(Vec::new, |scanned| scanned.records);
+        self.require_room_for(earlier.iter().chain(&wanted).map(|(_, entry)| entry.length))?;
+        let read = |(name, entry): (Digest, Entry)| self.read_from(&path_of(entry.file), name, entry);
+        self.replace_kept(UNCONFIRMED, earlier.into_iter().chain(wanted).map(read))
+    }
+
+    pub fn kept_shards(&self) -> BTreeSet<ShardRef> {
+        self.catalog.lock().kept.values().map(|entry| entry.shard).collect()
+    }
+
+    /// Rewrites the kept files without the content that these purges erase. Returns whether purges reach all of them.
+    pub fn erase_kept(&self, state: &ClusterState, purges: &Purges, memory: &Memory) -> Result<bool> {
+        // A part that has lost content has another name, by which the log's replicas couldn't find it.
+        if !self.catalog.lock().has_copied_kept {
+            return Err(Error::new(
+                ErrorCode::Conflict,
+                "kept parts that the log names are yet to be copied",
+            ));
+        }
+        let failure = |error| Error::disk("erasing from kept parts", &error);
+        let files = self.scan_all_kept().map_err(failure)?;
+        let shared = self.shared_with_log(&files, state).map_err(failure)?;
+        let mut has_reached_all = true;
+        for (&file, scanned) in &files {
+            let largest_bytes = scanned.records.iter().map(|(_, entry)| entry.length as u64).max();
+            let _memory =
+                memory.reserve(COPIES_OF_A_PART * largest_bytes.unwrap_or(0), Purpose::Maintenance)?;
+            let fate_of = |&record: &(Digest, Entry)| self.fate_of(record, state, purges, &shared);
+            let fates =
+                scanned.records.iter().map(fate_of).collect::<io::Result<Vec<_>>>().map_err(failure)?;
+            has_reached_all &= !fates.iter().any(|it| matches!(it, Fate::OutOfReach));
+            // A torn record may hold anything, but a block that can't be read may hold the only copy of a write.
+            let changes = scanned.is_torn || fates.iter().any(|it| matches!(it, Fate::Loses(_) | Fate::Goes));
+            if changes && scanned.is_readable {
+                self.rewrite_kept(file, &scanned.records, fates).map_err(failure)?;
+            }
+        }
+        let is_readable = files.values().all(|scanned| scanned.is_readable);
+        is_readable
+            .then_some(has_reached_all)
+            .ok_or_else(|| Error::corrupt("a kept file of parts can't be read"))
+    }
+
+    /// For each kept part that has a note: the note, and the position up to which the log's purges came before the part
+    /// in its own history too.
+    fn shared_with_log(
+        &self,
+        files: &BTreeMap<u64, Scanned>,
+        state: &ClusterState,
+    ) -> io::Result<BTreeMap<Digest, (Note, Snapshot)>> {
+        let mut partings = BTreeMap::new();
+        for name in self.disk.list(FOLDER)? {
+            let Some(last) = name.strip_suffix(REIGNS).and_then(|it| it.parse::<u64>().ok()) else {
+                continue;
+            };
+            let reigns: Option<Vec<Reign>> = sealed::read(&*self.disk, &format!("{FOLDER}/{name}"))?;
+            partings.insert(last, state.parts_from(&reigns.unwrap_or_default()));
+        }
+        let mut shared = BTreeMap::new();
+        for (file, scanned) in files {
+            let parting = partings.range(file..).next().map_or(Snapshot(0), |(_, parting)| *parting);
+            for &note in scanned.notes.values() {
+                let number = note.write.number;
+                let through = if state.includes(note.commit.moment) { number } else { number.min(parting) };
+                shared.insert(note.part, (note, through));
+            }
+        }
+        Ok(shared)
+    }
+
+    fn fate_of(
+        &self,
+        (name, entry): (Digest, Entry),
+        state: &ClusterState,
+        purges: &Purges,
+        shared: &BTreeMap<Digest, (Note, Snapshot)>,
+    ) -> io::Result<Fate> {
+        let (path, collection) =
+            (kept_path_of(entry.file), state.collection_by_id(entry.shard.collection).ok());
+        if entry.is_note {
+            return Ok(Fate::Stays);
+        }
+        let Some(collection) = collection else {
+            return Ok(if entry.file == UNCONFIRMED { Fate::Goes } else { Fate::OutOfReach });
+        };
+        let Some(part) = self.read_from(&path, name, entry)?.and_then(|part| part.decode().ok()) else {
+            let is_damaged = !is_intact_on_device(&*self.disk, &path, name, entry)?;
+            return Ok(if is_damaged { Fate::Goes } else { Fate::OutOfReach });
+        };
+        let noted = shared.get(&part.first_name);
+        if entry.file != UNCONFIRMED && part.uid.or(noted.map(|(note, _)| note.uid)) != collection.uid {
+            return Ok(Fate::OutOfReach);
+        }
+        // A part without a note may be an old write that a client sent again after the purge.
+        let spared_through = noted.map_or(Snapshot(0), |&(_, through)| through);
+        let is_purged =
+            |id: &&DocId| purges.get(&entry.shard).and_then(|it| it.get(id)) > Some(&spared_through);
+        let changes = part.shares.iter().flat_map(|share| &share.changes);
+        let with_content = changes.filter(|it| it.document().is_some() || it.patch().is_some());
+        let ids = BTreeSet::from_iter(with_content.map(|change| change.id()).filter(is_purged).cloned());
+        Ok(if ids.is_empty() { Fate::Stays } else { Fate::Loses(ids) })
+    }
+
+    fn rewrite_kept(&self, file: u64, records: &[(Digest, Entry)], fates: Vec<Fate>) -> io::Result<()> {
+        self.require_room_for(records.iter().map(|(_, entry)| entry.length))?;
+        let rest = records.iter().zip(fates).filter(|(_, fate)| !matches!(fate, Fate::Goes));
+        let rewrite = |(&(name, entry), fate): (&(Digest, Entry), Fate)| {
+            let part = self.read_from(&kept_path_of(file), name, entry)?;
+            let part = part.ok_or_else(|| io::Error::other("a part no longer reads as it did"))?;
+            let Fate::Loses(ids) = fate else { return Ok(Some(part)) };
+            part.without(&ids).map(Some).map_err(io::Error::other)
+        };
+        self.replace_kept(file, rest.map(rewrite))
+    }
+
+    /// Replaces a kept file atomically, or removes it if it would be empty.
+    fn replace_kept(
+        &self,
+        file: u64,
+        parts: impl Iterator<Item = io::Result<Option<Part>>>,
+    ) -> io::Result<()> {
+        let (path, draft_path) = (kept_path_of(file), format!("{FOLDER}/{DRAFT}"));
+        let write = || {
+            let (mut draft, mut length) = (self.disk.create(&draft_path)?, 0);
+            for part in parts {
+                let Some(part) = part? else { continue };
+                draft.append(&[&header(&part)[..], &part.bytes].concat())?;
+                length += HEADER_BYTES + part.bytes.len();
+            }
+            draft.sync()?;
+            if length == 0 { self.disk.remove(&path) } else { self.disk.rename(&draft_path, &path) }
+        };
+        write().and(self.disk.remove(&draft_path))?;
+        let records = self.scan_kept(file)?.map_or_else(Vec::new, |scanned| scanned.records);
+        let mut catalog = self.catalog.lock();
+        catalog.kept.retain(|_, entry| entry.file != file);
+        catalog.kept.extend(records);
+        drop(catalog);
+        self.disk.sync_folder(FOLDER)
+    }
+
+    fn scan_all_kept(&self) -> io::Result<BTreeMap<u64, Scanned>> {
+        let mut files = BTreeMap::new();
+        for path in kept_files_on(&*self.disk)?.0 {
+            let Ok(file) = path[FOLDER.len() + 1..].trim_end_matches(KEPT).parse() else { continue };
+            files.extend(self.scan_kept(file)?.map(|scanned| (file, scanned)));
+        }
+        Ok(files)
+    }
+
+    /// Returns `None` if there is no such file. An operator may delete it at any time.
+    fn scan_kept(&self, file: u64) -> io::Result<Option<Scanned>> {
+        match FileReader::open(&*self.disk, &kept_path_of(file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            content => scan(file, content?).map(Some),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What a salvage learns from one replica's files.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_index::View;
+use tideline_model::{Change, Digest, DocId, Result, Snapshot};
+use tideline_state::ChainLink;
+
+use super::histories::{Rank, extended};
+
+const PAGE_BYTES: usize = 64 << 20;
+
+/// The first writes of one history of a shard, from files that have passed their checks.
+pub(super) struct Checkpoint {
+    pub path: String,
+    pub rank: Rank,
+    pub has_uid: bool,
+    pub view: View,
+    /// The shard's hash chain after each write.
+    chains: BTreeMap<Snapshot, Digest>,
+    /// The numbers of the writes that changed each id, in ascending order.
+    pub writes_to: BTreeMap<DocId, Vec<Snapshot>>,
+    pub purges: Vec<(DocId, ChainLink)>,
+    /// The digests of the changes whose content has been purged.
+    pub erased: BTreeSet<Digest>,
+    /// The names of the parts that brought its writes.
+    pub parts: BTreeSet<Digest>,
+}
+
+impl Checkpoint {
+    pub fn read(view: View, path: String, rank: Rank, has_uid: bool) -> Result<Self> {
+        let parts = view.part_names(Snapshot(0)..=view.snapshot())?.into_values().collect();
+        let (chains, writes_to, purges, erased) = Default::default();
+        let mut checkpoint = Self { path, rank, has_uid, view, chains, writes_to, purges, erased, parts };
+        let mut after = Snapshot(0);
+        while after < checkpoint.view.snapshot() {
+            let page = checkpoint.view.history(after, PAGE_BYTES)?;
+            page.writes.iter().for_each(|(number, write)| checkpoint.add(*number, &write.changes));
+            after = page.through;
+        }
+        Ok(checkpoint)
+    }
+
+    fn add(&mut self, number: Snapshot, changes: &[Change]) {
+        let link = extended(self.last(), number, changes);
+        self.chains.insert(number, link.chain);
+        for change in changes {
+            self.writes_to.entry(change.id().clone()).or_default().push(number);
+            match change {
+                Change::Purge(id) => self.purges.push((id.clone(), link)),
+                Change::Erased { .. } | Change::ErasedPatch { .. } => _ = self.erased.insert(change.digest()),
+                Change::Upsert(_) | Change::Delete(_) | Change::Patch(_) => {}
+            }
+        }
+    }
+
+    pub fn first(&self) -> ChainLink {
+        self.chains.keys().next().map_or_else(ChainLink::default, |&number| self.link(number))
+    }
+
+    pub fn last(&self) -> ChainLink {
+        self.chains.keys().next_back().map_or_else(ChainLink::default, |&number| self.link(number))
+    }
+
+    pub fn has(&self, link: ChainLink) -> bool {
+        self.chains.get(&link.number) == Some(&link.chain)
+    }
+
+    /// The last write to the id, up to the write `through`.
+    pub fn last_write_to(&self, id: &DocId, through: Snapshot) -> Option<ChainLink> {
+        self.writes_to.get(id)?.iter().rfind(|&&number| number <= through).map(|&number| self.link(number))
+    }
+
+    fn link(&self, number: Snapshot) -> ChainLink {
+        ChainLink { number, chain: self.chains[&number] }
+    }
+}

@@ -1,0 +1,193 @@
+//! Puts a shard's checkpoints and noted writes together as its histories, and says what they make of each document.
+//!
+//! Each write extends the shard's hash chain, so the writes form a tree. It has one branch, unless the log has lost
+//! writes and gone on without them. A document that only one branch has changed is as that one left it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_index::View;
+use tideline_model::{Change, Digest, DocId, Document, ErrorCode, Lineage, Result, Snapshot};
+use tideline_state::ChainLink;
+
+use super::checkpoint::Checkpoint;
+
+/// Of two histories the one with the greater rank is taken for the later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// Whether its node was following it, and had not set it aside.
+    pub is_in_use: bool,
+    pub lineage: Lineage,
+}
+
+/// A write that a commit note confirms, and that no checkpoint holds.
+pub(super) struct NotedWrite {
+    pub after: ChainLink,
+    pub changes: Vec<Change>,
+    pub rank: Rank,
+}
+
+pub(super) type NotedWrites = BTreeMap<ChainLink, NotedWrite>;
+
+/// What one history has made of a document.
+#[derive(Clone, PartialEq)]
+pub(super) enum Version {
+    Present(Document),
+    Absent,
+    /// A purge that the history lacks has erased it, or would have.
+    Purged,
+}
+
+/// The first writes of a checkpoint, and then some noted ones.
+pub(super) struct History<'a> {
+    pub base: Option<(&'a Checkpoint, View)>,
+    /// The last of the writes between those two that no disk has, if there are any.
+    pub gap: Option<Snapshot>,
+    pub last: ChainLink,
+    noted: BTreeSet<ChainLink>,
+    /// The noted changes to each id, oldest first.
+    changes: BTreeMap<&'a DocId, Vec<(ChainLink, &'a Change)>>,
+    rank: Rank,
+}
+
+/// All the histories of a shard, the latest first.
+pub(super) struct Histories<'a> {
+    pub all: Vec<History<'a>>,
+    /// The purges of each id, in any of them.
+    purges: BTreeMap<&'a DocId, BTreeSet<ChainLink>>,
+}
+
+impl<'a> History<'a> {
+    fn ending_at(last: ChainLink, rank: Rank, checkpoints: &'a [Checkpoint], noted: &'a NotedWrites) -> Self {
+        let (mut first, mut writes) = (last, Vec::new());
+        while let Some(write) = noted.get(&first) {
+            writes.push((first, write));
+            first = write.after;
+        }
+        let mut changes = BTreeMap::<_, Vec<_>>::new();
+        for &(link, write) in writes.iter().rev() {
+            write
+                .changes
+                .iter()
+                .for_each(|change| changes.entry(change.id()).or_default().push((link, change)));
+        }
+        let exact = checkpoints.iter().filter(|it| it.has(first)).max_by_key(|it| it.last().number);
+        let gap = (exact.is_none() && first.number > Snapshot(0)).then_some(first.number);
+        let before_gap = checkpoints.iter().filter(|it| gap > Some(it.last().number));
+        let base = exact.or(before_gap.max_by_key(|it| it.last().number));
+        let base = base.map(|it| (it, it.view.earlier(first.number.min(it.view.snapshot()))));
+        Self { base, gap, last, noted: writes.iter().map(|&(link, _)| link).collect(), changes, rank }
+    }
+
+    fn has(&self, link: ChainLink) -> bool {
+        let is_saved =
+            |(checkpoint, view): &(&Checkpoint, View)| link.number <= view.snapshot() && checkpoint.has(link);
+        self.noted.contains(&link) || self.base.as_ref().is_some_and(is_saved)
+    }
+
+    fn last_write_to(&self, id: &DocId) -> Option<ChainLink> {
+        let saved = || self.base.as_ref().and_then(|(it, view)| it.last_write_to(id, view.snapshot()));
+        self.changes.get(id).and_then(|changes| Some(changes.last()?.0)).or_else(saved)
+    }
+
+    fn version_of(&self, id: &DocId) -> Result<Version> {
+        let saved = match self.base.as_ref().map_or(Ok(None), |(_, view)| view.document(id)) {
+            Err(error) if error.code == ErrorCode::SnapshotPurged => Version::Purged,
+            saved => saved?.map_or(Version::Absent, Version::Present),
+        };
+        Ok(self
+            .changes
+            .get(id)
+            .into_iter()
+            .flatten()
+            .fold(saved, |version, (_, change)| version.after(change)))
+    }
+}
+
+impl<'a> Histories<'a> {
+    pub fn new(checkpoints: &'a [Checkpoint], noted: &'a NotedWrites) -> Self {
+        let saved = checkpoints.iter().map(|it| (it.last(), it.rank));
+        let mut ends = BTreeMap::new();
+        for (link, rank) in saved.chain(noted.iter().map(|(&link, write)| (link, write.rank))) {
+            ends.entry(link).and_modify(|best| *best = rank.max(*best)).or_insert(rank);
+        }
+        noted.values().for_each(|write| _ = ends.remove(&write.after));
+        ends.retain(|&link, _| !checkpoints.iter().any(|it| it.has(link) && it.last() != link));
+        let history = |(last, rank)| History::ending_at(last, rank, checkpoints, noted);
+        let mut all = Vec::from_iter(ends.into_iter().map(history));
+        all.sort_by_key(|history| Reverse((history.rank, history.last)));
+
+        let mut purges = BTreeMap::<_, BTreeSet<_>>::new();
+        let saved = checkpoints.iter().flat_map(|it| &it.purges).map(|(id, link)| (id, *link));
+        let changes = noted.iter().flat_map(|(&link, write)| write.changes.iter().map(move |it| (it, link)));
+        let unsaved =
+            changes.filter(|(it, _)| matches!(it, Change::Purge(_))).map(|(it, link)| (it.id(), link));
+        saved.chain(unsaved).for_each(|(id, link)| _ = purges.entry(id).or_default().insert(link));
+        Self { all, purges }
+    }
+
+    /// Every id that a confirmed write has changed.
+    pub fn ids(&self) -> BTreeSet<&'a DocId> {
+        let saved =
+            self.all.iter().filter_map(|it| it.base.as_ref()).flat_map(|&(it, _)| it.writes_to.keys());
+        saved.chain(self.all.iter().flat_map(|history| history.changes.keys().copied())).collect()
+    }
+
+    pub fn last_purge_of(&self, id: &DocId) -> Option<Snapshot> {
+        Some(self.purges.get(id)?.last()?.number)
+    }
+
+    /// Whether one of the histories lacks a purge of the id.
+    pub fn differ_in_purges_of(&self, id: &DocId) -> bool {
+        self.all.iter().any(|history| self.has_missed_a_purge(history, id))
+    }
+
+    fn has_missed_a_purge(&self, history: &History, id: &DocId) -> bool {
+        self.purges.get(id).into_iter().flatten().any(|&purge| !history.has(purge))
+    }
+
+    pub fn last_write_to(&self, id: &DocId) -> Option<Snapshot> {
+        self.all.iter().filter_map(|history| Some(history.last_write_to(id)?.number)).max()
+    }
+
+    /// The different versions of a document that no confirmed write has replaced, that of the latest history first.
+    pub fn versions_of(&self, id: &DocId) -> Result<Vec<Version>> {
+        let lasts = Vec::from_iter(self.all.iter().filter_map(|it| Some((it, it.last_write_to(id)?))));
+        let mut versions = Vec::new();
+        for &(history, last) in &lasts {
+            if lasts.iter().any(|&(other, its_last)| its_last != last && other.has(last)) {
+                continue;
+            }
+            let version = match history.version_of(id)? {
+                Version::Present(_) if self.has_missed_a_purge(history, id) => Version::Purged,
+                version => version,
+            };
+            versions.extend((!versions.contains(&version)).then_some(version));
+        }
+        Ok(versions)
+    }
+}
+
+impl Version {
+    pub fn after(self, change: &Change) -> Self {
+        match (change, self) {
+            (Change::Upsert(new), _) => Self::Present(new.clone()),
+            (Change::Patch(patch), Self::Present(mut document)) => {
+                patch.edit.apply(&mut document.attributes);
+                Self::Present(document)
+            }
+            (Change::Patch(_), version) => version,
+            (Change::Delete(_) | Change::Purge(_), _) => Self::Absent,
+            (Change::Erased { .. } | Change::ErasedPatch { .. }, _) => Self::Purged,
+        }
+    }
+
+    pub fn document(self) -> Option<Document> {
+        if let Self::Present(document) = self { Some(document) } else { None }
+    }
+}
+
+/// The link of a write that follows `before`.
+pub(super) fn extended(before: ChainLink, number: Snapshot, changes: &[Change]) -> ChainLink {
+    ChainLink { number, chain: before.chain.then(number, Digest::of_set(changes.iter().map(Change::digest))) }
+}

@@ -1,0 +1,211 @@
+//! Purges reach what a node keeps of a history that the log has lost, and the parts from before commit notes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tideline_model::{Change, DocId, NodeId, Version, VersionRange, Write};
+use tideline_replication::{Doubt, Settings};
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
+use tideline_state::{Backlog, Command};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, VOTER, until};
+use crate::salvage::{acknowledged, disks, doubts, salvage, upsert, write};
+use crate::unexplained::{contents, go_on_with_log, restart_with_log};
+
+const SECRET: &str = "unmentionable";
+
+fn settings() -> Settings {
+    let (checkpoint_age, checkpoint_after) =
+        (Duration::from_secs(20), Backlog { writes: 1000, bytes: 1 << 30 });
+    Settings { checkpoint_age, checkpoint_after, part_file_bytes: 1 << 20, ..Settings::small() }
+}
+
+fn has(disk: &MemoryDisk, text: &str) -> bool {
+    contents(disk, "").iter().any(|file| file.windows(text.len()).any(|it| it == text.as_bytes()))
+}
+
+fn holders(cluster: &Cluster) -> usize {
+    disks(cluster).iter().filter(|disk| has(disk, SECRET)).count()
+}
+
+fn erasing(cluster: &Cluster) -> BTreeSet<NodeId> {
+    cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"))
+}
+
+async fn purge(cluster: &mut Cluster, ids: impl IntoIterator<Item = DocId>) {
+    cluster.try_write(Write { changes: ids.into_iter().map(Change::Purge).collect() }, None).await.unwrap();
+}
+
+async fn await_erasure(cluster: &Cluster) {
+    until("the purge is erased", || erasing(cluster).is_empty()).await;
+    // The sweep of the ordinary parts comes with the next garbage collection.
+    sleep(Settings::small().maintenance_interval * 2).await;
+}
+
+/// Ids of the same shard as the document `a`.
+fn neighbours() -> impl Iterator<Item = DocId> {
+    (0..)
+        .map(|number| DocId::from(format!("n{number}")))
+        .filter(|id| id.shard(2) == DocId::from("a").shard(2))
+}
+
+/// The log loses a write of `a` and of a secret neighbour, whose id this returns. It is in the replicas' checkpoints
+/// if it `is_saved`, and otherwise in their parts.
+async fn lose_two(cluster: &mut Cluster, is_saved: bool) -> DocId {
+    let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
+    let changes = vec![upsert("a", "harmless"), upsert(other.as_str(), SECRET)];
+    let number = cluster.try_write(Write { changes: changes.clone() }, None).await.unwrap();
+    // The next history uses the number again.
+    cluster.history.remove(&number);
+    cluster.history.insert(Default::default(), Write { changes });
+    until("all have the write", || holders(cluster) == 3).await;
+    if is_saved {
+        cluster.await_collection_of_parts().await;
+    }
+    go_on_with_log(cluster, old_log).await;
+    other
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_erases_its_documents_from_kept_replicas_and_parts_and_no_others() {
+    for (is_saved, bystanders) in [(false, 0), (false, 200), (true, 0), (true, 200)] {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        lose_two(&mut cluster, is_saved).await;
+        assert_eq!(holders(&cluster), 3);
+        purge(&mut cluster, neighbours().take(1 + bystanders)).await;
+        await_erasure(&cluster).await;
+        assert_eq!(holders(&cluster), 0);
+        restart_with_log(&cluster, cluster.node(VOTER).disk.copy()).await;
+        await_erasure(&cluster).await;
+        assert_eq!(salvage(&disks(&cluster)), (acknowledged(&cluster), vec![]));
+        purge(&mut cluster, ["a".into()]).await;
+        await_erasure(&cluster).await;
+        assert!(!disks(&cluster).iter().any(|disk| has(disk, "harmless")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_reaches_a_node_that_meets_the_new_log_only_afterwards() {
+    for is_saved in [false, true] {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        let old_log = cluster.node(VOTER).disk.copy();
+        // The lost write gets a higher number than the purge will.
+        write(&mut cluster, (0..60).map(|_| upsert("b", "")).chain([upsert("a", SECRET)])).await;
+        sleep(Duration::from_secs(if is_saved { 60 } else { 1 })).await;
+        let away = cluster.node(1).disk.copy();
+        cluster.replace_disk(1, MemoryDisk::default()).await;
+        go_on_with_log(&cluster, old_log).await;
+        purge(&mut cluster, ["a".into()]).await;
+        await_erasure(&cluster).await;
+        assert!(has(&away, SECRET));
+        cluster.replace_disk(1, away).await;
+        sleep(Duration::from_secs(2)).await;
+        await_erasure(&cluster).await;
+        assert_eq!(holders(&cluster), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_from_before_the_loss_spares_what_was_written_after_it() {
+    for is_saved in [false, true] {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        write(&mut cluster, [upsert("a", SECRET), Change::Purge("a".into())]).await;
+        await_erasure(&cluster).await;
+        let old_log = cluster.node(VOTER).disk.copy();
+        // The log loses an election too.
+        restart_with_log(&cluster, old_log.copy()).await;
+        write(&mut cluster, [upsert("a", "redacted")]).await;
+        sleep(Duration::from_secs(if is_saved { 60 } else { 1 })).await;
+        go_on_with_log(&cluster, old_log).await;
+        await_erasure(&cluster).await;
+        assert_eq!(salvage(&disks(&cluster)).0[&"a".into()].text, "redacted");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_at_any_step_of_the_erasure_loses_no_other_document() {
+    for is_saved in [false, true] {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        let other = lose_two(&mut cluster, is_saved).await;
+        let mut disk = cluster.kill(1);
+        purge(&mut cluster, [other]).await;
+        for steps in 0..80 {
+            disk.set_fault(DiskFault::StopAfter(steps));
+            cluster.start(1, disk);
+            sleep(Duration::from_secs(3)).await;
+            disk = cluster.kill(1);
+            assert_eq!(salvage(&[disk.copy()]).0[&"a".into()].text, "harmless", "{steps} steps");
+        }
+        cluster.start(1, disk);
+        await_erasure(&cluster).await;
+        assert_eq!(holders(&cluster), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_disk_refuses_the_erasure_is_named_until_it_succeeds() {
+    let mut cluster = Cluster::with(settings(), 3).await;
+    let other = lose_two(&mut cluster, false).await;
+    let disk = cluster.node(1).disk.clone();
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.ends_with("1.kept")).unwrap();
+    disk.set_unreadable(&path, Some(0));
+    purge(&mut cluster, [other]).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(erasing(&cluster), [NodeId(1)].into());
+    disk.set_unreadable(&path, None);
+    await_erasure(&cluster).await;
+    assert_eq!(holders(&cluster), 0);
+}
+
+/// A cluster at version 4 has acknowledged a write, and its log has lost that at once.
+async fn with_a_lost_write_at_version_4() -> (Cluster, DocId) {
+    let versions = VersionRange { newest: Version::V4, ..VersionRange::SUPPORTED };
+    let mut cluster = Cluster::of_versions(versions, settings(), 3).await;
+    sleep(Duration::from_millis(2500)).await;
+    let other = lose_two(&mut cluster, false).await;
+    (cluster, other)
+}
+
+async fn upgrade(cluster: &mut Cluster) {
+    cluster.versions = VersionRange::SUPPORTED;
+    restart_with_log(cluster, cluster.node(VOTER).disk.copy()).await;
+    assert_eq!(cluster.node(SPARE).log.cluster_state().version(), Version::V5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_of_version_5_is_stored_before_the_version_has_risen() {
+    let (mut cluster, _) = with_a_lost_write_at_version_4().await;
+    cluster.write(3).await;
+    cluster.await_collection_of_parts().await;
+    cluster.write(1).await;
+    let is_new = |disk: &MemoryDisk| {
+        has(disk, "TLN1") || has(disk, "uid") || disk.files().iter().any(|it| it.0.contains("kept"))
+    };
+    assert!(!disks(&cluster).iter().any(is_new));
+    upgrade(&mut cluster).await;
+    let manifests = contents(&cluster.node(1).disk, "manifest");
+    assert!(manifests.len() == 2 && manifests.iter().all(|file| file.windows(3).any(|it| it == b"uid")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_from_before_version_5_are_kept_and_listed_until_they_are_purged_or_dropped() {
+    let (mut cluster, other) = with_a_lost_write_at_version_4().await;
+    upgrade(&mut cluster).await;
+    cluster.await_collection_of_parts().await;
+    assert_eq!(salvage(&disks(&cluster)), (acknowledged(&cluster), vec![]));
+    let listed = doubts(&disks(&cluster));
+    let is_applied =
+        |(_, doubt): &(DocId, Doubt)| matches!(doubt, Doubt::Unconfirmed { is_applied: true, .. });
+    assert!(listed.len() == 2 && listed.iter().all(is_applied));
+
+    purge(&mut cluster, [other]).await;
+    await_erasure(&cluster).await;
+    assert_eq!((holders(&cluster), salvage(&disks(&cluster)).0), (0, acknowledged(&cluster)));
+    write(&mut cluster, [upsert("a", "later")]).await;
+    assert_eq!(salvage(&disks(&cluster)).0, acknowledged(&cluster));
+
+    cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
+    until("all have let go", || disks(&cluster).iter().all(|disk| disk.list("parts").unwrap().is_empty()))
+        .await;
+}
