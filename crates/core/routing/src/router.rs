@@ -1,13 +1,13 @@
 //! A node's three roles in a relayed call: the caller, the relay and the destination.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tideline_runtime::Env;
@@ -26,6 +26,9 @@ const CALL_OVERHEAD_BYTES: usize = 8 << 10;
 /// route is a direct connection, and is tried late on purpose. Otherwise a cluster that is merely slow would open
 /// all the connections that the grid exists to avoid.
 const HEAD_STARTS: [f64; 3] = [1.0 / 16.0, 0.5, 1.0];
+/// A relay that another route has overtaken is tried second for this long. A write makes two calls to each replica,
+/// and so waits for a stalled relay only once.
+const SECOND_CHOICE_FOR: Duration = Duration::from_secs(2);
 
 /// Connections are opened ahead of need once the grid has stayed the same for this long.
 const GRID_SETTLES_IN: Duration = Duration::from_secs(3);
@@ -41,6 +44,8 @@ pub struct Router {
     grid: watch::Sender<Arc<Grid>>,
     /// The nodes that are not chosen as relays, because nothing has been heard of them lately.
     silent: Mutex<BTreeSet<NodeId>>,
+    /// When each relay was last overtaken.
+    overtaken: Mutex<BTreeMap<NodeId, Instant>>,
     /// Has one permit for each byte of [`MAX_RELAYED_BYTES`].
     relay_capacity: Semaphore,
     calls_relayed: AtomicU64,
@@ -56,6 +61,7 @@ impl Router {
             direct_nodes,
             grid: watch::Sender::default(),
             silent: Mutex::default(),
+            overtaken: Mutex::default(),
             relay_capacity: Semaphore::new(MAX_RELAYED_BYTES),
             calls_relayed: AtomicU64::new(0),
             replies: RecentReplies::default(),
@@ -98,17 +104,23 @@ impl Router {
             return self.network.call(to, service, request, limit).await.ok();
         }
         let call = ForwardedCall::new(to, service, request, limit, self.env.random());
-        let relays = grid.relays_to(to).filter(|&relay| !self.is_silent(relay));
-        let routes = Vec::from_iter(relays.chain([to]));
+        let mut routes = Vec::from_iter(grid.relays_to(to).filter(|&relay| !self.is_silent(relay)));
+        routes.sort_by_key(|relay| {
+            self.overtaken.lock().get(relay).is_some_and(|at| at.elapsed() < SECOND_CHOICE_FOR)
+        });
+        routes.push(to);
         let mut replies = FuturesUnordered::new();
-        for (via, head_start) in routes.into_iter().zip(HEAD_STARTS) {
-            replies.push(self.send(via, &call));
+        for (&via, head_start) in routes.iter().zip(HEAD_STARTS) {
+            replies.push(self.send(via, &call).map(move |reply| (via, reply)));
             let next_route_at = began + limit.mul_f64(head_start);
-            if let Ok(Some(Some(reply))) = timeout_at(next_route_at, replies.next()).await {
+            if let Ok(Some((via, Some(reply)))) = timeout_at(next_route_at, replies.next()).await {
+                if via != routes[0] {
+                    self.overtaken.lock().insert(routes[0], Instant::now());
+                }
                 return Some(reply);
             }
         }
-        while let Some(reply) = timeout_at(began + limit, replies.next()).await.ok()? {
+        while let Some((_, reply)) = timeout_at(began + limit, replies.next()).await.ok()? {
             if reply.is_some() {
                 return reply;
             }
