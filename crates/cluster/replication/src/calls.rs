@@ -23,6 +23,11 @@ pub(crate) trait Errand: Clone + Send + Sync + 'static {
 
     fn bytes(&self) -> u64;
 
+    /// The size of the parts that it is about. Calls about large parts take direct connections.
+    fn part_bytes(&self) -> u64 {
+        self.bytes()
+    }
+
     fn request(all: Vec<Self>) -> Request;
 
     fn run_here(node: &Replication, all: Vec<Self>) -> impl Future<Output = Vec<Result<Incarnation>>> + Send;
@@ -70,7 +75,7 @@ impl Replication {
         let mut by_node = BTreeMap::<NodeId, (Vec<E>, Vec<_>)>::new();
         let mut all_bytes = 0;
         for Call { node, errand, reply } in calls {
-            all_bytes += errand.bytes();
+            all_bytes += errand.bytes().max(errand.part_bytes());
             by_node.entry(node).or_default().extend([(errand, reply)]);
         }
         for (node, (errands, replies)) in by_node {

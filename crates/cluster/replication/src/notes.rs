@@ -36,6 +36,9 @@ pub(crate) struct NoteRun {
     notes: Vec<Note>,
     /// Whether the writes before these have been trimmed, and so are in the checkpoints of a majority.
     begins_queue: bool,
+    /// The size of the last write's part. Only the sender needs it.
+    #[serde(skip)]
+    part_bytes: u64,
 }
 
 /// All the notes that one node is sent for one write.
@@ -45,7 +48,7 @@ impl NoteRun {
     /// The notes of the last `most` of the first `count` writes in the queue. There are none before version 5.
     fn of(state: &ClusterState, lineage: Lineage, shard_ref: ShardRef, count: usize, most: usize) -> Self {
         let first = count.saturating_sub(most);
-        let mut run = Self { shard: shard_ref, notes: Vec::new(), begins_queue: first == 0 };
+        let mut run = Self { shard: shard_ref, notes: Vec::new(), begins_queue: first == 0, part_bytes: 0 };
         let Ok(collection) = state.collection_by_id(shard_ref.collection) else { return run };
         let Some((uid, shard)) = collection.uid.zip(collection.shard(shard_ref.shard)) else { return run };
         let mut after = first.checked_sub(1).map_or(shard.trimmed, |before| shard.pending[before].link);
@@ -53,7 +56,7 @@ impl NoteRun {
             let commit =
                 LogPlace { cluster: state.cluster_id(), lineage, moment: state.moment_of(collection, write) };
             run.notes.push(Note { uid, part: write.part, after, write: write.link, commit });
-            after = write.link;
+            (after, run.part_bytes) = (write.link, write.bytes);
         }
         run
     }
@@ -64,6 +67,10 @@ impl Errand for Notes {
 
     fn bytes(&self) -> u64 {
         self.iter().map(|run| (run.notes.len() * Note::MAX_BYTES) as u64).sum()
+    }
+
+    fn part_bytes(&self) -> u64 {
+        self.iter().map(|run| run.part_bytes).sum()
     }
 
     fn request(all: Vec<Self>) -> Request {

@@ -654,6 +654,7 @@ async fn repeat_on_a_node_that_missed_all(
     cluster.await_collection_of_parts().await;
     let furthest = cluster.node(1).disk.copy();
     write(&mut cluster, first).await;
+    sleep(Duration::from_millis(100)).await;
     // A node that returns stores new parts before it has fetched those that it missed.
     let disk = cluster.node(3).disk.copy();
     for (path, _) in disk.files().into_iter().filter(|(path, _)| path.starts_with("parts/")) {
