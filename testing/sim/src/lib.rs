@@ -106,7 +106,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::FoundDisks => incidents::found_disks(seed),
         Scenario::AbsentWitness => incidents::absent_witness(seed),
         Scenario::LateWitness => incidents::late_witness(seed),
-        Scenario::LostLog => return incidents::lost_log(seed),
+        Scenario::LostLog => incidents::lost_log(seed),
         Scenario::Shortages => simulate_random_faults(seed, scenario, shortages::limited_cluster(rng())),
         _ => simulate_random_faults(seed, scenario, Cluster::new(rng(), Settings::small())),
     }
