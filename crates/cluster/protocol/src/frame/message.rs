@@ -103,10 +103,10 @@ pub enum Task {
     /// Answered with the number of changes to the shard in the write whose number is the request's snapshot.
     WriteSize,
     /// Answered with whether this access filter hides, at the request's snapshot, a document that it showed at
-    /// this earlier one. A program from before version 4 drops the request, and another replica is asked.
+    /// this earlier one.
     HidesAnyOf(Snapshot, Filter),
     /// Answered with whether a document that passed the first filter may have been deleted, as far as a key with
-    /// the second may be told. A program up to 0.3.0 drops the request, and another replica is asked.
+    /// the second may be told.
     MayHaveDeleted(Filter, Filter),
     /// Answered, for each requested id, with its `Standing` since this snapshot, for a key with this access filter.
     /// It needs version 5.

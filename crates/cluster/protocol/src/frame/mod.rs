@@ -31,7 +31,7 @@ pub enum Frame {
     /// The last replies of many shards of one attempt.
     Batch(AttemptId, ReplyBatch),
     /// The node had no memory for this attempt's request, and threw it away unread. That refuses all its
-    /// shards. Release 0.3 drops this frame and the next, and finds out by its probes that something was lost.
+    /// shards.
     RequestRefused(AttemptId, Error),
     /// A relay had no memory for a frame of this round, which therefore fails.
     RoundRefused(RoundId, Error),
