@@ -59,6 +59,17 @@ Two rules became stricter on the way:
 - A lone voter without marks now waits for most of its seeds even if its folder has an id. Before, any id vouched for it, also a foreign one.
 - A replica that doesn't answer whether it is serving no longer counts as serving when the leader lets go of a move's target. That default was there for 0.4.0.
 
+The crate's source shrank by about 400 of its 7,700 lines, although founding added 200. The rest of its size is the recovery itself.
+
+## Two faults in the first version of this change
+
+Reading it again found both, and a test of each failed before its fix.
+
+- The node's id became a value that is set once, by its folders or by the first cluster state. But a peer's search can make a node pull commands while it is still reading a long log. It then had the peers' id, and
+  took a foreign log for its own. Before, the marks had simply taken precedence. Now a node accepts nothing until it has read its folders (`a_node_joins_no_cluster_before_it_has_read_whose_its_folders_are`).
+- A new machine that first heard only a foreign disk remembered how far that cluster had got, and later waited for good for its own cluster to get as far. A recovery now starts afresh when the cluster that
+  answers changes (`a_new_machine_forgets_what_a_foreign_disk_has_told_it`).
+
 ## What is left
 
 - All seeds, and all their peers, return from copies made before their first start. Or a lone seed does, and the request is repeated.

@@ -14,8 +14,7 @@ impl Log {
     /// Must be called before `feature` is used, if nodes older than `version` would miss or misread it.
     ///
     /// It raises the cluster's version if every node supports the new one, and otherwise fails with
-    /// `conflict`. The version thus rises only when something needs it, and until then any node can go back
-    /// to its earlier program.
+    /// `conflict`. Until the version has risen, any node can go back to its earlier program.
     pub async fn require_version(&self, version: Version, feature: &str) -> Result<()> {
         if self.cluster_state().version() >= version {
             return Ok(());

@@ -12,6 +12,7 @@ const MAX_NAMED_NODES: usize = 8;
 
 impl Command {
     /// The cluster version that this command needs. A field that changes what an older command does counts too.
+    /// No cluster runs below version 4, so that stands for all earlier ones.
     pub fn since(&self) -> Version {
         match self {
             Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
@@ -19,21 +20,7 @@ impl Command {
             {
                 Version::V5
             }
-            Command::BeginRestore { origin, .. } if !origin.lost.is_empty() => Version::V4,
-            Command::RestoreKeys { .. } => Version::V4,
             Command::Commit(commit) | Command::Purge(commit) if commit.ids.is_some() => Version::V5,
-            Command::Commit(commit)
-                if commit.patched.is_some()
-                    || commit.fingerprint.is_some()
-                    || commit.max_pending.is_some() =>
-            {
-                Version::V2
-            }
-            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
-                if spec.schema.model.is_some() =>
-            {
-                Version::V2
-            }
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)
@@ -54,14 +41,16 @@ impl Command {
             | Command::CreateKey(_)
             | Command::RevokeKey(_)
             | Command::CreateCollection { .. }
-            | Command::BeginRestore { .. } => Version::V1,
-            // This command is newer than version 1, but it is the only way to leave that version, and every
-            // node that can still be reached knows it.
-            Command::RaiseVersion(_) => Version::V1,
-            Command::BeginReign(_) => Version::V4,
-            Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
-            Command::RaiseReplicas { .. } | Command::AddReplica { .. } => Version::V3,
-            Command::ReportDeleted { .. }
+            | Command::BeginRestore { .. }
+            | Command::RestoreKeys { .. }
+            | Command::RaiseVersion(_)
+            | Command::BeginReign(_)
+            | Command::AddAttributes { .. }
+            | Command::Purge(_)
+            | Command::Expire(_)
+            | Command::RaiseReplicas { .. }
+            | Command::AddReplica { .. }
+            | Command::ReportDeleted { .. }
             | Command::NoteUnexplained { .. }
             | Command::TrimPurged(_)
             | Command::Once { .. } => Version::V4,
@@ -76,7 +65,7 @@ impl Command {
 
 impl NodeState {
     /// The newest version that the node's program supports. A node that has not said so counts as version 2,
-    /// because no older program can talk to this one.
+    /// which old logs rely on when they raise the version.
     pub fn supported_version(&self) -> Version {
         self.supports.max(Version::V2)
     }

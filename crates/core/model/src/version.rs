@@ -18,11 +18,10 @@ impl Version {
     pub const V2: Self = Self(2);
     /// A collection can be given more replicas.
     pub const V3: Self = Self(3);
-    /// The rules, commands and fields that mend faults of the earlier versions. A cluster takes this version
-    /// as soon as all its nodes support it.
+    /// The rules, commands and fields that mend faults of the earlier versions. No cluster runs below this one.
     pub const V4: Self = Self(4);
-    /// Records what earlier versions had to infer, such as which parts were committed. Like version 4, it is
-    /// taken as soon as all nodes support it.
+    /// Records what earlier versions had to infer, such as which parts were committed. A cluster takes it
+    /// as soon as all its nodes support it.
     pub const V5: Self = Self(5);
 }
 

@@ -79,13 +79,6 @@ fn a_replica_counts_as_added_once_it_and_a_majority_of_the_larger_set_have_the_e
 }
 
 #[test]
-fn both_commands_wait_for_version_3() {
-    let story = story_with(1);
-    let raise = Command::RaiseReplicas { collection: story.cases().id, replicas: 2 };
-    assert_eq!([raise.since(), story.addition_of(2).since()], [tideline_model::Version::V3; 2]);
-}
-
-#[test]
 fn a_new_collection_is_planned_with_the_replicas_that_it_would_get_without_drains() {
     let plan = |story: &Story, name: &str, replicas| {
         let spec = CollectionSpec { name: name.into(), replicas, ..CollectionSpec::default() };

@@ -34,22 +34,12 @@ fn a_node_that_has_not_said_what_it_supports_counts_as_version_2() {
 
 #[test]
 fn a_command_needs_the_version_of_the_newest_field_that_it_uses() {
-    let commit = Commit::default;
-    assert_eq!(Command::Commit(commit()).since(), Version::V1);
-    for newer in [
-        Commit { patched: Some(AttributeBits::default()), ..commit() },
-        Commit { fingerprint: Some(Digest::default()), ..commit() },
-        Commit { max_pending: Some(1), ..commit() },
-    ] {
-        assert_eq!(Command::Commit(newer).since(), Version::V2);
-    }
-    let creation = |model| {
-        let spec =
-            CollectionSpec { schema: Schema { model, ..Schema::default() }, ..CollectionSpec::default() };
-        Command::CreateCollection { spec, seen: Snapshot(0) }
-    };
-    assert_eq!([creation(None).since(), creation(Some("m".into())).since()], [Version::V1, Version::V2]);
-    assert_eq!(creation(None).name(), "CreateCollection");
+    let commit = |ids| Command::Commit(Commit { ids, ..Commit::default() });
+    assert_eq!(
+        [commit(None).since(), commit(tideline_state::IdHashes::of([].iter())).since()],
+        [Version::V4, Version::V5]
+    );
+    assert_eq!(commit(None).name(), "Commit");
 }
 
 /// Makes a collection in this reign, before or after the version rises in a later one, and returns its uid.
