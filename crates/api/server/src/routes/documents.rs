@@ -9,7 +9,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
-    DocId, Error, ErrorCode, Pacer, Ranking, Result, Schema, Scope, Search, Snapshot, Value,
+    AccessFilter, CollectionId, DocId, Error, ErrorCode, Pacer, Ranking, Result, Schema, Scope, Search,
+    Snapshot, Value,
 };
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
@@ -24,6 +25,38 @@ use crate::auth::Caller;
 use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
 use crate::responses::document_bytes;
+
+/// Owns what a [`WriteTarget`] borrows, since a write runs as a task that outlives its request.
+pub(super) struct Destination {
+    collection: String,
+    idempotency_key: Option<String>,
+    access_filter: Option<AccessFilter>,
+    filter_made_for: Option<CollectionId>,
+}
+
+impl Destination {
+    /// Fails if the caller's key has been revoked while the body arrived.
+    pub async fn confirm(
+        app: &App,
+        caller: &Caller,
+        name: &str,
+        idempotency_key: Option<String>,
+    ) -> Result<Self> {
+        caller.confirm(app).await?;
+        let (access_filter, filter_made_for) =
+            caller.access_filter_in(name, &app.node.log.cluster_state())?.unzip();
+        Ok(Self { collection: name.to_owned(), idempotency_key, access_filter, filter_made_for })
+    }
+
+    pub fn target(&self) -> WriteTarget<'_> {
+        WriteTarget {
+            collection: &self.collection,
+            idempotency_key: self.idempotency_key.as_deref(),
+            access_filter: self.access_filter.as_ref(),
+            filter_made_for: self.filter_made_for,
+        }
+    }
+}
 
 /// Write documents
 ///
@@ -43,23 +76,14 @@ pub async fn write(
     };
     let (((unchanged_since, (write, key)), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
-    caller.confirm(&app).await?;
-    let (access_filter, filter_made_for) =
-        caller.access_filter_in(&name, &app.node.log.cluster_state())?.unzip();
+    let destination = Destination::confirm(&app, &caller, &name, key).await?;
     let node = app.node.clone();
-    let collection = name.clone();
     let task = async move {
         let _held = (share, permit);
-        let writer = WriteTarget {
-            collection: &name,
-            idempotency_key: key.as_deref(),
-            access_filter: access_filter.as_ref(),
-            filter_made_for,
-        };
-        node.write_if_unchanged(writer, write, unchanged_since).await
+        node.write_if_unchanged(destination.target(), write, unchanged_since).await
     };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
-    Ok(with_audited_snapshot(collection, snapshot, json(&WriteResponse { snapshot })))
+    Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
 }
 
 /// Patch every document that passes a filter
@@ -84,24 +108,15 @@ pub async fn patch(
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
-    caller.confirm(&app).await?;
-    let (access_filter, filter_made_for) =
-        caller.access_filter_in(&name, &app.node.log.cluster_state())?.unzip();
+    let destination = Destination::confirm(&app, &caller, &name, key).await?;
     let node = app.node.clone();
-    let collection = name.clone();
     let task = async move {
         let _held = (share, for_filter, permit, candidates);
-        let writer = WriteTarget {
-            collection: &name,
-            idempotency_key: key.as_deref(),
-            access_filter: access_filter.as_ref(),
-            filter_made_for,
-        };
-        node.patch_by_filter(writer, patch).await
+        node.patch_by_filter(destination.target(), patch).await
     };
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
-    Ok(with_audited_snapshot(collection, snapshot, json(&PatchResponse { snapshot, count })))
+    Ok(with_audited_snapshot(name, snapshot, json(&PatchResponse { snapshot, count })))
 }
 
 /// Reserves the memory for a patch's filter before it is parsed. The body has been weighed as a write, but a

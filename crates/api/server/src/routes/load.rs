@@ -13,6 +13,7 @@ use tideline_scheduler::{Permit, Phase, inherit, timed};
 use tracing::Instrument;
 
 use super::Shared;
+use super::documents::Destination;
 use crate::App;
 use crate::auth::Caller;
 use crate::extract::Path;
@@ -34,23 +35,14 @@ pub async fn load(
 ) -> HandlerResult {
     let (((load, is_dry_run, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
-    caller.confirm(&app).await?;
-    let (access_filter, filter_made_for) =
-        caller.access_filter_in(&name, &app.node.log.cluster_state())?.unzip();
+    let destination = Destination::confirm(&app, &caller, &name, key).await?;
     let writes = app.writes.clone();
-    let collection = name.clone();
     let task = async move {
         let _held = share;
-        let target = WriteTarget {
-            collection: &name,
-            idempotency_key: key.as_deref(),
-            access_filter: access_filter.as_ref(),
-            filter_made_for,
-        };
-        carry_out(&app, target, load, is_dry_run, permit).await
+        carry_out(&app, destination.target(), load, is_dry_run, permit).await
     };
     let loaded = joined(writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
-    Ok(with_audited_snapshot(collection, loaded.snapshot, json(&response(loaded))))
+    Ok(with_audited_snapshot(name, loaded.snapshot, json(&response(loaded))))
 }
 
 /// Returns the load, whether it is a dry run, and its idempotency key.
