@@ -268,7 +268,7 @@ def test_a_named_index_that_parquet_has_only_as_a_range_is_refused(cluster, name
     assert 'index "page"' in cluster.refuse("import", name, "in.parquet", "--create")
     cluster.run("import", name, "in.parquet", "--create", "--ignore=page")
     frame.to_parquet("whole.parquet", index=True)
-    cluster.run("import", name, "whole.parquet", "--create")
+    cluster.run("import", name, "whole.parquet", "--create", "--replace")
     assert documents(cluster, name)["b"]["page"] == 2
 
 
