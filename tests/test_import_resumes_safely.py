@@ -152,6 +152,14 @@ def test_a_file_that_holds_no_progress_is_left_alone(cluster, empty):
     assert "not a progress file" in said and json.loads(Path("in.jsonl").read_text()) == RECORDS[0]
 
 
+def test_a_progress_file_that_cannot_be_read_only_costs_time(cluster, empty):
+    Path(f"in.jsonl.{empty.name}.progress").write_text(
+        json.dumps({"done": {"records": 40}, "more": "x" * 999})
+    )
+    stop_after(cluster, empty, RECORDS, 20)
+    assert resume(cluster, empty)["skipped"] == 20 and len(texts(empty)) == 60
+
+
 def test_a_second_run_beside_one_that_is_stuck_does_no_harm(cluster, empty):
     save("in.jsonl", RECORDS)
     is_stuck, may_go = threading.Event(), threading.Event()

@@ -1,14 +1,14 @@
 //! The progress file, from which an interrupted import resumes. It is one JSON object, which is deleted at the end.
 //!
 //! It only saves time, since a record that is sent again changes nothing. So a file that was saved for another
-//! collection or another input is ignored, and two runs may share one.
+//! collection or input, or that is damaged, is ignored, and two runs may share one.
 
 use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tideline_model::Digest;
 
@@ -53,13 +53,10 @@ impl Progress {
             Err(fault) if fault.kind() == ErrorKind::NotFound => Vec::new(),
             bytes => bytes.with_context(|| format!("can't read {}", path.display()))?,
         };
-        let earlier = (!bytes.is_empty()).then(|| serde_json::from_slice::<Saved>(&bytes)).transpose();
-        let earlier = earlier.ok().with_context(|| {
-            format!(
-                "{} is not a progress file of this version; delete it, or give --progress",
-                path.display()
-            )
-        })?;
+        let earlier = serde_json::from_slice::<Saved>(&bytes).ok();
+        let may_overwrite =
+            earlier.is_some() || bytes.is_empty() || path.extension().is_some_and(|it| it == "progress");
+        ensure!(may_overwrite, "--progress would overwrite {}, which is not a progress file", path.display());
         let offset = earlier.filter(|earlier| earlier.job == job).map(|earlier| earlier.offset);
         let saved = Saved { job, offset: offset.unwrap_or(0) };
         Ok(Self { path, saved, is_resumed: offset.is_some(), file: None })
@@ -79,7 +76,8 @@ impl Progress {
                     none.insert(File::options().write(true).create(true).truncate(false).open(&self.path)?)
                 }
             };
-            file.write_all_at(json.as_bytes(), 0)
+            file.write_all_at(json.as_bytes(), 0)?;
+            file.set_len(FILE_BYTES as u64)
         };
         save().with_context(|| format!("can't write {}; --progress names another place", self.path.display()))
     }
