@@ -83,6 +83,11 @@ fn a_salvage_returns_every_acknowledged_write_that_the_log_has_lost_and_no_purge
 }
 
 #[test]
+fn a_copy_of_a_part_that_was_erased_for_want_of_its_note_hides_no_intact_one() {
+    run(7_700_127, Scenario::LostLog).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| {
         assert_eq!(run(seed, Scenario::Ordinary), run(seed, Scenario::Ordinary), "seed {seed}")

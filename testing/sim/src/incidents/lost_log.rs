@@ -156,6 +156,7 @@ impl Ledger {
             Some(Ok(Ok(number))) => {
                 let (_, write) = self.writers[writer].write.take().expect("the reply is to a write");
                 write.changes.iter().for_each(|change| self.acknowledge(change));
+                tracing::info!(ms = run.cluster.now_ms, %number, ?write, "acknowledged");
                 self.last_write = self.last_write.max(number);
             }
             _ => {}

@@ -245,10 +245,11 @@ impl Evidence {
 
     /// The writes that notes confirm and no checkpoint holds. A part of a restore has several.
     fn noted_writes(&self, damage: &mut Vec<String>) -> NotedWrites {
-        // Of two copies of a part, the one from which purges have erased more comes last, and so is read.
+        // Of two copies of a part, the fuller comes last, and so is read. A node that lacks a part's note can't tell
+        // that it came after a purge, and erases more than it need. The histories know which purges count.
         let mut parts = Vec::from_iter(&self.parts);
         parts.sort_by_key(|part| {
-            part.shares.iter().flat_map(|it| &it.changes).filter(|it| is_erased(it)).count()
+            part.shares.iter().flat_map(|it| &it.changes).filter(|it| !is_erased(it)).count()
         });
         let parts = BTreeMap::from_iter(parts.into_iter().map(|part| (part.first_name, part)));
         let mut notes = Vec::from_iter(self.notes.iter().filter(|(note, _)| !self.has_saved(note.write)));

@@ -1,4 +1,4 @@
-//! Every order of the steps of writing, collecting, trimming, moving and rejoining, for one shard
+//! Every order of the steps of writing, noting, collecting, trimming, moving and rejoining, for one shard
 //! with three replicas and a spare node. The cluster state, the keys and the leases are the real ones.
 //!
 //! Each scenario must hold with all rules, and break with any one of its rules taken out.
@@ -10,6 +10,7 @@ use world::Step::{Crash, LoseDisk};
 use world::{NODES, Rule, Scenario, Step, World};
 
 const SURVIVES: &str = "every write would survive the loss of a minority";
+const EVIDENT: &str = "every acknowledged write would survive the loss of the log and of a minority";
 const ONCE: &str = "a write takes effect once";
 const REACHED: &str = "the scenario gets as far as it is meant to";
 
@@ -32,6 +33,9 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SURVIVES, |_, world: &World| world.every_write_is_safe()),
+            Property::always(EVIDENT, |scenario: &Scenario, world: &World| {
+                !scenario.notes || world.every_acknowledged_write_is_evident()
+            }),
             Property::always(ONCE, |_, world: &World| world.no_write_is_doubled()),
             Property::sometimes(REACHED, |scenario: &Scenario, world: &World| world.is_finished(scenario)),
         ]
@@ -62,6 +66,7 @@ const QUIET: Scenario = Scenario {
     saves_at_once: false,
     late_report: false,
     trims_eagerly: true,
+    notes: false,
     without: None,
 };
 const EXPIRY: Scenario = Scenario { ticks: 2, failures: 1, ..QUIET };
@@ -74,6 +79,9 @@ const MOVE_AGAIN: Scenario = Scenario { moves: 2, late_report: true, saves_at_on
 const REDIRECTED_MOVE: Scenario = Scenario { redirects: true, saves_at_once: true, ..MOVE };
 const ADDITION: Scenario = Scenario { adds_replica: true, ..MOVE };
 const FAILING_ADDITION: Scenario = Scenario { adds_replica: true, ..FAILING_MOVE };
+const NOTED_WRITES: Scenario = Scenario { notes: true, saves_at_once: true, ..TWO_WRITES };
+const NOTED_REJOIN: Scenario = Scenario { notes: true, failures: 2, ..QUIET };
+const NOTED_MOVE: Scenario = Scenario { notes: true, saves_at_once: true, ..MOVE };
 
 /// Checks the cases that the scenarios above leave out in order to be quick.
 #[test]
@@ -85,6 +93,13 @@ fn wider_moves_are_safe() {
     FAILURES.chunks(1).for_each(|fails_by| holds(Scenario { fails_by, ..FAILING_MOVE }));
     holds(Scenario { saves_at_once: false, ..FAILING_MOVE });
     holds(Scenario { redirects: true, ..FAILING_MOVE });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn writes_stay_evident_beside_each_other_and_through_a_move() {
+    holds(NOTED_WRITES);
+    holds(NOTED_MOVE);
 }
 
 macro_rules! checks {
@@ -106,6 +121,8 @@ checks! {
     a_redirected_move_is_safe: holds(REDIRECTED_MOVE);
     adding_a_replica_is_safe: holds(ADDITION);
     adding_a_replica_with_a_lost_disk_is_safe: holds(FAILING_ADDITION);
+    a_write_stays_evident: holds(Scenario { notes: true, ..QUIET });
+    a_write_stays_evident_through_rejoins: holds(NOTED_REJOIN);
 
     a_commit_needs_a_majority: breaks(TWO_WRITES, Rule::CommitNeedsMajority, SURVIVES);
     a_commit_needs_its_key_checked: breaks(TWO_WRITES, Rule::KeysAreRemembered, ONCE);
@@ -125,4 +142,10 @@ checks! {
     a_rejoin_must_replay: breaks(REJOIN, Rule::ReplayBeforeServing, SURVIVES);
     a_rejoin_must_replay_through_its_registration: breaks(REJOIN, Rule::StateHoldsRegistration, SURVIVES);
     a_rejoin_must_store_what_it_fetches: breaks(REJOIN, Rule::FetchedPartIsStored, SURVIVES);
+    an_answer_must_wait_for_notes: breaks(NOTED_WRITES, Rule::AnswerNeedsNotes, EVIDENT);
+    an_answer_needs_the_new_majority_too: breaks(NOTED_MOVE, Rule::AnswerNeedsNewMajority, EVIDENT);
+    a_note_must_be_beside_its_part: breaks(NOTED_WRITES, Rule::NoteNeedsPart, EVIDENT);
+    notes_must_leave_no_gap: breaks(NOTED_WRITES, Rule::NotesHaveNoGap, EVIDENT);
+    a_rejoin_must_note_the_queue: breaks(NOTED_REJOIN, Rule::RejoinNotesQueue, EVIDENT);
+    a_report_must_be_recorded_first: breaks(NOTED_WRITES, Rule::ReportIsRecorded, EVIDENT);
 }

@@ -2,6 +2,7 @@
 //! they pass it. The production code therefore needs no switches.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
@@ -38,6 +39,12 @@ pub enum Rule {
     ReplayBeforeServing,
     StateHoldsRegistration,
     FetchedPartIsStored,
+    AnswerNeedsNotes,
+    AnswerNeedsNewMajority,
+    NoteNeedsPart,
+    NotesHaveNoGap,
+    RejoinNotesQueue,
+    ReportIsRecorded,
 }
 
 /// How many of each kind of event may happen.
@@ -61,6 +68,8 @@ pub struct Scenario {
     pub late_report: bool,
     /// Whether a majority's checkpoints always suffice to trim.
     pub trims_eagerly: bool,
+    /// Whether writes are noted and acknowledged after their commits.
+    pub notes: bool,
     pub without: Option<Rule>,
 }
 
@@ -68,6 +77,9 @@ pub struct Scenario {
 pub enum Step {
     Store(u8, NodeId),
     Commit(u8),
+    Note(u8, NodeId),
+    /// The first try answers by the cluster state of the commit, which is stale. A resend may have a fresh one.
+    Acknowledge(u8, StateSeen),
     Tick,
     /// A holder asks the log to expire a write, which it may do at any moment.
     Expire(u8),
@@ -108,6 +120,8 @@ pub struct World {
     /// For each write that has begun, its expiry and who has said that they stored it.
     attempts: BTreeMap<u8, (Snapshot, BTreeSet<(NodeId, Incarnation)>)>,
     committed: Vec<(Snapshot, u8)>,
+    /// For each committed write that is not acknowledged yet, the shard at its commit, and who has confirmed a note.
+    noting: BTreeMap<u8, (Arc<ShardState>, BTreeSet<NodeId>)>,
     late_report: Option<(NodeId, Incarnation, CheckpointProgress)>,
     failures: u8,
     moves: u8,
@@ -117,6 +131,9 @@ pub struct World {
 struct Node {
     incarnation: Option<Incarnation>,
     parts: BTreeMap<u8, Lease>,
+    notes: BTreeSet<Snapshot>,
+    /// The last write that the file `followed` covers.
+    recorded: Snapshot,
     applied: Snapshot,
     durable: Snapshot,
     serves: bool,
@@ -160,6 +177,24 @@ impl World {
         })
     }
 
+    /// A majority of the replicas, counting one that has just failed, could each show without the log that an
+    /// acknowledged write was committed, what it holds, and what came before it.
+    pub fn every_acknowledged_write_is_evident(&self) -> bool {
+        let shard = self.shard();
+        let mut acknowledged = self.committed.iter().filter(|(_, write)| !self.noting.contains_key(write));
+        acknowledged.all(|&(number, write)| {
+            let queue = || shard.pending.iter().map(|it| it.link.number).take_while(|&it| it <= number);
+            let is_noted =
+                |node: &Node| number > shard.trimmed.number && queue().all(|it| node.notes.contains(&it));
+            let is_evident = |node: &Node| match node.durable >= number {
+                true => is_noted(node) || node.recorded >= number,
+                false => is_noted(node) && node.parts.contains_key(&write),
+            };
+            let replicas = shard.replicas.iter().map(|replica| &self.nodes[&replica.node]);
+            replicas.filter(|node| node.has_failed || is_evident(node)).count() > shard.replicas.len() / 2
+        })
+    }
+
     pub fn no_write_is_doubled(&self) -> bool {
         self.committed.iter().map(|(_, write)| write).collect::<BTreeSet<_>>().len() == self.committed.len()
     }
@@ -174,6 +209,7 @@ impl World {
             && has_moved == (scenario.moves > 0)
             && has_left == (scenario.moves > 0 && !scenario.adds_replica)
             && self.shard().pending.is_empty()
+            && self.noting.is_empty()
             && self.nodes.values().all(|node| node.parts.is_empty() && !node.has_failed)
     }
 
@@ -185,6 +221,10 @@ impl World {
         steps.extend((0..scenario.writes).filter(|_| scenario.ticks > 0).map(Expire));
         if scenario.late_report && self.late_report.is_none() {
             steps.push(SendLateReport(if scenario.moves > 0 { NEWCOMER } else { NODES[1] }));
+        }
+        for &write in self.noting.keys() {
+            steps.extend(self.nodes.keys().map(|&node| Note(write, node)));
+            steps.extend([StateSeen::Fresh, StateSeen::Stale].map(|seen| Acknowledge(write, seen)));
         }
         for &node in self.nodes.keys() {
             steps.extend((0..scenario.writes).map(|write| Store(write, node)));
@@ -208,6 +248,8 @@ impl World {
         match step {
             Step::Store(write, node) => next.store(scenario, write, node)?,
             Step::Commit(write) => next.commit(scenario, write)?,
+            Step::Note(write, node) => next.note(scenario, write, node)?,
+            Step::Acknowledge(write, seen) => next.acknowledge(scenario, write, seen)?,
             Step::Tick => next
                 .log(Command::Tick(Some(self.cluster_state.ticks() + 1).filter(|&n| n <= scenario.ticks)?)),
             Step::Expire(write) => next.log(Command::Expire(self.attempts.get(&write)?.0)),
@@ -216,7 +258,12 @@ impl World {
             Step::Copy { to, from } => next.copy(to, from)?,
             Step::Checkpoint(node) => next.node(node).durable = self.nodes[&node].applied,
             Step::Serve(node, seen) => next.serve(scenario, node, seen)?,
-            Step::Report(node) => next.deliver(scenario, self.report(scenario, node)?),
+            Step::Report(node) => {
+                if !scenario.lacks(Rule::ReportIsRecorded) {
+                    next.record_history(scenario, node);
+                }
+                next.deliver(scenario, self.report(scenario, node)?)
+            }
             Step::SendLateReport(node) => next.late_report = Some(self.report(scenario, node)?),
             Step::DeliverLateReport => next.deliver(scenario, self.late_report?),
             Step::Crash(node) => next.crash(node),
@@ -226,7 +273,10 @@ impl World {
                 next.failures += 1;
             }
             Step::Register(node) if self.nodes[&node].incarnation.is_some() => return None,
-            Step::Register(node) => next.register(node),
+            Step::Register(node) => {
+                next.register(node);
+                next.record_history(scenario, node);
+            }
             Step::StartMove | Step::CancelMove => next.plan_move(scenario, step == Step::StartMove)?,
             Step::RedirectMove => next.redirect_move()?,
             Step::Delete(node) => next.delete(scenario, node)?,
@@ -288,6 +338,9 @@ impl World {
         }));
         (self.cluster_state.position() > before.position()).then_some(())?;
         self.committed.push((self.cluster_state.position(), write));
+        if scenario.notes {
+            self.noting.insert(write, (Arc::new(self.shard().clone()), BTreeSet::new()));
+        }
         // Forgetting who really stored the write saves states. A duplicate commit is likeliest to be accepted
         // if it names every node, so that is the case to check.
         self.attempts
@@ -296,6 +349,42 @@ impl World {
             self.stale_cluster_state = before;
         }
         Some(())
+    }
+
+    fn note(&mut self, scenario: &Scenario, write: u8, id: NodeId) -> Option<()> {
+        let (number, node) = (self.number_of(write), &self.nodes[&id]);
+        node.incarnation?;
+        let has_write = node.parts.contains_key(&write) || node.durable >= number;
+        (has_write || number <= self.shard().trimmed.number || scenario.lacks(Rule::NoteNeedsPart))
+            .then_some(())?;
+        let first = if scenario.lacks(Rule::NotesHaveNoGap) { number } else { Snapshot(0) };
+        self.note_queue(id, first..=number);
+        self.noting.get_mut(&write)?.1.insert(id);
+        Some(())
+    }
+
+    fn acknowledge(&mut self, scenario: &Scenario, write: u8, seen: StateSeen) -> Option<()> {
+        let (at_commit, noters) = self.noting.remove(&write)?;
+        let shard = if seen == StateSeen::Fresh { self.shard() } else { &at_commit };
+        let is_excused = |node| node == NEWCOMER && scenario.lacks(Rule::AnswerNeedsNewMajority);
+        let is_noted = shard.has_quorum(|replica| noters.contains(&replica.node) || is_excused(replica.node));
+        let is_trimmed = self.number_of(write) <= shard.trimmed.number;
+        (is_noted || is_trimmed || scenario.lacks(Rule::AnswerNeedsNotes)).then_some(())
+    }
+
+    fn note_queue(&mut self, id: NodeId, numbers: RangeInclusive<Snapshot>) {
+        let queue = Vec::from_iter(self.shard().pending.iter().map(|write| write.link.number));
+        self.node(id).notes.extend(queue.into_iter().filter(|number| numbers.contains(number)));
+    }
+
+    fn record_history(&mut self, scenario: &Scenario, id: NodeId) {
+        if scenario.notes {
+            self.node(id).recorded = self.shard().last_write();
+        }
+    }
+
+    fn number_of(&self, write: u8) -> Snapshot {
+        self.committed.iter().find(|it| it.1 == write).expect("the write is committed").0
     }
 
     fn collect(&mut self, scenario: &Scenario, id: NodeId, seen: StateSeen) -> Option<()> {
@@ -308,6 +397,9 @@ impl World {
             Some((write, lease.reviewed(SHARD, looks_for, &cluster_state)?))
         };
         self.node(id).parts = self.nodes[&id].parts.iter().filter_map(review).collect();
+        let stays =
+            |&number: &Snapshot| Lease::Committed(number).reviewed(SHARD, Digest::default(), &cluster_state);
+        self.node(id).notes.retain(|number| stays(number).is_some());
         Some(())
     }
 
@@ -346,8 +438,11 @@ impl World {
         let shard = cluster_state.shard(SHARD).filter(|shard| shard.holder(id).is_some())?;
         let node = self.node(id);
         (node.applied >= shard.last_write() || scenario.lacks(Rule::ReplayBeforeServing)).then_some(())?;
-        node.serves = true;
+        let was_serving = std::mem::replace(&mut node.serves, true);
         node.has_failed = false;
+        if scenario.notes && !was_serving && !scenario.lacks(Rule::RejoinNotesQueue) {
+            self.note_queue(id, Snapshot(0)..=shard.last_write());
+        }
         Some(())
     }
 
