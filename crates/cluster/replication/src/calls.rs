@@ -11,7 +11,8 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Replication;
-use crate::messages::{Request, Store};
+use crate::messages::{Notes, Request, Store};
+use crate::parts::Note;
 
 /// A call that fails before its time is up is made once more, after this long.
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(20);
@@ -46,6 +47,26 @@ impl Errand for Store {
 
     async fn run_here(node: &Replication, all: Vec<Self>) -> Vec<Result<Incarnation>> {
         node.store_all(all).await
+    }
+}
+
+impl Errand for Notes {
+    const MAY_BE_REFUSED: bool = false;
+
+    fn bytes(&self) -> u64 {
+        self.iter().map(|run| (run.notes.len() * Note::MAX_BYTES) as u64).sum()
+    }
+
+    fn part_bytes(&self) -> u64 {
+        self.iter().map(|run| run.part_bytes).sum()
+    }
+
+    fn request(all: Vec<Self>) -> Request {
+        Request::Note(all)
+    }
+
+    async fn run_here(node: &Replication, all: Vec<Self>) -> Vec<Result<Incarnation>> {
+        node.store_notes(all).await
     }
 }
 

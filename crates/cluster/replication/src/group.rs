@@ -17,8 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Replication;
 use crate::calls::{Call, Errand, Reply, reply_to_each};
-use crate::messages::Store;
-use crate::notes::Notes;
+use crate::messages::{Notes, Store};
 
 pub(crate) const MAX_WRITES: usize = 256;
 /// How long the members that have reached a step wait for the others, whose replicas may be slow.

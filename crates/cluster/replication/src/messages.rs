@@ -12,8 +12,7 @@ use tideline_scheduler::Account;
 use tideline_state::ShardRef;
 use tideline_transport::Service;
 
-use crate::notes::Notes;
-use crate::parts::Part;
+use crate::parts::{Note, Part};
 
 /// A call to `Service::Replication` or `Service::Copy`.
 #[derive(Serialize, Deserialize)]
@@ -95,6 +94,21 @@ pub(crate) struct Store {
     /// Whose share of the CPU is charged for the write.
     pub account: Account,
 }
+
+/// Notes of consecutive writes in one shard's queue. The last is of the write that is to be acknowledged.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NoteRun {
+    pub shard: ShardRef,
+    pub notes: Vec<Note>,
+    /// Whether the writes before these have been trimmed, and so are in the checkpoints of a majority.
+    pub begins_queue: bool,
+    /// The size of the last write's part. Only the sender needs it.
+    #[serde(skip)]
+    pub part_bytes: u64,
+}
+
+/// All the notes that one node is sent for one write.
+pub(crate) type Notes = Vec<NoteRun>;
 
 /// Asks one shard for about `bytes` bytes of its writes after `after` and up to `through`.
 #[derive(Clone, Copy, Serialize, Deserialize)]

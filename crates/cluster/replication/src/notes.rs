@@ -10,15 +10,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Lineage, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ClusterState, Collection, Incarnation, ShardRef};
 use tokio::time::{Instant, sleep};
 
 use crate::Replication;
-use crate::calls::{Call, Errand};
+use crate::calls::Call;
 use crate::group::Group;
-use crate::messages::Request;
+use crate::messages::{NoteRun, Notes};
 use crate::parts::{Lease, LogPlace, Note, Part};
 use crate::quorum::QuorumTracker;
 
@@ -28,21 +27,6 @@ const NOTES_IN_TRIES: [usize; 4] = [4, 64, 1024, usize::MAX];
 /// A part that comes after its note is usually just late. Fetching it at once would cost the replica its batching.
 const FETCH_AFTER: Duration = Duration::from_millis(100);
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
-
-/// Notes of consecutive writes in one shard's queue. The last is of the write that is to be acknowledged.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct NoteRun {
-    shard: ShardRef,
-    notes: Vec<Note>,
-    /// Whether the writes before these have been trimmed, and so are in the checkpoints of a majority.
-    begins_queue: bool,
-    /// The size of the last write's part. Only the sender needs it.
-    #[serde(skip)]
-    part_bytes: u64,
-}
-
-/// All the notes that one node is sent for one write.
-pub(crate) type Notes = Vec<NoteRun>;
 
 impl NoteRun {
     /// The notes of the last `most` of the first `count` writes in the queue. There are none before version 5.
@@ -59,26 +43,6 @@ impl NoteRun {
             (after, run.part_bytes) = (write.link, write.bytes);
         }
         run
-    }
-}
-
-impl Errand for Notes {
-    const MAY_BE_REFUSED: bool = false;
-
-    fn bytes(&self) -> u64 {
-        self.iter().map(|run| (run.notes.len() * Note::MAX_BYTES) as u64).sum()
-    }
-
-    fn part_bytes(&self) -> u64 {
-        self.iter().map(|run| run.part_bytes).sum()
-    }
-
-    fn request(all: Vec<Self>) -> Request {
-        Request::Note(all)
-    }
-
-    async fn run_here(node: &Replication, all: Vec<Self>) -> Vec<Result<Incarnation>> {
-        node.store_notes(all).await
     }
 }
 

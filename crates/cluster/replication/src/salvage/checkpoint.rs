@@ -3,12 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_index::View;
-use tideline_model::{Change, Digest, DocId, Result, Snapshot};
+use tideline_model::{Change, Digest, DocId, Lineage, Result, Snapshot};
 use tideline_state::ChainLink;
 
-use super::histories::{Rank, extended};
-
 const PAGE_BYTES: usize = 64 << 20;
+
+/// Of two histories the one with the greater rank is taken for the later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// Whether its node was following it, and had not set it aside.
+    pub is_in_use: bool,
+    pub lineage: Lineage,
+}
 
 /// The first writes of one history of a shard, from files that have passed their checks.
 pub(super) struct Checkpoint {
@@ -74,4 +80,9 @@ impl Checkpoint {
     fn link(&self, number: Snapshot) -> ChainLink {
         ChainLink { number, chain: self.chains[&number] }
     }
+}
+
+/// The link of a write that follows `before`.
+pub(super) fn extended(before: ChainLink, number: Snapshot, changes: &[Change]) -> ChainLink {
+    ChainLink { number, chain: before.chain.then(number, Digest::of_set(changes.iter().map(Change::digest))) }
 }

@@ -7,18 +7,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_index::View;
-use tideline_model::{Change, Digest, DocId, Document, ErrorCode, Lineage, Result, Snapshot};
+use tideline_model::{Change, DocId, Document, ErrorCode, Result, Snapshot};
 use tideline_state::ChainLink;
 
-use super::checkpoint::Checkpoint;
-
-/// Of two histories the one with the greater rank is taken for the later.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
-    /// Whether its node was following it, and had not set it aside.
-    pub is_in_use: bool,
-    pub lineage: Lineage,
-}
+use super::checkpoint::{Checkpoint, Rank};
 
 /// A write that a commit note confirms, and that no checkpoint holds.
 pub(super) struct NotedWrite {
@@ -185,9 +177,4 @@ impl Version {
     pub fn document(self) -> Option<Document> {
         if let Self::Present(document) = self { Some(document) } else { None }
     }
-}
-
-/// The link of a write that follows `before`.
-pub(super) fn extended(before: ChainLink, number: Snapshot, changes: &[Change]) -> ChainLink {
-    ChainLink { number, chain: before.chain.then(number, Digest::of_set(changes.iter().map(Change::digest))) }
 }

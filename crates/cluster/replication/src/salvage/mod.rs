@@ -21,8 +21,8 @@ use tideline_model::{
 use tideline_runtime::Disk;
 use tideline_state::{ClusterId, ShardRef};
 
-use self::checkpoint::Checkpoint;
-use self::histories::{Histories, NotedWrite, NotedWrites, Rank, Version, extended};
+use self::checkpoint::{Checkpoint, Rank, extended};
+use self::histories::{Histories, NotedWrite, NotedWrites, Version};
 use crate::followed::Followed;
 use crate::parts::{DecodedContent, KEPT, Note, Record, records_on};
 use crate::{replica, unexplained};
