@@ -3,6 +3,8 @@
 import email.utils
 import itertools
 import json
+import re
+import textwrap
 import time
 from pathlib import Path
 
@@ -10,7 +12,7 @@ import numpy as np
 import pytest
 
 import tideline
-from support import TIMEOUT_S
+from support import ROOT, TIMEOUT_S
 from test_import import save
 from test_import_keeps_tags import RECORDS, mark_all, marked, texts
 from test_load_files import rejects
@@ -70,12 +72,18 @@ def test_an_upload_embeds_only_what_it_writes(notes, model):
     )
 
 
-def test_a_replace_by_id_alone_gives_documents_the_vectors_that_they_lack(notes):
+def test_the_guides_recipes_give_documents_vectors_and_keep_their_tags(notes, model):
+    guide = (ROOT / "docs/guides/search-by-meaning.md").read_text()
+    fill_in, renew = map(textwrap.dedent, re.findall(r"(?:^    (?:mail\.|hits).*\n)+", guide, re.M))
     notes.upload(RECORDS, embed=False)
     tagged = mark_all(notes)
     assert not notes.search(sentence="memo").hits
-    assert notes.upload([{"id": id} for id in tagged], replace=True).replaced == 60
+    exec(fill_in, {"mail": notes})
     assert notes.search(sentence="memo", count=True).count == 60 and marked(notes) == tagged
+    embed = model.embed
+    model.embed = lambda text: -embed(text)
+    exec(renew, {"mail": notes})
+    assert has_vector_of(notes, "D07", model, "memo 7") and marked(notes) == tagged
 
 
 @pytest.mark.parametrize("status", [400, 413, 422, 500])
