@@ -1,6 +1,8 @@
 """The second token rule, which folds accents, beside the first."""
 
 import json
+import os
+import subprocess
 import uuid
 from pathlib import Path
 
@@ -114,9 +116,9 @@ def test_receipts_archives_and_restores_keep_the_rule(cluster, rule, found):
     assert cluster.run(*verify).count("\nVERIFIED") == 3
 
     receipt = cases.search(text="jose").receipt
-    assert receipt.get("token_rule", 1) == rule
+    assert receipt["scoring"] == rule
     with pytest.raises(tideline.InvalidRequest, match="signature"):
-        cluster.client().rerun(receipt | {"token_rule": 3 - rule})
+        cluster.client().rerun(receipt | {"scoring": 3 - rule})
 
     cluster.run("collection", "drop", cases.name, "--yes")
     cluster.run("restore", cases.name, "--archive=archive")
@@ -145,5 +147,8 @@ def test_the_second_rule_waits_for_every_node(previous, tmp_path):  # noqa: F811
             cluster.install(index, PROGRAM)
             cluster.wait_until_ready()
         eventually("the second rule", lambda: filled(cluster).describe()["token_rule"] == 2)
+        search = [previous, "search", filled(cluster).name, "munoz"]
+        said = subprocess.run(search, env=os.environ | cluster.env, capture_output=True, text=True).stderr
+        assert "2 of 2 matches" in said
         assert upgraded.create_collection(old.name, attributes=KINDS).describe()["token_rule"] == 1
         assert [hit.id for hit in upgraded.rerun(receipt)] == ["b"] == list(ids(old, text="jose"))

@@ -27,7 +27,7 @@ fn main() {
     };
     let hits = (0..HITS).map(|rank| Hit { key: key(rank), document: None, highlights: Vec::new() }).collect();
     let answer = Answer { hits, ..Answer::default() };
-    let write = || SearchResponse::write(answer.clone(), Default::default(), Include::default(), None, false);
+    let write = || SearchResponse::write(answer.clone(), Default::default(), Include::default(), false);
     time(&format!("copy and write {HITS} hits"), write);
     let json = write();
     time("  read them", || Answer::from(serde_json::from_slice::<SearchResponse>(&json).unwrap()));

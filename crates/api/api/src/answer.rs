@@ -23,13 +23,11 @@ pub struct SearchResponse {
     pub snapshot: Snapshot,
     /// The hits, best first.
     pub hits: Vec<HitBody>,
-    /// The number of all matches. Present if the request had `count`.
+    /// The number of all matches. Present if the request had `count`. Under rank fusion only the
+    /// documents in its windows match. If that may leave some out, the header
+    /// `Tideline-Cut-By-Window` gives the window.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
-    /// Present with `count` if a ranking may have filled the window of rank fusion, and then it is
-    /// that window. `count` is of the fused documents only, and more may have the words or a vector.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub cut_by_window: Option<u32>,
     /// The buckets of each attribute that the request named in `facets`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub facets: BTreeMap<String, Vec<BucketBody>>,
@@ -79,15 +77,7 @@ pub struct Highlight {
 impl SearchResponse {
     /// Encodes the response to `answer` as JSON. The hits are converted one at a time and spliced
     /// into the empty `hits` list, so that they are never all in memory twice.
-    /// `window` is that of rank fusion, if the search uses it.
-    pub fn write(
-        answer: Answer,
-        receipt: Receipt,
-        include: Include,
-        window: Option<u32>,
-        profile: bool,
-    ) -> Vec<u8> {
-        let cut_by_window = window.filter(|&window| answer.count >= Some(window.into()));
+    pub fn write(answer: Answer, receipt: Receipt, include: Include, profile: bool) -> Vec<u8> {
         let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
@@ -96,10 +86,7 @@ impl SearchResponse {
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
-        append(
-            &mut json,
-            &Self { snapshot, hits: Vec::new(), count, cut_by_window, facets, receipt, profile },
-        );
+        append(&mut json, &Self { snapshot, hits: Vec::new(), count, facets, receipt, profile });
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
         if include == Include::default() && sorts.is_empty() {
             append_bare_hits(&mut json, &hits);
@@ -141,15 +128,13 @@ fn append_bare_hits(json: &mut Vec<u8>, hits: &[Hit]) {
 }
 
 impl From<SearchResponse> for Answer {
-    fn from(
-        SearchResponse { snapshot, mut hits, count, facets, receipt, profile, .. }: SearchResponse,
-    ) -> Self {
+    fn from(SearchResponse { snapshot, mut hits, count, facets, receipt, profile }: SearchResponse) -> Self {
         let sorts = hits.iter_mut().filter_map(|hit| hit.sort.take()).map(|sort| sort.map(Value::from));
         let details = Details { sorts: sorts.collect(), facets: converted_buckets(facets) };
         let hits = hits.into_iter().map(Hit::from).collect();
         let chain = receipt.chain.parse().unwrap_or_default();
         let statistics = receipt.statistics.map(Into::into);
-        let token_rule = receipt.token_rule.unwrap_or_default();
+        let token_rule = receipt.scoring.try_into().unwrap_or_default();
         Self {
             snapshot,
             chain,
@@ -223,7 +208,6 @@ mod tests {
                 let count = Some(9);
                 let receipt = Receipt::default();
                 let expected = SearchResponse {
-                    cut_by_window: None,
                     snapshot,
                     hits: bodies,
                     count,
@@ -232,7 +216,7 @@ mod tests {
                     profile: None,
                 };
                 let answer = Answer { snapshot, hits: hits.to_vec(), count, ..Answer::default() };
-                let json = SearchResponse::write(answer, Receipt::default(), include, None, false);
+                let json = SearchResponse::write(answer, Receipt::default(), include, false);
                 assert_eq!(String::from_utf8(json).unwrap(), serde_json::to_string(&expected).unwrap());
             }
         }

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
     Answer, Details, Digest, Error, Filter, RankKey, Report, ReportResult, Result, Search, Snapshot,
-    StatedStatistics, Subject, Syntax, TokenRule, score,
+    StatedStatistics, Subject, Syntax, TokenRule,
 };
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
@@ -43,16 +43,13 @@ pub struct Receipt {
     pub snapshot: Snapshot,
     /// The hash chain of all the collection's writes up to the snapshot.
     pub chain: String,
-    /// The version of the score formulas.
+    /// The version of the scores. The formulas have never changed, so it is the number of the
+    /// collection's token rule.
     pub scoring: u32,
     /// The version of the syntax in which the request's `match` expressions are read. It is absent
     /// for the first version, and for a search without such expressions.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<u32>,
-    /// The collection's token rule. It is absent for the first.
-    #[schema(value_type = Option<u32>)]
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub token_rule: Option<TokenRule>,
     /// The statistics that the text was scored with. They are absent if the search had no text, and
     /// in the earliest receipts of keys with a filter.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -110,7 +107,7 @@ impl Receipt {
                 Some(filter) if filter.has_match() => Some(SYNTAX),
                 _ => None,
             },
-            token_rule: answer.token_rule.unless_first(),
+            scoring: answer.token_rule.into(),
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
             count: answer.count,
@@ -129,7 +126,7 @@ impl Receipt {
     ) -> Self {
         Self {
             kind: Some(request.kind()),
-            token_rule: result.token_rule.unless_first(),
+            scoring: result.token_rule.into(),
             syntax: Some(if request.filters().any(FilterBody::has_lookalikes) {
                 SYNTAX_AS_WRITTEN
             } else {
@@ -152,7 +149,6 @@ impl Receipt {
             request: serde_json::to_string(request).expect("a request has only strings for keys"),
             snapshot,
             chain: chain.to_string(),
-            scoring: score::VERSION,
             asked_at: humantime::format_rfc3339_millis(asked_at).to_string(),
             ..Self::default()
         }
@@ -169,8 +165,8 @@ impl Receipt {
     pub fn check(&self) -> Result<PublicKey> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
-        match (self.version, self.scoring, self.syntax) {
-            (VERSION, score::VERSION, None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
+        match (self.version, TokenRule::try_from(self.scoring), self.syntax) {
+            (VERSION, Ok(_), None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
         }
     }
@@ -210,7 +206,7 @@ impl Receipt {
     /// Fails unless the receipt was issued under the rule of this collection. Two collections with
     /// the same writes have the same chain, whatever their rules.
     pub fn check_token_rule(&self, of_collection: TokenRule) -> Result<()> {
-        let [own, other] = [self.token_rule.unwrap_or_default(), of_collection].map(u32::from);
+        let [own, other] = [self.scoring, of_collection.into()];
         let why =
             format!("receipt: it was issued under token rule {own}, but the collection has rule {other}");
         if own == other { Ok(()) } else { Err(Error::invalid(why)) }
@@ -261,10 +257,8 @@ impl Receipt {
         // signatures stay valid.
         let syntax = self.syntax.map(|syntax| format!("syntax={syntax}"));
         let kind = self.kind.map(|kind| format!("kind={}", kind.name()));
-        let rule = self.token_rule.map(|rule| format!("token_rule={}", u32::from(rule)));
-        let later = [syntax, kind, rule];
         Digest::of_fields(
-            fields.into_iter().chain(later.iter().flatten().map(String::as_str)).map(str::as_bytes),
+            fields.into_iter().chain(syntax.as_deref()).chain(kind.as_deref()).map(str::as_bytes),
         )
     }
 }

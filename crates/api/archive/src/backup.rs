@@ -328,6 +328,9 @@ fn record_missing_from(seal: &Seal, old: &ArchiveManifest) -> Option<String> {
     if let Some(key) = old.seal.signers.iter().find(|key| !seal.signers.contains(key)) {
         return Some(format!("the signing key {key}"));
     }
+    if seal.settings.token_rule != old.seal.settings.token_rule {
+        return Some(format!("the token rule {}", u32::from(old.schema().token_rule)));
+    }
     let attributes = seal.settings.clone().into_schema().attributes;
     if let Some((name, _)) =
         old.schema().attributes.iter().find(|(name, kind)| attributes.get(*name) != Some(kind))

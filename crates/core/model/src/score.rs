@@ -1,9 +1,7 @@
-//! The score formulas, version 1. A rerun years later must give the same bits, and every operation
+//! The score formulas. A rerun years later must give the same bits, and every operation
 //! here affects them, as does their order. So nothing in this file may change.
 
 use crate::{Score, Statistics, TextQuery, Weights};
-
-pub const VERSION: u32 = 1;
 
 const K1: f64 = 1.2;
 const B: f64 = 0.75;

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::known_histories::known_histories;
+use super::search::with_window;
 use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
@@ -104,13 +105,10 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
     drop(candidates);
     let bytes = answer_bytes(&answer, receipt.request.len());
     app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
-    Ok(with_audited_snapshot(
-        name,
-        snapshot,
-        app.responses
-            .send(bytes, move || SearchResponse::write(answer, receipt, include, window, false))
-            .await?,
-    ))
+    let count = answer.count;
+    let response =
+        app.responses.send(bytes, move || SearchResponse::write(answer, receipt, include, false)).await?;
+    Ok(with_audited_snapshot(name, snapshot, with_window(window, count, response)))
 }
 
 /// Runs the receipt's search again. If its snapshot has lost documents to a purge, it searches

@@ -5,6 +5,7 @@ use std::time::{Instant, SystemTime};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::response::Response;
 use tideline_api::{
     Done, Receipt, SearchOptions, SearchRequest, SearchResponse, TextRole, Vector, check_timeout, parse,
 };
@@ -85,6 +86,7 @@ pub async fn search(
     let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let include = search.include;
+    let window = request.fusion_window();
     let options = Options { timeout, request_id, is_watched, grant: caller.confinement(), is_rerun: false };
     let candidates = app.responses.reserve(&search)?;
     let mut answer = app.node.searcher.search(&name, search, options).await?;
@@ -93,7 +95,7 @@ pub async fn search(
     }
     let key = deadline.cover(app.node.signer.key()).await?;
     let collection = name.clone();
-    let snapshot = answer.snapshot;
+    let (snapshot, count) = (answer.snapshot, answer.count);
     // The answer's own share takes over. On a full node, both would not fit.
     drop(candidates);
     let bytes = answer_bytes(&answer, request_bytes);
@@ -101,9 +103,19 @@ pub async fn search(
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);
-        SearchResponse::write(answer, receipt.signed(&key), include, request.fusion_window(), asked.profile)
+        SearchResponse::write(answer, receipt.signed(&key), include, asked.profile)
     };
-    Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
+    let response = with_window(window, count, app.responses.send(bytes, body).await?);
+    Ok(with_audited_snapshot(collection, snapshot, response))
+}
+
+/// Says in a header if a ranking may have filled the `window` of rank fusion. More documents may then
+/// have the words or a vector than were counted.
+pub(super) fn with_window(window: Option<u32>, count: Option<u64>, mut response: Response) -> Response {
+    if let Some(window) = window.filter(|&window| count >= Some(window.into())) {
+        response.headers_mut().insert("tideline-cut-by-window", window.into());
+    }
+    response
 }
 
 /// Cancel a search

@@ -8,6 +8,7 @@
 //!
 //! Marks in other scripts stay, since they are vowels or make other letters, as in `й` and `ガ`.
 
+use itertools::Itertools;
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
@@ -26,6 +27,13 @@ pub fn fold(token: &str) -> impl Iterator<Item = char> {
         base.filter(|&base| !(is_accent(c) && loses_accents(base))).map(|_| c)
     });
     plain.nfc()
+}
+
+/// What [`fold`] makes of `c` wherever it stands, if that is one character. What becomes of a mark
+/// depends on its letter.
+pub fn fold_letter(c: char) -> Option<char> {
+    let is_mark = c.general_category_group() == GeneralCategoryGroup::Mark;
+    fold(c.encode_utf8(&mut [0; 4])).exactly_one().ok().filter(|_| !is_mark)
 }
 
 /// Whether [`fold`] may change a token because it has `c`.

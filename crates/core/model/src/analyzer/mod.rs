@@ -37,8 +37,7 @@ impl TokenRule {
         *self == Self::V1
     }
 
-    /// The rule as a receipt or a seal names it. They leave the first out, so that earlier programs
-    /// can read them.
+    /// The rule as a seal names it. The first is left out, so that earlier programs can read the seal.
     pub fn unless_first(self) -> Option<Self> {
         (!self.is_first()).then_some(self)
     }
@@ -83,10 +82,7 @@ impl TokenRule {
 
     /// What a token of the first rule is under this one. It is empty if the token is dropped.
     pub fn fold(self, token: &str) -> Cow<'_, str> {
-        match !self.is_first() && !token.is_ascii() && token.chars().any(unicode::may_fold) {
-            true => accents::fold(token).collect(),
-            false => token.into(),
-        }
+        if self.is_first() || token.is_ascii() { token.into() } else { unicode::fold_accents(token) }
     }
 }
 

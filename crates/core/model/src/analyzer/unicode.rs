@@ -8,6 +8,7 @@
 //! 5. In scripts that don't put spaces between words each cluster is a token, and a phrase finds a
 //!    word. So is a number that is no digit, such as a footnote's `²`. Other clusters join up.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -42,6 +43,7 @@ struct CharacterInfo {
     folded: Option<char>,
     /// Whether the second rule may change a token that has it.
     may_fold: bool,
+    without_accents: Option<char>,
 }
 
 impl CharacterInfo {
@@ -69,6 +71,7 @@ impl CharacterInfo {
             ends_syllable: matches!(first, '\u{1161}'..='\u{11ff}'),
             folded: folded.next().filter(|_| folded.next().is_none()),
             may_fold: accents::may_fold(c),
+            without_accents: accents::fold_letter(c),
         }
     }
 }
@@ -171,9 +174,19 @@ pub fn continues_marks(c: char) -> bool {
     is_attached || class == Class::Invisible || c == accents::TATWEEL
 }
 
-/// [`accents::may_fold`], from the cache.
-pub fn may_fold(c: char) -> bool {
-    CharacterInfo::of(c).may_fold
+/// [`accents::fold`], which is slow. Most tokens need no change, or only one letter for another.
+pub fn fold_accents(token: &str) -> Cow<'_, str> {
+    if !token.chars().any(|c| CharacterInfo::of(c).may_fold) {
+        return token.into();
+    }
+    let mut folded = String::with_capacity(token.len());
+    for c in token.chars() {
+        let Some(letter) = CharacterInfo::of(c).without_accents else {
+            return accents::fold(token).collect();
+        };
+        folded.push(letter);
+    }
+    folded.into()
 }
 
 fn continues_cluster(cluster: &str, c: char) -> bool {
