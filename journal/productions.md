@@ -3,6 +3,8 @@
 Withholding is a step of its own, which applies after families have been added to a result. An export stops if a relative looks
 privileged, until its user says what to do with it. The user chooses which attributes an export contains.
 
+[Safe exports](safe-exports.md) has since widened the guard to every document and every kind of mark, and changed the default attributes.
+
 ## The problem
 
 A newcomer wrote `--where 'privileged!=true' --families family`, and got a load file with a privileged relative in it. That was correct by

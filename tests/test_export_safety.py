@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-import tideline
 from test_review import exported
 
 
@@ -192,8 +191,14 @@ def test_the_api_takes_the_numbers_off_a_term_list(cluster, mail):
     report = mail.terms(["1. price", "2. bid w/5 rig*"], syntax="dtsearch")
     assert [(it.term, it.counts.hits) for it in report.terms] == [("price", 1), ("bid w/5 rig*", 1)]
     assert cluster.client().rerun_report(report.receipt).terms == report.terms
-    with pytest.raises(tideline.InvalidRequest, match=r"terms\[0\]: it seems to begin with its number"):
-        mail.terms(["1 price", "2 bid"], syntax="dtsearch")
+    sound = ["price,fixing", '"price\tAND bid"', "1\tOR\tlunch"]
+    assert [(it.term, it.counts.hits) for it in mail.terms(sound).terms] == list(
+        zip(sound, [1, 0, 1], strict=True)
+    )
+    request = {"terms": ["1 price", "2 bid"], "syntax": "dtsearch"}
+    url = f"{cluster.urls[0]}/v1/collections/{mail.name}/terms"
+    assert cluster.http.post(url, json=request).json()["terms"][0]["match"] == '"1 price"'
+    assert "terms[0]: it seems to begin" in cluster.http.post(url, json=request | {"pasted": True}).text
 
 
 def test_the_window_of_rank_fusion_is_not_passed_off_as_all_matches(cluster, cases):
@@ -205,7 +210,10 @@ def test_the_window_of_rank_fusion_is_not_passed_off_as_all_matches(cluster, cas
     said = cluster.run("export", "cases", *flags, f"--limit={fused}", "-o", "out.csv")
     assert f"Exported {fused} of 3000 matches" in said and "window" in said
     assert "10 of 3000 matches" in cluster.spawn("search", "cases", *flags[:2]).communicate()[1]
-    assert json.loads(cluster.run("search", "cases", *flags[:2], "--json"))["cut_by_window"] == 1000
+    assert "window" in cluster.spawn("search", "cases", *flags[:2], "--json").communicate()[1]
+    request = query | {"vector": query["vector"].tolist(), "count": True}
+    reply = cluster.http.post(f"{cluster.urls[0]}/v1/collections/cases/search", json=request)
+    assert reply.headers["Tideline-Cut-By-Window"] == "1000"
     with pytest.raises(ValueError, match=f"only {fused} of the 3000 matches"):
         cases.ranking(**query)
     assert cases.ranking(**query, fusion={"rrf": {}}).cut_by_window == 1000

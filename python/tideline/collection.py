@@ -16,13 +16,12 @@ from ._transport import Transport, given, path_of
 from ._upload import Upload
 from .errors import InvalidRequest
 from .reports import Explanation, TermReport
-from .results import Answer, Document, Hit, Patched, Ranking, Uploaded
+from .results import Answer, Document, Hit, Patched, Ranking, Uploaded, fusion_window
 
 if TYPE_CHECKING:
     import pandas
     import pyarrow
 
-DEFAULT_RRF_WINDOW = 1000
 SUM = {"sum": {"text": 1, "vector": 1}}
 TEXTS_PER_CALL = 32
 
@@ -204,10 +203,8 @@ class Collection:
         # A model may not give the same vector twice, and all pages must rank by one.
         if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
             query["vector"] = self.embed([sentence])[0]
-        fusion = query.get("fusion") or {"rrf": {}}
-        if query.get("text") is not None and query.get("vector") is not None and "rrf" in fusion:
-            # `k` may not exceed the window, and a wider window would be another ranking.
-            page_size = min(page_size, int(fusion["rrf"].get("window", DEFAULT_RRF_WINDOW)))
+        # `k` may not exceed the window, and a wider window would be another ranking.
+        page_size = min(page_size, fusion_window(query) or page_size)
         search = partial(self.search, **query)
         ranking = Ranking(search, page_size, snapshot)
         if ranking.cut_by_window and not query.get("fusion"):

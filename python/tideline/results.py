@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -23,6 +24,7 @@ Attribute: TypeAlias = Value | list[str]
 #: Signed, and to be kept as it is: `json.dump` it, and give it to `Client.rerun` years later.
 Receipt: TypeAlias = dict[str, Any]
 
+DEFAULT_RRF_WINDOW = 1000
 FIXED_COLUMNS = ("id", "score", "text", "vector", "highlights")
 RETURNED_DATE = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z")
 
@@ -156,8 +158,6 @@ class Answer(_Hits):
     profile: dict[str, Any] | None
     #: For each facet that was asked for, its values in order, and how many matches have each.
     facets: dict[str, dict[Value, int]] = field(default_factory=dict)
-    #: The window of rank fusion, if a ranking may have filled it. More documents may then match than `count`.
-    cut_by_window: int | None = None
     _describe: Callable[[], Mapping[str, Any]] = field(kw_only=True, repr=False, compare=False)
 
     @classmethod
@@ -174,9 +174,14 @@ class Answer(_Hits):
             body["receipt"],
             body.get("profile"),
             facets,
-            body.get("cut_by_window"),
             _describe=describe,
         )
+
+    @property
+    def cut_by_window(self) -> int | None:
+        """The window of rank fusion, if a ranking may have filled it. More may then match than `count`."""
+        window = fusion_window(json.loads(self.receipt["request"]))
+        return window if window and (self.count or 0) >= window else None
 
     def __iter__(self) -> Iterator[Hit]:
         return iter(self.hits)
@@ -221,6 +226,13 @@ class Ranking(_Hits):
                 if self._page_size == 1:
                     raise
                 self._page_size //= 2
+
+
+def fusion_window(query: Mapping[str, Any]) -> int | None:
+    """The window of rank fusion, if the query uses that."""
+    fusion = query.get("fusion") or {"rrf": {}}
+    has_both = query.get("text") is not None and query.get("vector") is not None
+    return int(fusion["rrf"].get("window", DEFAULT_RRF_WINDOW)) if has_both and "rrf" in fusion else None
 
 
 def _vector(body: Mapping[str, Any]) -> NDArray[np.float32] | None:

@@ -53,9 +53,13 @@ object!(ExplainRequest);
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct TermsRequest {
-    /// The search terms. Each is an expression, as a `match` filter takes it. If they all begin with
-    /// a list's number or bullet, that is taken off.
+    /// The search terms. Each is an expression, as a `match` filter takes it. A list's numbers or
+    /// bullets, which `match` refuses, are taken off if every term has one.
     pub terms: Vec<String>,
+    /// The terms are the lines of a list from a letter or a spreadsheet. A line that may be a
+    /// heading, have several columns or begin with its number is then refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pasted: bool,
     /// The syntax that the terms are written in. Defaults to `tideline`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<SyntaxBody>,
@@ -163,15 +167,19 @@ impl ReportRequest {
 
     /// Takes a list's numbers and bullets off the terms of a new request. Those of a receipt stay as they were run.
     pub fn with_plain_terms(mut self) -> Result<Self> {
-        if let Self::Terms(asked) = &mut self
-            && !asked.is_too_long()
-        {
-            let syntax = asked.syntax.map_or(Syntax::Tideline, Syntax::from);
-            // The terms are parsed here too, so that one error names every bad one.
-            let parsed =
-                |term: &Result<String>| term.clone().and_then(|it| Match::parse_as(&it, syntax).map(|_| it));
-            asked.terms = TermReport::each_term(&TermsRequest::terms_in(&asked.terms), parsed)?;
+        let syntax = self.syntax();
+        let Self::Terms(asked) = &mut self else { return Ok(self) };
+        let is_pasted = std::mem::take(&mut asked.pasted);
+        if asked.is_too_long() || !is_pasted && asked.terms.iter().all(|term| Match::parse(term).is_ok()) {
+            return Ok(self);
         }
+        let lines = Vec::from_iter(TermsRequest::terms_in(&asked.terms).into_iter().zip(&asked.terms));
+        // The terms are parsed here too, so that one error names every bad one.
+        asked.terms = TermReport::each_term(&lines, |(plain, given)| {
+            let term =
+                plain.clone().or_else(|doubt| if is_pasted { Err(doubt) } else { Ok((*given).clone()) })?;
+            Match::parse_as(&term, syntax).map(|_| term)
+        })?;
         Ok(self)
     }
 

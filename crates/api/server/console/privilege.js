@@ -14,7 +14,7 @@ const claimsPrivilege = (text) => PRIVILEGE.test(text.replace(DENIAL, " "));
 const spellingsOf = (flag) => (flag ? words.yes : words.no);
 
 // Whether the attribute is known to describe the document itself. Any other may hold the reviewers' work.
-export const isMetadata = (name, scope) => !PRIVILEGE.test(name) && (name === scope || METADATA.test(name));
+export const isMetadata = (name, scope) => !PRIVILEGE.test(name) && (name === scope || (name.length <= words.longest_metadata && METADATA.test(name)));
 
 // The attributes that can hold a mark. Each has a test of one value, and a filter that passes at least the marked documents.
 export function privilegeFieldsOf(kinds, scope) {

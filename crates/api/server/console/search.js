@@ -20,6 +20,7 @@ const PLACEHOLDERS = {
   dtsearch: "A dtSearch expression, such as price fixing or bid w/5 rig*",
   meaning: "A sentence that describes what you are looking for",
 };
+const DEFAULT_WINDOW = 1000;
 const SCOPE_KINDS = ["keyword", "integer", "boolean"];
 
 export const attempt = oneAtATime(byId("search"), byId("search-error"));
@@ -178,9 +179,10 @@ export async function showRerun(receipt, answer, receiptCount, signal) {
   showReading(`The receipt asked for ${asked.filter(Boolean).join(", ") || "every document"}${syntax}`);
 }
 
-function show(planned, { snapshot, count, cut_by_window: window, receipt, hits, profile }, basis) {
+function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
   const { collection, request, sampleSize, isRerun } = planned;
   const total = sampleSize === undefined ? count : Math.min(count, sampleSize);
+  const window = filledWindow(request, count);
   const own = layouts.find(({ name }) => name === collection) ?? layoutOf({ name: collection, attributes: {} });
   shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, window, receipt, hits, selected: 0 };
   byId("count").textContent = headline(shown);
@@ -196,6 +198,12 @@ function show(planned, { snapshot, count, cut_by_window: window, receipt, hits, 
   if (hits.length > 0) select(0, false);
   // In a narrow window the filters stand below the answer.
   byId("count").scrollIntoView({ block: "nearest" });
+}
+
+// The window of rank fusion, if a ranking may have filled it. Only a rerun can have both words and a vector.
+function filledWindow({ text, vector, fusion }, count) {
+  const window = fusion?.rrf?.window ?? DEFAULT_WINDOW;
+  return text !== undefined && vector && !fusion?.sum && count >= window ? window : undefined;
 }
 
 function adviceForNoHits({ text, filter }) {

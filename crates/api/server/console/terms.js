@@ -33,6 +33,7 @@ async function run(signal) {
   const by = byId("term-split").value;
   const request = {
     terms: terms.map(({ text }) => text),
+    pasted: true,
     syntax: byId("term-syntax").value,
     families: byId("term-families").value || undefined,
     split: by ? { by, per: layout.kinds[by] === "date" ? "year" : undefined } : undefined,

@@ -46,6 +46,7 @@ pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
     let unlabelled: Vec<Option<&str>> = lines.iter().map(|line| without_label(line)).collect();
     let labels = unlabelled.iter().flatten().count();
     let is_labelled = 2 * labels >= lines.len();
+    let is_counted = counted(&lines);
     let term = |at: usize| match unlabelled[at] {
         Some("") => Err("it has a number or a bullet, but no term; take the line out"),
         Some(rest) if is_labelled => checked(cell(rest)),
@@ -56,7 +57,7 @@ pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
             Err("it lacks the number or bullet that other lines have. If it is a heading, take it \
             out; if it continues a term, put that on one line; and if it is a term, give it a number")
         }
-        None if is_counted(&lines, at) => {
+        None if is_counted[at] => {
             Err("it seems to begin with its number in the list. Take that off, or put the words in quotes")
         }
         None if at == 0 && lines.len() > 1 && HEADING.is_match(&lines[at]) => {
@@ -87,24 +88,31 @@ fn without_label(line: &str) -> Option<&str> {
     }
 }
 
-/// Whether a line and its neighbour begin like two successive items of a list.
-fn is_counted(lines: &[String], at: usize) -> bool {
-    let label = |at: usize| {
-        let found = DOUBTFUL_LABEL.captures(lines.get(at)?)?;
-        let is_term = OPERATOR_FIRST.is_match(lines[at][found.get(0)?.end()..].trim_start());
+/// For each line, whether it seems to begin with a list's counter. That is so if it counts on from
+/// its neighbour, or if all lines have rising numbers, as they do after some items were struck.
+fn counted(lines: &[String]) -> Vec<bool> {
+    let label = |line: &String| {
+        let found = DOUBTFUL_LABEL.captures(line)?;
+        let is_term = OPERATOR_FIRST.is_match(line[found.get(0)?.end()..].trim_start());
         Some(found.iter().skip(1).flatten().next()?.as_str().to_ascii_lowercase()).filter(|_| !is_term)
     };
-    let are_successive = |at: usize| label(at).zip(label(at + 1)).is_some_and(|(a, b)| follows(&a, &b));
-    are_successive(at) || at > 0 && are_successive(at - 1)
+    let labels: Vec<Option<String>> = lines.iter().map(label).collect();
+    let numbers: Option<Vec<u32>> = labels.iter().map(|label| number_in(label.as_ref()?)).collect();
+    let all_rise = lines.len() > 2 && numbers.is_some_and(|numbers| numbers.is_sorted_by(|a, b| a < b));
+    let counts_on = |at: usize| matches!(labels.get(at..at + 2), Some([Some(a), Some(b)]) if follows(a, b));
+    (0..lines.len()).map(|at| all_rise || counts_on(at) || at > 0 && counts_on(at - 1)).collect()
 }
 
 fn follows(first: &str, second: &str) -> bool {
-    let number = |label: &str| label.rsplit('.').next()?.parse::<u32>().ok();
-    match number(first).zip(number(second)) {
-        Some((first, second)) => first + 1 == second,
+    match number_in(first).zip(number_in(second)) {
+        Some((first, second)) => second.checked_sub(first) == Some(1),
         // Only the start of a count is taken for one, since initials follow each other in any sorted list of names.
         None => matches!((first, second), ("a", "b") | ("i", "ii") | ("o", "o")),
     }
+}
+
+fn number_in(label: &str) -> Option<u32> {
+    label.rsplit('.').next()?.parse().ok()
 }
 
 /// Refuses a term that has the marks of several cells, or of a cell's own quotes.
@@ -117,7 +125,7 @@ fn checked(term: String) -> Result<String, &'static str> {
         };
         piece.match_indices(',').any(|(at, _)| !is_in_number(at))
     };
-    if term.contains('\t') || pieces.iter().step_by(2).any(has_separator) {
+    if has_columns(&term) || pieces.iter().step_by(2).any(has_separator) {
         return Err(
             "it has several columns or terms. Keep one term on each line, or put the words in quotes",
         );
@@ -132,6 +140,17 @@ fn checked(term: String) -> Result<String, &'static str> {
         }
         _ => Ok(term),
     }
+}
+
+/// Whether a tab stands where it would join two cells into a phrase. Beside an operator it is only a blank.
+fn has_columns(term: &str) -> bool {
+    let is_operator = |word: Option<&str>| word.is_some_and(|it| OPERATOR_FIRST.is_match(&format!("{it} ")));
+    let cells: Vec<&str> = term.split('\t').map(str::trim).filter(|cell| !cell.is_empty()).collect();
+    cells.windows(2).any(|pair| {
+        let is_at_bracket = pair[0].ends_with('(') || pair[1].starts_with(')');
+        let words = [pair[0].split_whitespace().next_back(), pair[1].split_whitespace().next()];
+        !is_at_bracket && !words.into_iter().any(is_operator)
+    })
 }
 
 fn is_capital_operator(word: &str) -> bool {
@@ -191,6 +210,7 @@ mod tests {
             "\"TERMS AND CONDITIONS\"",
             "\"Smith, John\" OR \"Lay, Ken\"",
             "terms",
+            "price\tand (\tbid )",
             "*@firm.com",
         ];
         assert_eq!(terms_in(&terms), terms.map(|term| Ok(term.to_owned())));
@@ -200,6 +220,7 @@ mod tests {
     fn a_line_that_could_be_read_in_two_ways_is_refused() {
         for (list, line) in [
             ("1 price\n2 bid", 0),
+            ("1 price\n3 bid\n7 rig", 0),
             ("1.price\n2.bid", 0),
             ("1.1 price\n1.2 bid", 0),
             ("No. 1 price\nNo. 2 bid", 0),

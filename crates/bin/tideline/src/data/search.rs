@@ -48,7 +48,8 @@ pub async fn run(
     let include = vec![Included::Text, Included::Attributes, Included::Highlights];
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let mut request = query.prepare(&remote, Absent::Tell).await?.request;
-    let cut = if json { None } else { Cut::of(&remote, &mut request).await? };
+    let cut = Cut::of(&remote, &mut request).await?;
+    cut.as_ref().inspect(|cut| eprintln!("note: {cut}"));
     let answer = remote.search(&SearchRequest { k: Some(k), include, facets, ..request }).await?;
     if let Some(path) = receipt {
         let saved = std::fs::write(&path, serde_json::to_vec(&answer.receipt)?);
@@ -74,7 +75,6 @@ pub async fn run(
     let count = answer.count.context("the answer has no count")?;
     let matches = cut.as_ref().map_or(count, |cut| cut.matches);
     eprintln!("{} of {matches} matches at snapshot {}", answer.hits.len(), answer.snapshot);
-    cut.inspect(|cut| eprintln!("note: {cut}"));
     Ok(())
 }
 

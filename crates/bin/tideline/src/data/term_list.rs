@@ -69,8 +69,7 @@ fn has_term(line: &str) -> bool {
 /// such a term would go unnoticed.
 pub(super) async fn check_hits(path: &Path, terms: &[ListedTerm], values: &Values<'_>) -> Result<()> {
     let request = &TermsRequest {
-        // The parentheses keep the node from taking any of these for a list's heading.
-        terms: terms.iter().map(|term| format!("({})", term.expression)).collect(),
+        terms: terms.iter().map(|term| term.expression.to_string()).collect(),
         scope: values.scope.clone(),
         snapshot: values.snapshot,
         timeout_ms: Some(ReportOptions::TIMEOUT_MS),

@@ -54,6 +54,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let per = per.map(|period| parse(format!("{period:?}").as_bytes())).transpose()?;
     let request = &TermsRequest {
         terms: terms.into_iter().map(|term| term.written).collect(),
+        pasted: false,
         syntax: Some(syntax),
         filter: narrowed.filter,
         families,

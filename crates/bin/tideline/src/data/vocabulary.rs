@@ -16,6 +16,8 @@ struct Words {
     no: Vec<String>,
     blank: Vec<String>,
     metadata: Vec<String>,
+    /// No longer name is tested, since that could take a browser very long.
+    longest_metadata: usize,
 }
 
 static WORDS: LazyLock<Words> =
@@ -32,7 +34,8 @@ fn pattern(source: &str) -> Regex {
 /// Whether the attribute is known to describe the document itself, as `date_sent` and `BegBates` do. Any other may
 /// hold the reviewers' work.
 pub fn is_metadata(name: &str, schema: &Schema) -> bool {
-    !mentions_privilege(name) && (schema.cluster_by.as_deref() == Some(name) || METADATA.is_match(name))
+    let is_known = name.len() <= WORDS.longest_metadata && METADATA.is_match(name);
+    !mentions_privilege(name) && (is_known || schema.cluster_by.as_deref() == Some(name))
 }
 
 pub fn mentions_privilege(text: &str) -> bool {

@@ -57,6 +57,9 @@ pub async fn check(
     }
     let listing = SearchRequest { k: Some(1), scope: exported.scope.clone(), ..Default::default() };
     let newest = remote.search(&listing).await?.snapshot;
+    if newest <= exported.snapshot {
+        return Ok(());
+    }
     let sightings = last_sightings(remote, exported, newest).await.context(CANT_TELL)?;
     for Test { label, filter, marks } in tests {
         let mut now = meeting(remote, &filter, marks, &exported.scope, None).await?;
@@ -85,9 +88,6 @@ pub async fn check(
 /// Each version of the exported documents that have been deleted or replaced, at the last snapshot that has it.
 /// Only that snapshot shows whether it was marked before it went. It fails unless the key can see them all.
 async fn last_sightings(remote: &Remote, exported: &Exported, newest: Snapshot) -> Result<Vec<Sighting>> {
-    if newest <= exported.snapshot {
-        return Ok(Vec::new());
-    }
     let ids = Vec::from_iter(exported.documents.iter().cloned());
     let lists = remote.lists_of_versions(&ids, exported.snapshot).await?;
     let lists = lists.context("the node's program is too old to list the versions of documents")?;
