@@ -35,9 +35,7 @@ pub fn founding(seed: u64) -> Outcome<Summary> {
     all.iter().for_each(|&id| run.take_away(id));
     start_from_first_copy(&mut run, victim);
     run.pass(4 * MARKING_MS)?;
-    if !run.says(victim, if seeds == 1 { ASKS_TO_FOUND } else { "no cluster is founded until" }) {
-        return Err(format!("node {victim} doesn't wait for its cluster"));
-    }
+    require_nothing_founded(&run, victim, seeds == 1)?;
     all.iter().for_each(|&id| run.bring_back(id));
     run.settle()?;
     require_one_id(&run)?;
@@ -48,6 +46,16 @@ fn start_from_first_copy(run: &mut Run, id: NodeId) {
     let new = Folders::default();
     run.put(id, &new.data, &new.marks);
     run.bring_back(id);
+}
+
+/// A late packet from before the others went away may have told a lone seed that it has a cluster.
+fn require_nothing_founded(run: &Run, seed: NodeId, is_alone: bool) -> Outcome {
+    let reasons: &[_] =
+        if is_alone { &[ASKS_TO_FOUND, "takes it for a voter"] } else { &["no cluster is founded until"] };
+    let state = run.cluster.machines[&seed].inspect(|node| (node.log.last_entry(), node.log.waiting_for()));
+    tracing::info!(?state, "the seed's last entry, and what it waits for");
+    let is_waiting = matches!(state, Some((None, _))) && reasons.iter().any(|words| run.says(seed, words));
+    is_waiting.then_some(()).ok_or(format!("node {seed} doesn't wait for its cluster: {state:?}"))
 }
 
 fn require_one_id(run: &Run) -> Outcome {
