@@ -23,10 +23,14 @@ pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
         return Ok(print_json(&cluster)?);
     }
     let replicas = nodes.with_retries(|node| async move { node.replicas().await }).await?;
-    println!(
-        "As {} knows it, at log position {} and cluster version {}",
-        cluster.node, cluster.position, cluster.version
-    );
+    match cluster.position {
+        // An empty cluster state is at version 1, which would look like a cluster that needs the migration.
+        0 => println!("{} has not heard of a cluster's log yet", cluster.node),
+        at => println!(
+            "As {} knows it, at log position {at} and cluster version {}",
+            cluster.node, cluster.version
+        ),
+    }
     print_upgrade(&cluster);
     if let Some(reason) = &cluster.waiting_for {
         println!("{} is not ready. It waits for: {reason}", cluster.node);
