@@ -337,7 +337,12 @@ fn addresses<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> Vec<Stri
             names.clear();
         }
         all.append(&mut names);
-        all.extend(if found.is_empty() { vec![written.to_lowercase()] } else { found });
+        let is_bare = !written.contains([' ', ':', '\'', '[', ']']);
+        all.extend(if found.is_empty() || (is_bare && found.len() == 1) {
+            vec![written.to_lowercase()]
+        } else {
+            found
+        });
     }
     all.append(&mut names);
     all

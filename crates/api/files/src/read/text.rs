@@ -3,6 +3,7 @@
 //! Of the older encodings only Windows-1252 is read unasked, because a wrong guess would garble words and no
 //! search would show it. See journal/encodings.md.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Cursor, Read};
 use std::path::Path;
@@ -107,20 +108,34 @@ fn encoding_of(bytes: &[u8], label: Option<&str>) -> Result<&'static Encoding> {
 }
 
 fn older_encoding(bytes: &[u8]) -> Result<&'static Encoding> {
-    // The detector would take the marks of a load file, `þ¶®`, for letters.
-    let marks: &[u8] =
-        if bytes.iter().take(SAMPLE_BYTES).any(|&byte| byte == 0xfe) { b"\xfe\xb6\xae" } else { b"" };
-    let sample = bytes.iter().take(SAMPLE_BYTES).map(|byte| if marks.contains(byte) { b' ' } else { *byte });
-    let sample: Vec<u8> = sample.collect();
+    let sample = without_signs(&bytes[..bytes.len().min(SAMPLE_BYTES)]);
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(&sample, sample.len() == bytes.len());
     let guess = detector.guess(None, Utf8Detection::Deny);
     ensure!(
         guess.decode(&sample).0 == WINDOWS_1252.decode(&sample).0,
-        "it is not Unicode, and may be {0} or windows-1252; say which, as in --encoding {0}",
+        "it is not Unicode, and its encoding is in doubt; give --encoding windows-1252 or --encoding {}",
         guess.name()
     );
+    // One bad byte rules the true encoding out, and the detector then answers with its default.
+    let is_foreign = |run: &[u8]| !run.iter().any(u8::is_ascii) && BTreeSet::from_iter(run).len() > 3;
+    ensure!(
+        !sample.windows(6).any(is_foreign),
+        "it is not Unicode and not Western text; name its --encoding"
+    );
     Ok(WINDOWS_1252)
+}
+
+/// The detector would take the `þ¶®` of a load file, or a lone `£`, `©` or `®`, for letters of another alphabet.
+fn without_signs(sample: &[u8]) -> Vec<u8> {
+    let has_marks = sample.contains(&0xfe);
+    let is_ascii = |place: usize| sample.get(place).is_none_or(u8::is_ascii);
+    let is_sign = |place: usize| match sample[place] {
+        0xfe | 0xb6 | 0xae if has_marks => true,
+        0xa3 | 0xa9 | 0xae => is_ascii(place.wrapping_sub(1)) && is_ascii(place + 1),
+        _ => false,
+    };
+    (0..sample.len()).map(|place| if is_sign(place) { b' ' } else { sample[place] }).collect()
 }
 
 #[cfg(test)]
@@ -131,8 +146,12 @@ mod tests {
 
     #[test]
     fn unicode_and_the_western_encoding_of_windows_are_read_unasked() {
-        for text in ["“price fixing”\r\nMüller", "café", "þidþ\x14þtextþ\r\nþA1þ\x14þHold the priceþ"]
-        {
+        for text in [
+            "“price fixing”\r\nMüller",
+            "café",
+            "£5 très cher, Acme®",
+            "þidþ\x14þtextþ\r\nþA1þ\x14þHold the priceþ",
+        ] {
             let marked: Vec<u8> =
                 format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
             for bytes in [text.as_bytes(), &WINDOWS_1252.encode(text).0, &marked] {
@@ -156,6 +175,13 @@ mod tests {
         }
         assert!(decode(b"h\0i\0", None).is_err());
         assert_eq!(decode(b"h\0i\0", Some("utf-16le")).unwrap(), "hi");
+    }
+
+    #[test]
+    fn a_damaged_text_is_not_taken_for_western() {
+        let mut bytes = GBK.encode("汽车、交通行业工商管理硕士研修班").0.into_owned();
+        bytes.extend(b"\xc6\n\xfb");
+        assert!(decode(&bytes, None).unwrap_err().to_string().contains("--encoding"));
     }
 
     #[test]
