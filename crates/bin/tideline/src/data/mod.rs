@@ -17,7 +17,8 @@ mod window;
 
 use anyhow::{Context, Result};
 use tideline_api::{
-    EmbedRequest, KeyBody, SearchRequest, SearchResponse, TextRole, Vector, VersionsRequest, VersionsResponse,
+    EmbedRequest, KeyBody, LoadRequest, LoadResponse, SearchRequest, SearchResponse, TextRole, Vector,
+    VersionsRequest, VersionsResponse,
 };
 use tideline_client::{CollectionBody, Failover};
 use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot};
@@ -92,6 +93,10 @@ impl Remote {
     /// The collection as it is now.
     async fn describe(&self) -> tideline_client::Result<CollectionBody> {
         self.nodes.with_retries(|node| async move { node.collection(&self.name).await }).await
+    }
+
+    async fn load(&self, request: &LoadRequest) -> tideline_client::Result<LoadResponse> {
+        self.nodes.with_retries(|node| async move { node.load(&self.name, request).await }).await
     }
 
     async fn document(&self, id: &DocId, at: Option<Snapshot>) -> tideline_client::Result<Option<Document>> {

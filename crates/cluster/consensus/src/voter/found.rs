@@ -86,7 +86,7 @@ impl Voter {
         };
         match caller {
             _ if !config.may_found => Err(NOT_PERMITTED.into()),
-            Some(node) => Err(super::listen::called_by(node)),
+            Some(node) => Err(called_by(node)),
             None if self.must_be_asked() => Err(NOT_ASKED.into()),
             None => Ok(()),
         }
@@ -112,4 +112,12 @@ impl Voter {
         }
         obstacles
     }
+}
+
+/// What a node that takes itself for the only voter is waiting for, once `node` has shown that it is not.
+pub(super) fn called_by(node: NodeId) -> String {
+    format!(
+        "its cluster: node {node} takes it for a voter of one that its disk doesn't know. If this lasts, see \
+         \"A log that has gone back\" in the runbook"
+    )
 }

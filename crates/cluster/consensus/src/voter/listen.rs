@@ -7,7 +7,7 @@ use tideline_model::{NodeId, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use super::Voter;
-use super::found::NOT_ASKED;
+use super::found::{NOT_ASKED, called_by};
 use crate::message::LogRequest;
 use crate::recovery::Tip;
 use crate::types::members;
@@ -88,12 +88,4 @@ impl Voter {
     pub(super) fn is_new(&self) -> bool {
         self.store.bootstrap_state().get().is_none()
     }
-}
-
-/// What a node that takes itself for the only voter is waiting for, once `node` has shown that it is not.
-pub(super) fn called_by(node: NodeId) -> String {
-    format!(
-        "its cluster: node {node} takes it for a voter of one that its disk doesn't know. If this lasts, see \
-         \"A log that has gone back\" in the runbook"
-    )
 }

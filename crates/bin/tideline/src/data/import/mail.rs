@@ -19,7 +19,6 @@ use tideline_files::MailOrigin;
 use tideline_model::{DocId, Snapshot, Value};
 
 use super::records::{BATCH_BYTES, Record};
-use super::send::load;
 use crate::data::Remote;
 
 pub const CUSTODIANS_HINT: &str = "import each custodian's mail with its own --set custodian=NAME, \
@@ -161,7 +160,7 @@ impl<'a> MailCheck<'a> {
         for (record, _) in attachments.filter(|(_, standing)| **standing == Standing::Exists) {
             let body = DocumentBody { text: Some(record.document.text.clone()), ..self.outline(record) };
             let request = LoadRequest { documents: vec![body], dry_run: true, ..Default::default() };
-            let different = load(self.remote, &request).await?.different;
+            let different = self.remote.load(&request).await?.different;
             let mut fields = different.iter().flat_map(|it| &it.fields);
             if fields.any(|field| field == "text" || field == "attributes.file_name") {
                 return Ok(true);
@@ -301,7 +300,7 @@ impl<'a> MailCheck<'a> {
         if !documents.is_empty() {
             let bring_back = self.bring_back.clone();
             let request = LoadRequest { documents, bring_back, dry_run: true, ..Default::default() };
-            let answer = load(self.remote, &request).await?;
+            let answer = self.remote.load(&request).await?;
             standings.extend(answer.inserted.into_iter().map(|id| (id, Standing::New)));
             standings
                 .extend(answer.deleted.into_iter().chain(answer.purged).map(|id| (id, Standing::Removed)));

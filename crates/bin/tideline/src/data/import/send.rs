@@ -160,14 +160,10 @@ async fn load_all(
     while !request.documents.is_empty() {
         // Without a key, a lost answer would make the batch's own documents count as already there.
         request.idempotency_key = Some(format!("import-{:032x}", rand::random::<u128>()));
-        let answer = load(&remote, &request).await?;
+        let answer = remote.load(&request).await?;
         let pending = BTreeSet::from_iter(&answer.pending);
         request.documents.retain(|document| pending.contains(&document.id));
         answers.push(answer);
     }
     Ok(answers)
-}
-
-pub async fn load(remote: &Remote, request: &LoadRequest) -> tideline_client::Result<LoadResponse> {
-    remote.nodes.with_retries(|node| async move { node.load(&remote.name, request).await }).await
 }
