@@ -59,6 +59,9 @@ with only dropped shards that is vacuously true, and the test of all pairs of fi
 One case still passes: a node that the log has left behind, with its own marks and with another cluster's data that ends before the trimmed writes. That
 can't be told from its own old data. The node replaces it with copies from its peers, as it would have done with its own, and serves none of it.
 
+I also took any part of a collection that the log doesn't know for a contradiction. Then a healthy cluster was refused: a forced recovery had given up a collection,
+and its parts were still in a file that was in use. After a force such parts are now allowed, and the fixture `bcd56c1-forced` has some. A replica of such a collection is still refused.
+
 There is no flag to force a migration. Each refusal has a cure that loses nothing, or else is a loss that the old program's own recovery must accept.
 
 ## Releases 0.3.0 to 0.5.0
@@ -74,7 +77,7 @@ The upgrade and rollback under load, and the upgrade amid faults, pass from `f55
 
 ## Tests and figures
 
-`scripts/make-cluster-fixture` made 14 clusters of four nodes with the real earlier programs, 1.1 MB in all. Eight are below version 4.
+`scripts/make-cluster-fixture` made 15 clusters of four nodes with the real earlier programs, 1.1 MB in all. Nine are below version 4.
 To catch a change of voters halfway, it pauses two nodes between the leader's two steps, and a test asserts that those logs really end with two sets of voters.
 
 I expected every cluster of 0.6.0 to open as it is, and the first fixture didn't. It was filled and stopped within a second, before its fourth node had recorded the id. That node is
@@ -82,7 +85,7 @@ refused, and the migration gives it the id and leaves the others alone. The fixt
 
 | trial | result |
 |---|---|
-| A crash at every disk operation of every node, as a kill and as a loss of power, on the eight old clusters | The second run gives the same files, byte for byte, and no node would start in between. |
+| A crash at every disk operation of every node, as a kill and as a loss of power, on the nine old clusters | The second run gives the same files, byte for byte, and no node would start in between. |
 | `serve` killed by `strace` at each rename, unlink, write and sync of its migration, on two single-node fixtures | 50 kills. Every receipt reran. |
 | Each other fixture's n2 or n4, with or without its marks, put into each old cluster | All are refused by name, and no file changes. |
 | 37 frozen copies of five-node clusters, taken during fault runs of `005fbfd` and of an upgrade from `bcd56c1`, with wiped, damaged and old disks | None is refused. Each gives the same snapshots, counts and hits as when 0.6.0 opens the same copy. |

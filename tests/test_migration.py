@@ -73,7 +73,7 @@ def check_archive(cluster, replies):
         )
 
 
-def check_everything(cluster):
+def check_everything(cluster, may_keep_parts=False):
     """Receipts rerun and verify, acknowledged writes are there, and none is made twice or in part."""
     writes, replies = lines(cluster.folder / "writes.jsonl"), lines(cluster.folder / "replies.jsonl")
     cases = cluster.client().collection("cases")
@@ -99,7 +99,8 @@ def check_everything(cluster):
     assert before["holds"] == ["27-cv-1"]
     status = cluster.client().cluster()
     assert all(node["supports_version"] == status["version"] for node in status["nodes"])
-    assert not [*cluster.folder.rglob("*.kept"), *cluster.folder.rglob("*.abandoned")]
+    assert not [*cluster.folder.rglob("*.abandoned")]
+    assert may_keep_parts or not [*cluster.folder.rglob("*.kept")]
 
 
 @pytest.mark.parametrize("name", NAMES)
@@ -107,7 +108,7 @@ def test_an_old_cluster_comes_up_with_all_that_it_had(name):
     with old_cluster(name) as folder:
         for _ in range(2):
             with Cluster(folder, nodes=4) as cluster:
-                check_everything(cluster)
+                check_everything(cluster, may_keep_parts=name.endswith("forced"))
 
 
 def test_nodes_on_separate_machines_are_migrated_in_three_steps_and_one_may_come_late():

@@ -12,10 +12,9 @@ use std::io;
 
 use tideline_consensus::stopped::{self, IDENTITY, Identity, MARK, Mark};
 
-use crate::fit::Reference;
+use crate::inspection::UNFINISHED;
 use crate::{Inspection, NodeFolders, Plan, refuse_for};
 
-pub(crate) const UNFINISHED: &str = "migrating";
 const OLD_LOG: &str = "before-migration";
 
 /// What became of a node's folders.
@@ -32,7 +31,7 @@ impl Plan {
     pub fn apply(&self, node: &NodeFolders) -> io::Result<Applied> {
         let inspection = Inspection::of(node)?;
         let mut end = self.log.replay(|_| false)?;
-        let reference = Reference::new(self, end.cluster_state());
+        let reference = self.reference(end.cluster_state());
         let verdict = match inspection.is_migrated() {
             // The node may have run since, and so be ahead of the plan.
             true => reference.check_names(&inspection).map_err(|reason| format!("{}: {reason}", node.name)),

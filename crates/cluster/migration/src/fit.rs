@@ -9,15 +9,18 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use tideline_consensus::recovery::Tip;
-use tideline_model::Snapshot;
-use tideline_state::{ChainLink, ClusterState, Command, ShardRef, ShardState};
+use tideline_consensus::stopped::StoppedLog;
+use tideline_model::{Lineage, Snapshot};
+use tideline_state::{ChainLink, ClusterId, ClusterState, Command, ShardRef, ShardState};
 
-use crate::inspection::Origin;
-use crate::{Inspection, Plan};
+use crate::inspection::{Inspection, Origin};
 
-/// A plan, with what is needed to look things up in its log.
+/// A plan's log, with what is needed to look things up in it.
 pub(crate) struct Reference<'a> {
-    plan: &'a Plan,
+    log: &'a StoppedLog,
+    /// The name of the node that has this log.
+    source: &'a str,
+    cluster: ClusterId,
     /// The cluster state after the log's last entry.
     end: &'a ClusterState,
     origin: Origin,
@@ -31,8 +34,8 @@ fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
 }
 
 impl<'a> Reference<'a> {
-    pub fn new(plan: &'a Plan, end: &'a ClusterState) -> Self {
-        Self { plan, end, origin: Origin::of(end), entries: plan.log.entries().collect() }
+    pub fn new(log: &'a StoppedLog, source: &'a str, cluster: ClusterId, end: &'a ClusterState) -> Self {
+        Self { log, source, cluster, end, origin: Origin::of(end), entries: log.entries().collect() }
     }
 
     /// Says why the node's folders don't fit, if they don't.
@@ -40,9 +43,8 @@ impl<'a> Reference<'a> {
         let checks =
             [Self::check_names, Self::check_log, Self::check_marks, Self::check_shards, Self::check_proof];
         let verdict = checks.iter().try_for_each(|check| check(self, node));
-        verdict.map_err(|reason| {
-            format!("{}: {reason} (compared with the log of {})", node.name, self.plan.source)
-        })
+        verdict
+            .map_err(|reason| format!("{}: {reason} (compared with the log of {})", node.name, self.source))
     }
 
     pub fn check_names(&self, node: &Inspection) -> Verdict {
@@ -50,17 +52,17 @@ impl<'a> Reference<'a> {
             [("data folder", node.identity), ("folder of marks", node.mark.as_ref().map(|it| it.identity))];
         for (folder, identity) in identities.into_iter().filter_map(|(folder, it)| Some((folder, it?))) {
             require(identity.node == node.id, || format!("the {folder} is that of node {}", identity.node))?;
-            let is_own = identity.cluster.is_none_or(|cluster| cluster == self.plan.cluster);
+            let is_own = identity.cluster.is_none_or(|cluster| cluster == self.cluster);
             require(is_own, || format!("the {folder} is of another cluster"))?;
         }
         let Origin { cluster, first_signer } = node.origin;
-        let is_own = cluster.is_none_or(|cluster| cluster == self.plan.cluster)
+        let is_own = cluster.is_none_or(|cluster| cluster == self.cluster)
             && first_signer.is_none_or(|signer| Some(signer) == self.origin.first_signer);
         require(is_own, || "the log is of another cluster".into())
     }
 
     fn check_log(&self, node: &Inspection) -> Verdict {
-        require(node.log.tip <= self.plan.log.tip || node.log.is_damaged, || {
+        require(node.log.tip <= self.log.tip || node.log.is_damaged, || {
             "the log goes further. If the cluster has run since it was inspected, inspect and plan again"
                 .into()
         })?;
@@ -79,7 +81,7 @@ impl<'a> Reference<'a> {
         if !node.is_migrated() && node.mark.as_ref().is_some_and(|mark| mark.identity.cluster.is_some()) {
             return Ok(());
         }
-        let lineage = self.plan.log.tip.map(Tip::lineage).unwrap_or_default();
+        let lineage = self.log.tip.map(Tip::lineage).unwrap_or_default();
         let is_ahead = node
             .mark
             .as_ref()
@@ -92,7 +94,7 @@ impl<'a> Reference<'a> {
 
     /// Whether the log is without an entry that was committed. A forced recovery has given up those of earlier lineages.
     fn lacks(&self, committed: Tip) -> bool {
-        let log = &self.plan.log;
+        let log = self.log;
         let is_held = match log.purged {
             Some(purged) if committed.index < purged.index => committed < purged,
             purged => purged == Some(committed) || self.entries.contains_key(&committed),
@@ -101,9 +103,13 @@ impl<'a> Reference<'a> {
     }
 
     fn check_shards(&self, node: &Inspection) -> Verdict {
+        // A forced recovery may have given up a collection. Its parts stay for as long as others share their file.
+        let was_forced = self.log.tip.is_some_and(|tip| tip.lineage() > Lineage(0));
         for at in node.inventory.shards() {
-            require(self.end.may_have_had(at), || format!("it has data of {at}, which never existed"))?;
-            if let Some(link) = node.inventory.checkpoints.get(&at) {
+            let checkpoint = node.inventory.checkpoints.get(&at);
+            let is_explained = self.end.may_have_had(at) || was_forced && checkpoint.is_none();
+            require(is_explained, || format!("it has data of {at}, which never existed"))?;
+            if let Some(link) = checkpoint {
                 let is_own = self.is_on_chain(at, link) != Some(false);
                 require(is_own, || {
                     format!("its replica of {at} has other writes, up to write {}", link.number)
@@ -133,9 +139,12 @@ impl<'a> Reference<'a> {
             inventory.checkpoints.get(&at).is_some_and(|link| self.is_on_chain(at, link) == Some(true))
                 || inventory.parts.get(&at).is_some_and(|parts| pending.any(|it| parts.contains(&it.part)))
         };
+        let has_live_shard = shards.iter().any(|&at| self.end.shard(at).is_some());
         let is_behind_on = |(at, shard): (ShardRef, &Arc<ShardState>)| {
             let reported = shard.holder(node.id).and_then(|it| it.durable).unwrap_or_default();
-            reported < shard.trimmed.number || reported == Snapshot(0) && !shards.contains(&at)
+            let has_missed_all = reported == Snapshot(0) && !shards.contains(&at);
+            reported < shard.trimmed.number
+                || has_missed_all && (has_live_shard || shard.last_write() == Snapshot(0))
         };
         let is_straggler = node.signer.is_some_and(|key| self.end.signer(&key).is_some())
             && self.end.shards_on(node.id).all(is_behind_on);

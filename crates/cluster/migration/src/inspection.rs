@@ -12,7 +12,9 @@ use tideline_signature::PublicKey;
 use tideline_state::{ClusterId, ClusterState};
 
 use crate::NodeFolders;
-use crate::apply::UNFINISHED;
+
+/// An empty file, which a data folder has while it is being migrated.
+pub(crate) const UNFINISHED: &str = "migrating";
 
 /// All that the migration needs to know of one node. It holds no document and no secret key.
 #[derive(Serialize, Deserialize)]

@@ -44,11 +44,16 @@ impl Plan {
             absent: absent.map(|node| node.spec.name.clone()).collect(),
         };
         refuse_for(missing_voters(best, &nodes, &end).collect())?;
-        let reference = Reference::new(&plan, &end);
+        let reference = plan.reference(&end);
         refuse_for(nodes.values().filter_map(|node| reference.check(node).err()).collect())?;
         refuse_for(lost_majority(best, &nodes).into_iter().chain(unconfirmed(best, &nodes)).collect())?;
         refuse_for(end.shards().filter_map(|(at, shard)| lost_write(at, shard, &nodes, &end)).collect())?;
         Ok(plan)
+    }
+
+    /// `end` is the cluster state after the log's last entry.
+    pub(crate) fn reference<'a>(&'a self, end: &'a ClusterState) -> Reference<'a> {
+        Reference::new(&self.log, &self.source, self.cluster, end)
     }
 }
 
