@@ -12,11 +12,13 @@ pub const AS_WRITTEN: &str = "_as_written";
 /// The addresses in lower case, as mail gives them. An entry without one stays as it is.
 pub fn in_cell(cell: &str, spelling: &Spelling) -> Vec<String> {
     let separator = spelling.list_separator.unwrap_or(LIST_SEPARATOR);
-    match lists::bracketed(cell, spelling) {
-        Some(entries) => in_entries(entries.iter().map(String::as_str)),
-        None if cell.contains('@') => in_entries(entries(cell, separator)),
-        None => in_entries(split_list(cell, separator).iter().map(String::as_str)),
-    }
+    // An entry without an address is a keyword like any other, and may have quotes for its separator.
+    let unquoted = |entry: &str| match entry.contains('@') {
+        true => vec![entry.to_owned()],
+        false => split_list(entry, separator),
+    };
+    let listed = || entries(cell, separator).into_iter().flat_map(unquoted).collect();
+    in_entries(lists::bracketed(cell, spelling).unwrap_or_else(listed).iter().map(String::as_str))
 }
 
 pub fn in_entries<'a>(entries: impl IntoIterator<Item = &'a str>) -> Vec<String> {
@@ -117,6 +119,7 @@ mod tests {
     fn an_entry_without_an_address_stays() {
         let cell = "Roe, Bob; Cy Poe/HOU/ECT@ECT; Di </O=ACME/CN=DI>";
         assert_eq!(in_cell(cell, &Spelling::default()).join("; "), cell);
+        assert_eq!(in_cell("p@x.com;\"a;*\"", &Spelling::default()), ["p@x.com", "a;*"]);
         assert!(!has_names(cell) && !has_names("a@x.com, B@x.com") && has_names("Bob <b@x.com>"));
     }
 
