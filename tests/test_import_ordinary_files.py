@@ -387,3 +387,26 @@ def test_a_letter_may_be_split_over_encoded_words(importer, charset):
 
 def test_a_column_named_for_an_event_is_one_of_dates_however_few_it_has(importer):
     assert '"Undated"' in importer.refuse("in.dat", column("Sent", ["2001-12-07", "Undated", "Undated"]))
+
+
+def test_joined_volumes_must_have_the_same_columns(importer):
+    first = dat(["id", "text"], ["a", "x"]) + "\ufeff"
+    assert "other columns" in importer.refuse("in.dat", first + dat(["text", "id"], ["y", "b"]))
+    assert list(importer.read("in.dat", first + dat(["id", "text"], ["b", "y"]))) == ["a", "b"]
+
+
+@pytest.mark.parametrize("cell", ["", "Y", "#KCURA99DF2F0FEB88420388879F1282A55760#"])
+def test_a_stand_in_for_the_text_is_not_the_text(importer, cell):
+    save("a.txt", "Lunch")
+    rows = ["id", "Text", "Text File"], ["a", cell, '=HYPERLINK("a.txt")']
+    assert importer.read("in.dat", dat(*rows)) == {"a": {"text": "Lunch"}}
+
+
+def test_a_zone_in_a_heading_is_not_taken_for_utc(importer):
+    assert "--time-zone" in importer.refuse("in.dat", column("Date Sent (PST)", ["2001-12-07 9:00"]))
+
+
+def test_the_parts_of_a_table_may_be_empty_or_deep_or_have_floats_for_families(importer):
+    save("set/privileged=true/batch/0.csv", "")
+    save("set/privileged=true/batch/1.csv", "id,text,family\na,x,1.0\n")
+    assert importer.read("set") == {"a": {"text": "x", "family": "1", "privileged": True}}

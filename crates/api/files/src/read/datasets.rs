@@ -30,6 +30,8 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
         let entry = entry?;
         match Format::of(entry.path()) {
             _ if entry.file_type().is_dir() => {}
+            // Spark writes a file even for a part without rows.
+            Ok(Format::Csv) if entry.metadata()?.len() == 0 => {}
             Ok(Format::Parquet | Format::Jsonl | Format::Csv) => files.push(entry.into_path()),
             _ if entry.path().extension().is_some_and(|it| it == "json") => files.push(entry.into_path()),
             _ => return Ok(vec![path.to_owned()]),
@@ -43,12 +45,13 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
     Ok(if files.is_empty() { vec![path.to_owned()] } else { files })
 }
 
-/// The columns in the names of the folders right above a file. A missing value is empty.
+/// The columns in the names of the folders right above a file, and of any others in its path as it was given. A missing value is empty.
 pub fn partitions(file: &Path) -> Result<Vec<(String, String)>> {
     let decoded = |text: &str| percent_decode_str(text).decode_utf8().map_or(text.to_owned(), Into::into);
     let column = |folder: &Path| {
         let (name, value) = folder.file_name()?.to_str()?.split_once('=')?;
         Some((decoded(name), if NO_VALUES.contains(&value) { String::new() } else { decoded(value) }))
     };
-    Ok(std::path::absolute(file)?.ancestors().skip(1).map_while(column).collect())
+    let given = file.ancestors().skip(1).filter_map(column);
+    Ok(std::path::absolute(file)?.ancestors().skip(1).map_while(column).chain(given).collect())
 }

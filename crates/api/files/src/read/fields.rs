@@ -179,10 +179,16 @@ fn time_in(name: &str, value: &Value) -> Option<(String, String)> {
     Some((name.replacen("time", "", 1), cell.to_owned()))
 }
 
+/// The cell of a column such as `Time Zone`, or the zone in a name such as `Date Sent (PST)`.
 fn zone_in(name: &str, value: &Value) -> Option<String> {
+    const ZONES: [&str; 13] =
+        ["EST", "EDT", "ET", "CST", "CDT", "CT", "MST", "MDT", "PST", "PDT", "PT", "CET", "BST"];
+    let last_word = name.trim_end_matches(')').rsplit(['(', ' ', '_']).next()?;
+    if ZONES.iter().any(|zone| zone.eq_ignore_ascii_case(last_word)) && cells::names::is_event(name) {
+        return Some(last_word.to_owned());
+    }
     let has_zone = name.as_bytes().windows(4).any(|letters| letters.eq_ignore_ascii_case(b"zone"));
-    let is_zone =
-        has_zone && ["timezone", "timezonefield", "timezoneoffset"].contains(&squashed(name).as_str());
+    let is_zone = has_zone && squashed(name).contains("timezone");
     is_zone
         .then(|| trimmed(&spelt(value)).to_owned())
         .filter(|it| !it.is_empty() && !cells::is_placeholder(it))

@@ -60,10 +60,7 @@ pub fn looks_like_path(cell: &str) -> bool {
     }
     let cell = unquoted(cell);
     let is_link = cell.contains("://") && !cell.starts_with("file://");
-    let has_extension = cell.rsplit_once('.').is_some_and(|(_, end)| {
-        (2..=4).contains(&end.len()) && end.bytes().all(|it| it.is_ascii_alphabetic())
-    });
-    let is_other_file = has_extension && cell.contains('\\') && !cell.contains(char::is_whitespace);
+    let is_other_file = cell.trim_start_matches('\\').contains('\\') && !cell.contains(char::is_whitespace);
     !cell.contains('\n') && !is_link && (is_text_file(Path::new(cell)) || is_other_file)
 }
 
@@ -196,7 +193,8 @@ fn folded(name: &str) -> String {
 }
 
 fn unquoted(cell: &str) -> &str {
-    trimmed(cell).trim_matches('"')
+    let linked = trimmed(cell).strip_prefix("=HYPERLINK(\"").and_then(|rest| rest.split('"').next());
+    linked.unwrap_or(trimmed(cell).trim_matches('"'))
 }
 
 fn is_text_file(path: &Path) -> bool {

@@ -79,6 +79,12 @@ pub fn parse(
             ensure!(found.len() <= 1, "it has several addresses, but the attribute is not a list");
             Attribute::Keyword(found.pop().unwrap_or_else(|| keyword(cell)))
         }
+        // pandas writes a column of integers as floats if it has a gap.
+        AttributeKind::Keyword
+            if cell.strip_suffix(".0").is_some_and(numbers::is_digits) && names::is_family(name) =>
+        {
+            Attribute::Keyword(cell[..cell.len() - ".0".len()].to_owned())
+        }
         AttributeKind::Keyword => Attribute::Keyword(keyword(cell)),
         AttributeKind::Keywords if spelling.has_addresses => {
             Attribute::Keywords(addresses::in_cell(cell, spelling))

@@ -87,7 +87,9 @@ pub fn resolve(fields: &Fields, columns: &[String], schema: &Schema) -> Result<F
 
 /// The columns other than `chosen` that have a usual name for texts.
 pub fn other_text_columns(fields: &Fields, columns: &[String]) -> Vec<String> {
-    let is_usual = |column: &&String| TEXT_COLUMNS.iter().any(|name| squashed(name) == squashed(column));
+    let is_usual = |column: &&String| {
+        TEXT_COLUMNS.iter().chain(&OTHER_TEXT_COLUMNS).any(|name| squashed(name) == squashed(column))
+    };
     let others = columns.iter().filter(|column| **column != fields.text && !fields.ignored.contains(column));
     others.filter(is_usual).cloned().collect()
 }

@@ -17,13 +17,16 @@ use tideline_model::Schema;
 use self::rows::Splitter;
 use super::cells::names::{normalized, squashed};
 use super::cells::numbers::{self, Number};
-use super::cells::trimmed;
+use super::cells::{boolean_word, trimmed};
 use super::{Fields, Options, Record, Records, text};
 
 /// The header is looked for within this many bytes.
 const SAMPLE_BYTES: u64 = 1 << 20;
 /// What a spreadsheet has in the place of an id in its row of sums, as [`squashed`] spells it.
 const SUM_LABELS: [&str; 5] = ["total", "totals", "grandtotal", "subtotal", "sum"];
+
+/// How the cell begins that Relativity writes in the place of a long text.
+const LONG_TEXT_MARK: &str = "#KCURA";
 
 type Decoded = BufReader<Chain<Cursor<Vec<u8>>, Box<dyn Read + Send>>>;
 
@@ -104,6 +107,11 @@ impl Rows {
         anyhow::bail!("it has {} fields, but there are {} columns{end}", cells.len(), self.columns.len())
     }
 
+    fn is_other_header(&self, cells: &[String]) -> bool {
+        let has = |column: &String| cells.iter().any(|cell| cell.eq_ignore_ascii_case(column));
+        has(&self.id_column) && self.columns.iter().filter(|column| has(column)).count() > 1
+    }
+
     fn record(&mut self, mut cells: Vec<String>) -> Result<Record> {
         self.check_width(&cells)?;
         // pandas and R write each row's number into a first column that has no name.
@@ -113,11 +121,19 @@ impl Rows {
         let filled = self.columns.iter().zip(cells).filter(|(_, cell)| !is_blank(cell));
         let mut record: Record = filled.map(|(column, cell)| (column.clone(), Value::String(cell))).collect();
         self.last_id = record.get(&self.id_column).and_then(Value::as_str).map(|id| trimmed(id).to_owned());
-        let mut others = self.other_text_columns.iter().filter(|_| !record.contains_key(&self.text_column));
+        let own = record.get(&self.text_column).and_then(Value::as_str);
+        let is_withheld = own.is_some_and(|cell| cell.starts_with(LONG_TEXT_MARK));
+        // Beside a column of texts, one that is named `Text` may only say whether there is any.
+        let lacks_text = is_withheld || own.is_none_or(|cell| boolean_word(cell).is_some());
+        let mut others = self.other_text_columns.iter().filter(|_| lacks_text);
         self.last_text_column = others.find(|column| record.contains_key(*column)).cloned();
         if let Some(text) = self.last_text_column.as_ref().and_then(|column| record.remove(column)) {
             record.insert(self.text_column.clone(), text);
         }
+        ensure!(
+            !is_withheld || self.last_text_column.is_some(),
+            "Relativity left its text out; export the texts as files"
+        );
         if let Some(id) = &self.last_id {
             let is_sum =
                 !record.contains_key(&self.text_column) && SUM_LABELS.contains(&squashed(id).as_str());
@@ -159,6 +175,9 @@ impl Records for Rows {
             };
             match row {
                 Ok(cells) if cells.iter().all(|cell| is_blank(cell)) || is_header(&cells) => {}
+                Ok(cells) if self.is_other_header(&cells) => {
+                    anyhow::bail!("it is a header with other columns; import joined files one by one")
+                }
                 row => return Ok(Some(row.and_then(|cells| self.record(cells)))),
             }
         }

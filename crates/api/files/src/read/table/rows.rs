@@ -57,7 +57,9 @@ impl<R: BufRead> Splitter<R> {
         if !self.read_line()? {
             return Ok(None);
         }
-        let (mut cells, mut start) = (Vec::new(), 0);
+        // Where files have been joined, a row may begin with a byte order mark.
+        let mut start = if self.row.starts_with("\u{feff}".as_bytes()) { '\u{feff}'.len_utf8() } else { 0 };
+        let mut cells = Vec::new();
         loop {
             let (cell, end) = match self.cut(start)? {
                 Ok(cut) => cut,
