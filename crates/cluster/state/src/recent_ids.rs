@@ -10,61 +10,17 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_bytes::ByteBuf;
-use tideline_model::{CollectionId, Digest, DocId, Snapshot};
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Snapshot};
 
-use crate::{AttributeBits, ClusterState, Collection, Commit};
+use crate::{AttributeBits, Commit, IdHashes};
 
-/// With 40 bits, a write of a million ids and a rival of a thousand collide once in a thousand times.
-const HASH_BYTES: usize = 5;
 /// The window holds this many ids, and so takes about 5 MiB.
 const WINDOW_IDS: usize = IdHashes::MAX_IDS;
 /// Each write counts as this many more ids, which leaves room for about 16,000 small ones.
 const IDS_PER_WRITE: usize = 64;
 /// Every command copies the cluster state. A copy shares all blocks of writes but the newest.
 const WRITES_PER_BLOCK: usize = 64;
-
-/// A short hash of each id of a write, in ascending order. Two sets that have no hash in common have no id in common.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct IdHashes(#[serde(serialize_with = "write_bytes", deserialize_with = "read_bytes")] Arc<[u8]>);
-
-fn write_bytes<S: Serializer>(bytes: &[u8], output: S) -> Result<S::Ok, S::Error> {
-    output.serialize_bytes(bytes)
-}
-
-fn read_bytes<'de, D: Deserializer<'de>>(input: D) -> Result<Arc<[u8]>, D::Error> {
-    Ok(ByteBuf::deserialize(input)?.into_vec().into())
-}
-
-impl IdHashes {
-    /// A write with more ids has no hashes, and counts as naming every document of its collection.
-    pub const MAX_IDS: usize = 1 << 20;
-
-    /// Returns `None` if there are more than [`Self::MAX_IDS`].
-    pub fn of<'a>(ids: impl ExactSizeIterator<Item = &'a DocId>) -> Option<Self> {
-        // The first bytes of this digest choose the id's shard.
-        let hash = |id: &DocId| *Digest::of(id.as_str().as_bytes()).0.last_chunk().expect("it has 32 bytes");
-        (ids.len() <= Self::MAX_IDS).then(|| {
-            let mut hashes: Vec<[u8; HASH_BYTES]> = ids.map(hash).collect();
-            hashes.sort_unstable();
-            Self(hashes.as_flattened().into())
-        })
-    }
-
-    pub(crate) fn bytes(&self) -> usize {
-        self.0.len()
-    }
-
-    fn hashes(&self) -> &[[u8; HASH_BYTES]] {
-        self.0.as_chunks().0
-    }
-
-    fn overlaps(&self, other: &Self) -> bool {
-        let (few, many) = if self.bytes() <= other.bytes() { (self, other) } else { (other, self) };
-        few.hashes().iter().any(|hash| many.hashes().binary_search(hash).is_ok())
-    }
-}
 
 /// Which writes to a document can make a check of it out of date.
 #[derive(Clone, Copy)]
@@ -99,7 +55,7 @@ struct RecentWrite {
 
 impl RecentWrite {
     fn weight(&self) -> usize {
-        IDS_PER_WRITE + self.ids.as_ref().map_or(0, |ids| ids.hashes().len())
+        IDS_PER_WRITE + self.ids.as_ref().map_or(0, |ids| ids.count())
     }
 
     fn is_of(&self, concern: Concern<'_>) -> bool {
@@ -112,6 +68,39 @@ impl RecentWrite {
 }
 
 impl RecentIds {
+    /// An empty window, for the writes after this position.
+    pub fn new(after: Snapshot) -> Self {
+        Self { after, blocks: VecDeque::new(), weight: 0, ticked_at: after }
+    }
+
+    pub fn has_all_after(&self, since: Snapshot) -> bool {
+        self.after <= since
+    }
+
+    /// Whether a write in the window, of this concern and after the snapshot `since`, may have named one of `ids`.
+    pub fn may_name(
+        &self,
+        collection: CollectionId,
+        ids: &IdHashes,
+        concern: Concern<'_>,
+        since: Snapshot,
+    ) -> bool {
+        let later = self.newest_first().take_while(|write| write.number > since);
+        let mut rivals = later.filter(|write| write.collection == collection && write.is_of(concern));
+        rivals.any(|rival| rival.ids.as_ref().is_none_or(|theirs| theirs.overlaps(ids)))
+    }
+
+    pub fn remember(&mut self, number: Snapshot, commit: &Commit) {
+        let &Commit { collection, patched, purges, .. } = commit;
+        self.push(RecentWrite { number, collection, ids: commit.ids.clone(), patched, purges });
+    }
+
+    /// Forgets the writes from before the previous tick, so that the state of a quiet cluster stays small.
+    pub fn age(&mut self, tick_at: Snapshot) {
+        self.forget_while(|window, oldest| oldest.number < window.ticked_at);
+        self.ticked_at = tick_at;
+    }
+
     fn push(&mut self, write: RecentWrite) {
         // A write that fills the window by itself stays until the next one comes.
         self.forget_while(|window, _| window.weight + write.weight() > WINDOW_IDS);
@@ -133,46 +122,5 @@ impl RecentIds {
 
     fn newest_first(&self) -> impl Iterator<Item = &RecentWrite> {
         self.blocks.iter().rev().flat_map(|block| block.iter().rev())
-    }
-}
-
-impl ClusterState {
-    /// Whether the window has every write that the collection got after the snapshot `since`.
-    pub fn knows_writes_after(&self, collection: &Collection, since: Snapshot) -> bool {
-        // The writes of a restore keep their old numbers, and don't say which documents they change.
-        self.recent_ids.as_ref().is_some_and(|window| window.after <= since)
-            && collection.origin.as_ref().is_none_or(|origin| origin.last_write <= since)
-    }
-
-    /// Whether it is certain that no write of this concern has named one of `ids` after the snapshot `since`.
-    pub fn has_spared(
-        &self,
-        collection: &Collection,
-        ids: &IdHashes,
-        concern: Concern<'_>,
-        since: Snapshot,
-    ) -> bool {
-        let writes = self.recent_ids.iter().flat_map(|window| window.newest_first());
-        let later = writes.take_while(|write| write.number > since);
-        let mut rivals = later.filter(|write| write.collection == collection.id && write.is_of(concern));
-        self.knows_writes_after(collection, since)
-            && rivals.all(|rival| rival.ids.as_ref().is_some_and(|theirs| !theirs.overlaps(ids)))
-    }
-
-    /// Adds the write that has just got the number `at` to the window, which begins with the first of version 5.
-    pub(crate) fn remember_ids(&mut self, at: Snapshot, commit: &Commit) {
-        let after = Snapshot(at.0 - 1);
-        let empty = || Arc::new(RecentIds { after, blocks: VecDeque::new(), weight: 0, ticked_at: after });
-        let &Commit { collection, patched, purges, .. } = commit;
-        let write = RecentWrite { number: at, collection, ids: commit.ids.clone(), patched, purges };
-        Arc::make_mut(self.recent_ids.get_or_insert_with(empty)).push(write);
-    }
-
-    /// Forgets the writes from before the previous tick, so that the state of a quiet cluster stays small.
-    pub(crate) fn age_ids(&mut self, tick_at: Snapshot) {
-        if let Some(window) = self.recent_ids.as_mut().map(Arc::make_mut) {
-            window.forget_while(|window, oldest| oldest.number < window.ticked_at);
-            window.ticked_at = tick_at;
-        }
     }
 }
