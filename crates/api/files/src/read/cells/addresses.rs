@@ -11,6 +11,10 @@ pub const AS_WRITTEN: &str = "_as_written";
 
 /// The addresses in lower case, as mail gives them. An entry without one stays as it is.
 pub fn in_cell(cell: &str, spelling: &Spelling) -> Vec<String> {
+    // A cell that has passed through a web page has its brackets escaped.
+    if cell.contains("&lt;") {
+        return in_cell(&cell.replace("&lt;", "<").replace("&gt;", ">"), spelling);
+    }
     let separator = spelling.list_separator.unwrap_or(LIST_SEPARATOR);
     // An entry without an address is a keyword like any other, and may have quotes for its separator.
     let unquoted = |entry: &str| match entry.contains('@') {
@@ -108,6 +112,7 @@ mod tests {
             "bob@firm.com (Bob Roe); Cy (cy.o'neil@acme.com)",
             "'bob@old.com' <bob@firm.com>; \"cy.o'neil@acme.com\" <cy.o'neil@acme.com>",
             "bob@firm.com <bob@firm.com>, <cy.o'neil@acme.com>",
+            "Bob &lt;bob@firm.com&gt;; cy.o'neil@acme.com",
             "<bob@firm.com> <cy.o'neil@acme.com>",
             "['Bob <bob@firm.com>', \"cy.o'neil@acme.com\"]",
         ] {
