@@ -211,6 +211,7 @@ impl ApiCall {
             ApiCall::AddAttributes { .. } => "add attributes",
             ApiCall::Describe { .. } => "describe",
             ApiCall::Drop { .. } => "drop",
+            ApiCall::Write { body, .. } if body.if_unchanged_since.is_some() => "conditional write",
             ApiCall::Write { .. } => "write",
             ApiCall::Patch { .. } => "patch",
             ApiCall::Search { .. } => "search",

@@ -28,6 +28,11 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
         let body = json!({"patch": [{"id": id, "set": {"hot": false}}], "idempotency_key": key});
         json!({"write": {"collection": "c", "body": body}})
     };
+    let if_unchanged = |since: u64, key| {
+        let upsert = [json!({"id": "a", "vector": [1.0]})];
+        let body = json!({"upsert": upsert, "delete": ["c", "y"], "if_unchanged_since": since, "idempotency_key": key});
+        json!({"write": {"collection": "c", "body": body}})
+    };
     let all = [("c", 3.0), ("b", 2.0), ("a", 1.0)];
     let original = json!({"vector": [1], "snapshot": 5});
     let rerun =
@@ -64,6 +69,11 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
         ("missing", patch_of("x", "missing"), 404, error("not_found")),
         ("by id", patch_of("a", "by id"), 200, json!({"snapshot": 15})),
         ("by id again", patch_of("a", "by id"), 200, json!({"snapshot": 15})),
+        ("winner", if_unchanged(15, "winner"), 200, json!({"snapshot": 17})),
+        ("loser in doubt", if_unchanged(15, "loser"), 503, error("outcome_unknown")),
+        ("loser", if_unchanged(15, "loser"), 409, conflict(&["c", "a"])),
+        ("winner again", if_unchanged(15, "winner"), 200, json!({"snapshot": 17})),
+        ("unrivalled", if_unchanged(17, "unrivalled"), 200, json!({"snapshot": 19})),
     ]
 }
 
@@ -96,6 +106,10 @@ fn signed(request: &Value, mut reply: Value) -> Value {
 fn error(code: &str) -> Value {
     let retryable = !["not_found", "corrupt_data", "snapshot_purged"].contains(&code);
     json!({"error": {"code": code, "message": "why", "retryable": retryable}})
+}
+
+fn conflict(ids: &[&str]) -> Value {
+    json!({"error": {"code": "conflict", "message": "why", "retryable": false, "ids": ids}})
 }
 
 /// The breaches that the checker finds if the step named `tampered` gets this reply instead.
@@ -240,6 +254,25 @@ fn a_patch_that_finds_what_is_not_there_or_misses_what_is() {
     assert_eq!(breaches("by id", 404, error("not_found")), [LostWrite]);
     assert_eq!(breaches("by id again", 404, error("not_found")), [RepeatedWrite]);
     assert_eq!(breaches("refused", 404, error("not_found")), [BadRefusal]);
+}
+
+#[test]
+fn a_second_winner_of_a_race() {
+    assert!(breaches("loser", 200, json!({"snapshot": 18})).contains(&IgnoredCondition));
+}
+
+#[test]
+fn a_conflict_that_lists_too_few_ids_or_too_many_or_is_not_due() {
+    for ids in [&[][..], &["a"], &["a", "c", "y"], &["a", "a", "c"]] {
+        assert_eq!(breaches("loser", 409, conflict(ids)), [BadRefusal]);
+    }
+    assert_eq!(breaches("unrivalled", 409, conflict(&["a"])), [BadRefusal]);
+    assert_eq!(breaches("refused", 409, conflict(&["x"])), [BadRefusal]);
+}
+
+#[test]
+fn a_write_that_conflicts_with_itself() {
+    assert_eq!(breaches("winner again", 409, conflict(&["a", "c"])), [RepeatedWrite]);
 }
 
 #[test]

@@ -78,6 +78,12 @@ pub struct Extras {
     /// Keep the load going after the faults, and require that every node recovers under it
     #[arg(long)]
     recover_under_load: bool,
+    // Gains: conditions are checked under faults too. Off so that earlier seeds keep their load, and because a
+    // cluster of an earlier release refuses them. Turn it on after a change to writes or to the checks before a
+    // commit. See journal/conditional-writes-under-faults.md.
+    /// Add races of conditional writes, of which at most one may change the document
+    #[arg(long, conflicts_with = "upgrade_from")]
+    races: bool,
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -122,7 +128,8 @@ async fn run_locally(
     let (heal, healed) = oneshot::channel::<()>();
     let losses = if extras.overlap_disk_losses { DiskLosses::Overlapping } else { DiskLosses::OneAtATime };
     let replicas = losses.replicas(nodes.into());
-    let options = LoadOptions { root_key, replicas, outlasts_faults: extras.recover_under_load };
+    let options =
+        LoadOptions { root_key, replicas, outlasts_faults: extras.recover_under_load, races: extras.races };
     let load = Load::prepare(&urls, seed, &record, options).await?;
     let mut upgrade = match upgrade_from {
         Some(_) => Some(Upgrade::new(&cluster, program, load.collection_names(), duration).await?),

@@ -7,15 +7,17 @@ fn survives(nodes: &str, seed: &str, small_thresholds: bool) {
     survives_with(nodes, seed, small_thresholds, &[]);
 }
 
-fn survives_with(nodes: &str, seed: &str, small_thresholds: bool, extras: &[&str]) {
+/// Returns what the run printed.
+fn survives_with(nodes: &str, seed: &str, small_thresholds: bool, extras: &[&str]) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_tideline"))
         .args(["chaos", "run", "--nodes", nodes, "--seed", seed, "--seconds", "20", "--rate", "60"])
         .args(extras)
         .env("TIDELINE_SMALL_THRESHOLDS", small_thresholds.to_string())
         .output()
         .unwrap();
-    let said = [output.stdout, output.stderr].concat();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success(), "{said}");
+    said
 }
 
 #[test]
@@ -31,4 +33,11 @@ fn five_nodes_that_compact_and_merge_all_the_time_keep_the_promises() {
 #[test]
 fn keys_holds_and_purges_outlast_two_lost_disks_and_the_cluster_recovers_under_load() {
     survives_with("5", "4", false, &["--drills", "--overlap-disk-losses", "--recover-under-load"]);
+}
+
+#[test]
+fn racing_conditional_writes_keep_their_conditions_while_nodes_fail() {
+    let said = survives_with("3", "5", false, &["--races"]);
+    let outcomes = said.lines().find(|line| line.starts_with("conditional write")).unwrap_or_default();
+    assert!(outcomes.contains(" Ok") && outcomes.contains(" Conflict"), "no race was decided: {said}");
 }

@@ -8,6 +8,8 @@ use tideline_api::{PatchRequest, WriteRequest};
 use tideline_model::{Change, DocId, Patch, PatchByFilter, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
+use super::conditions::Changes;
+
 /// What each collection must hold, by its name.
 pub type ExpectedCollections = BTreeMap<String, ExpectedCollection>;
 
@@ -16,6 +18,7 @@ pub type ExpectedCollections = BTreeMap<String, ExpectedCollection>;
 pub struct ExpectedCollection {
     pub schema: Schema,
     pub history: History,
+    pub changes: Changes,
     pub acknowledged: AcknowledgedWrites,
     /// For each write, the time of its first attempt that could have taken effect.
     pub began_us: BTreeMap<Snapshot, u64>,

@@ -1,6 +1,7 @@
 //! Checks a record against the promises, in two passes. The first works out, from the replies to
 //! writes, what each snapshot must hold. The second checks every request and reply against that.
 
+mod conditions;
 mod drills;
 mod expected;
 mod figures;
@@ -208,6 +209,11 @@ impl Run {
             }
             ApiCall::Write { collection, body } if refusal == Some(ErrorCode::NotFound) => {
                 patches::judge_not_found(exchange, body, &truth[collection])
+            }
+            ApiCall::Write { collection, body }
+                if refusal == Some(ErrorCode::Conflict) && body.if_unchanged_since.is_some() =>
+            {
+                conditions::judge_conflict(exchange, body, &truth[collection])
             }
             _ => Ok(()),
         };

@@ -74,9 +74,11 @@ fn may_get(request: &ApiCall, code: ErrorCode) -> bool {
             Write { body, .. } => !body.patch.is_empty(),
             _ => matches!(request, Fetch { .. } | Cancel { .. }),
         },
+        // `conditions.rs` checks whether the documents really had changed.
+        Conflict => matches!(request, Write { body, .. } if body.if_unchanged_since.is_some()),
         // No run is short of memory or uses an embedding model.
         MemoryFull | ModelUnavailable => false,
-        InvalidRequest | Unauthorized | Forbidden | Conflict | TooLarge | CorruptData => false,
+        InvalidRequest | Unauthorized | Forbidden | TooLarge | CorruptData => false,
     }
 }
 

@@ -27,6 +27,8 @@ pub enum Breach {
     WrongNumber,
     /// One idempotency key got two different numbers.
     RepeatedWrite,
+    /// A conditional write took effect although one of its documents had changed.
+    IgnoredCondition,
     /// A search was answered although its cancellation was acknowledged.
     IgnoredCancel,
     /// A document was read although its purge was acknowledged.

@@ -3,18 +3,18 @@
 //! Every write has an idempotency key, and the audit repeats each write whose outcome is unknown.
 //! So by the end of the record, each write either has a number, or has had only replies that rule
 //! out any effect. One exception is a patch, which may learn in the audit that it never took effect
-//! and that its document has been deleted since.
+//! and that its document has been deleted since. The other is a write whose condition no longer holds.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use tideline_api::{CollectionBody, PatchResponse, WriteResponse};
+use tideline_api::{CollectionBody, PatchResponse, WriteRequest, WriteResponse};
 use tideline_model::{ErrorCode, Schema, Snapshot};
 use tideline_reference::History;
 
 use super::expected::{AcknowledgedWrites, Body, ExpectedCollections, PurgeTimes};
 use super::{Breach, CheckReport, patches};
-use crate::record::{ApiCall, Exchange};
+use crate::record::{ApiCall, ApiReply, Exchange};
 
 /// Collects the record's writes, from which each collection's expected history is built.
 #[derive(Default)]
@@ -31,7 +31,7 @@ struct Tries {
     acknowledged: Vec<(u64, Snapshot)>,
     /// For a patch by filter, the number of documents that each reply said it chose.
     counts: Vec<u64>,
-    /// Whether the last attempt failed with `not_found`.
+    /// Whether the last attempt failed with `not_found`, or because its condition did not hold.
     is_too_late: bool,
 }
 
@@ -58,7 +58,7 @@ impl Writes {
                     .acknowledged
                     .extend(reply.success().map(|WriteResponse { snapshot }| (ended_us, snapshot)));
             }
-            ApiCall::Write { collection, body } if reply.refusal() == Some(ErrorCode::NotFound) => {
+            ApiCall::Write { collection, body } if is_too_late(&body, &reply) => {
                 let key = (collection, body.idempotency_key.unwrap_or_default());
                 self.tries.entry(key).and_modify(|tries| tries.is_too_late = true);
             }
@@ -137,6 +137,11 @@ impl Writes {
             {
                 breach(Breach::BadRefusal, "patched a document that did not exist".to_owned());
             }
+            if let Body::Write(body) = &body
+                && let Some(id) = collection.changes.against(body, number).first()
+            {
+                breach(Breach::IgnoredCondition, format!("got {number}, although {id:?} had changed"));
+            }
             let write = collection.resolve(body)?;
             if let Some(count) = counts.iter().find(|&&count| count != write.changes.len() as u64) {
                 breach(
@@ -144,6 +149,7 @@ impl Writes {
                     format!("counted {count} documents, not {}", write.changes.len()),
                 );
             }
+            collection.changes.learn(number, &write, &collection.history);
             collection.history.apply(number, &write);
             collection.began_us.insert(number, began_us);
             collection.acknowledged_us.insert(key, acknowledged_us);
@@ -155,5 +161,13 @@ impl Writes {
     fn acknowledged(&self, within: impl Fn(&str) -> bool) -> AcknowledgedWrites {
         let tries = self.tries.iter().filter(|((collection, _), _)| within(collection));
         AcknowledgedWrites::new(tries.flat_map(|(_, tries)| tries.acknowledged.clone()).collect())
+    }
+}
+
+/// Whether the reply says that the write has not taken effect, and that its documents keep it from doing so now.
+fn is_too_late(body: &WriteRequest, reply: &ApiReply) -> bool {
+    match reply.refusal() {
+        Some(ErrorCode::Conflict) => body.if_unchanged_since.is_some(),
+        refusal => refusal == Some(ErrorCode::NotFound),
     }
 }

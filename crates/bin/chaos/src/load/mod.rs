@@ -6,6 +6,7 @@ mod audit;
 mod backups;
 mod burst;
 pub(crate) mod drills;
+mod races;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -100,6 +101,8 @@ pub struct LoadOptions {
     pub replicas: Option<u32>,
     /// Whether the load goes on after the faults, until every node serves again.
     pub outlasts_faults: bool,
+    /// Whether the load includes races of conditional writes.
+    pub races: bool,
 }
 
 /// The state that all virtual users of a run share.
@@ -162,6 +165,7 @@ impl Load {
         let load = Arc::new(self);
         let (end, ended) = tokio::sync::watch::channel(());
         let drills = load.keep_drilling(ended.clone());
+        let races = load.keep_racing(ended.clone());
         let backups = load.clone();
         // Backups run in a task of their own, because compressing would hold up the actions.
         let backups = tokio::spawn(async move { backups.keep_backing_up(ended).await });
@@ -177,7 +181,7 @@ impl Load {
                 _ = join_all((0..load.caller.nodes()).map(|node| watch(&load.caller, node))) => {}
             }
         };
-        let ((), drills) = tokio::join!(actions, drills);
+        let ((), (), drills) = tokio::join!(actions, races, drills);
         backups.await?;
         audit::run(&load, drills).await;
         Arc::into_inner(load).expect("the archivist has ended").caller.finish().await
