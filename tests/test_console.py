@@ -674,7 +674,8 @@ def test_an_export_warns_of_any_mark_of_privilege(visit, cluster, name, kind, cl
     page.get_by_role("button", name="Withhold them").click()
     expect(page.locator("#export-dialog h2").first).to_have_text("Export 2 documents")
     page.wait_for_selector("#export-formats:not([inert])")
-    assert name not in Path(downloaded(page, "#export-dat", ".dat")).read_text()
+    load_file = Path(downloaded(page, "#export-dat", ".dat")).read_text()
+    assert "þbþ" not in load_file and (name in load_file) == (name == "doc_type")
 
 
 def test_a_typed_value_that_no_document_has_is_pointed_out(visit, cluster):

@@ -37,6 +37,11 @@ MARKS = [
     ("privilege", "keywords", ["None"], ["no", "Attorney-Client"], "privilege=Attorney-Client"),
     ("not_privileged", "boolean", True, False, "not_privileged=false"),
     ("tags", "keywords", ["not privileged", "private"], ["not privileged", "PRIV"], "tags=PRIV"),
+    ("ACP", "boolean", False, True, "ACP=true"),
+    ("Withheld", "keyword", "N", "Y", "Withheld=Y"),
+    ("tags", "keywords", ["accounts", "do not withhold"], ["Atty-Client"], "tags=Atty-Client"),
+    ("doc_type", "keyword", "Email", "Privileged", "doc_type=Privileged"),
+    ("coding", "keyword", "No Privilege", "Hot: No Privileged: Yes", "coding=Hot: No Privileged: Yes"),
     ("designation", "keyword", "Non-Privileged", "Work Product", "designation=Work Product"),
 ]
 

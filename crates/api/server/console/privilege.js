@@ -8,6 +8,7 @@ import words from "./vocabulary.js";
 
 const PRIVILEGE = new RegExp(words.privilege, "i");
 const DENIAL = new RegExp(words.denial, "gi");
+const CLASSIFYING = new RegExp(words.classifying, "i");
 const METADATA = new RegExp(`^(?:(?:${words.metadata.join("|")})s?[ _.-]*)+$`, "i");
 
 const claimsPrivilege = (text) => PRIVILEGE.test(text.replace(DENIAL, " "));
@@ -22,7 +23,7 @@ export function privilegeFieldsOf(kinds, scope) {
   return Object.entries(kinds).flatMap(([name, kind]) => {
     if (kind === "date") return [];
     if (!PRIVILEGE.test(name)) {
-      const holdsTags = kind.startsWith("keyword") && !isMetadata(name, scope);
+      const holdsTags = kind.startsWith("keyword") && (!isMetadata(name, scope) || CLASSIFYING.test(name));
       return holdsTags ? [{ name, kind, isMark: claimsPrivilege, candidates: likeAny(name, words.privilege_likes) }] : [];
     }
     // The answer that clears a document is no, unless the name is like "not_privileged".

@@ -42,9 +42,6 @@ pub struct ReportOptions {
 }
 
 impl ReportOptions {
-    /// The timeout is long, because many terms on a large matter can take minutes.
-    pub const TIMEOUT_MS: u32 = 600_000;
-
     pub fn save(&self, receipt: &Receipt) -> Result<()> {
         let save = |path: &Path| {
             let saved = std::fs::write(path, serde_json::to_string(receipt)? + "\n");
@@ -67,7 +64,7 @@ pub async fn run(
         within: narrowed.filter,
         scope: narrowed.scope,
         snapshot: narrowed.snapshot,
-        timeout_ms: Some(ReportOptions::TIMEOUT_MS),
+        timeout_ms: Some(super::REPORT_TIMEOUT_MS),
     };
     let name = &remote.name;
     let answer = remote.nodes.with_retries(|node| async move { node.explain(name, request).await }).await?;

@@ -25,6 +25,9 @@ use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot};
 
 use crate::connection::ConnectionArguments;
 
+/// The timeout is long, because many terms on a large matter can take minutes.
+const REPORT_TIMEOUT_MS: u32 = 600_000;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create, list, show and drop collections

@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use tideline_api::TermsRequest;
 use tideline_model::{Match, Schema, Syntax};
 
-use super::explain::ReportOptions;
 use super::values::{Absent, Values};
 
 /// Word ends a line within a paragraph with a vertical tab, and a page with a form feed.
@@ -72,7 +71,7 @@ pub(super) async fn check_hits(path: &Path, terms: &[ListedTerm], values: &Value
         terms: terms.iter().map(|term| term.expression.to_string()).collect(),
         scope: values.scope.clone(),
         snapshot: values.snapshot,
-        timeout_ms: Some(ReportOptions::TIMEOUT_MS),
+        timeout_ms: Some(super::REPORT_TIMEOUT_MS),
         ..Default::default()
     };
     let name = &values.remote.name;

@@ -62,7 +62,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         within: None,
         scope: narrowed.scope,
         snapshot: narrowed.snapshot,
-        timeout_ms: Some(ReportOptions::TIMEOUT_MS),
+        timeout_ms: Some(super::REPORT_TIMEOUT_MS),
     };
     let name = &remote.name;
     let answer = remote.nodes.with_retries(|node| async move { node.terms(name, request).await }).await?;

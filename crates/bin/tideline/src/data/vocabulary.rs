@@ -12,6 +12,7 @@ struct Words {
     privilege: String,
     privilege_likes: Vec<String>,
     denial: String,
+    classifying: String,
     yes: Vec<String>,
     no: Vec<String>,
     blank: Vec<String>,
@@ -24,6 +25,7 @@ static WORDS: LazyLock<Words> =
     LazyLock::new(|| serde_json::from_str(tideline_server::VOCABULARY).expect("the vocabulary is JSON"));
 static PRIVILEGE: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.privilege));
 static DENIAL: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.denial));
+static CLASSIFYING: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.classifying));
 static METADATA: LazyLock<Regex> =
     LazyLock::new(|| pattern(&format!("^(?:(?:{})s?[ _.-]*)+$", WORDS.metadata.join("|"))));
 
@@ -36,6 +38,12 @@ fn pattern(source: &str) -> Regex {
 pub fn is_metadata(name: &str, schema: &Schema) -> bool {
     let is_known = name.len() <= WORDS.longest_metadata && METADATA.is_match(name);
     !mentions_privilege(name) && (is_known || schema.cluster_by.as_deref() == Some(name))
+}
+
+/// Whether the attribute's keywords may be tags. Of the metadata, that is only what sorts documents into classes, as
+/// `doc_type` does. A subject or a file's name often mentions privilege without being a mark.
+pub fn may_hold_tags(name: &str, schema: &Schema) -> bool {
+    !is_metadata(name, schema) || CLASSIFYING.is_match(name)
 }
 
 pub fn mentions_privilege(text: &str) -> bool {

@@ -11,7 +11,7 @@ use tideline_api::{Attribute, FilterBody, HitBody};
 use tideline_model::{AttributeKind, DocId, Schema};
 
 use crate::data::condition::{Condition, Operator, entry, shown, unknown_attribute, written};
-use crate::data::vocabulary::{self, claims_privilege, is_metadata, mentions_privilege};
+use crate::data::vocabulary::{self, claims_privilege, may_hold_tags, mentions_privilege};
 
 const LISTED_MARKS: usize = 10;
 
@@ -79,9 +79,7 @@ fn role(name: &str, kind: AttributeKind, schema: &Schema) -> Option<Role> {
     match kind {
         AttributeKind::Date => None,
         _ if mentions_privilege(name) => Some(Role::Question { clearing: !claims_privilege(name) }),
-        AttributeKind::Keyword | AttributeKind::Keywords => {
-            (!is_metadata(name, schema)).then_some(Role::Tags)
-        }
+        AttributeKind::Keyword | AttributeKind::Keywords => may_hold_tags(name, schema).then_some(Role::Tags),
         _ => None,
     }
 }
