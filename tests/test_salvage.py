@@ -1,5 +1,6 @@
 """The runbook's steps that get documents out of the nodes when the log has lost their writes."""
 
+import json
 import os
 import shutil
 from pathlib import Path
@@ -109,6 +110,40 @@ def test_documents_come_out_after_a_forced_recovery_from_logs_that_went_back(own
     for index in range(3):
         own_cluster.start(index)
     assert contents(load(own_cluster, *salvaged)) == expected
+
+
+def test_commit_notes_stop_a_cluster_whose_logs_and_marks_went_back_and_purges_reach_what_it_keeps(own_cluster):
+    cases = create(own_cluster)
+    folders = [own_cluster.folder / f"n{number}" / it for number in (1, 2, 3) for it in ("data/log", "marks")]
+    for index in range(3):
+        own_cluster.stop(index)
+    for place, folder in enumerate(folders):
+        shutil.copytree(folder, f"copy{place}")
+    for index in range(3):
+        own_cluster.start(index)
+    own_cluster.wait_until_ready()
+    cases.write([{"id": "a", "text": "secret"}, {"id": "b", "text": "price"}])
+    for index in range(3):
+        own_cluster.stop(index)
+    for place, folder in enumerate(folders):
+        shutil.rmtree(folder)
+        shutil.move(f"copy{place}", folder)
+    for index in range(3):
+        own_cluster.start(index)
+    eventually("the objection", lambda: "that the log has lost" in own_cluster.run("status"))
+    force(own_cluster)
+    own_cluster.wait_until_ready()
+    data = [node["data"] for node in own_cluster.nodes]
+    assert any(b"secret" in content for content in files(data).values())
+    own_cluster.run("purge", "cases", "a", "--yes")
+    eventually("the erasure", lambda: not cases.describe().get("erasing"))
+    for index in range(3):
+        own_cluster.stop(index)
+    assert not any(b"secret" in content for content in files(data).values())
+    own_cluster.run("salvage", *data, "-o", "salvaged")
+    [doubts] = Path("salvaged").glob("*.doubts.jsonl")
+    documents = Path(str(doubts).replace(".doubts", ""))
+    assert [json.loads(line)["id"] for line in documents.read_text().splitlines()] == ["b"]
 
 
 def test_documents_come_out_of_the_other_node_when_both_logs_are_lost(tmp_path):
