@@ -131,7 +131,19 @@ def test_commit_notes_stop_a_cluster_whose_logs_and_marks_went_back_and_purges_r
     for index in range(3):
         own_cluster.start(index)
     eventually("the objection", lambda: "that the log has lost" in own_cluster.run("status"))
-    force(own_cluster)
+    for url in own_cluster.urls:
+        own_cluster.spawn("cluster", "force-recovery", "--accept-data-loss", "--url", url).communicate()
+
+    def restart_those_that_ran_through_the_force():
+        for index, node in enumerate(own_cluster.nodes):
+            if index not in restarted and "recovered by force while" in Path(node["log"]).read_text():
+                restarted.add(index)
+                own_cluster.stop(index)
+                own_cluster.start(index)
+        return own_cluster.spawn("collection", "list").wait() == 0 and len(restarted) == 3
+
+    restarted = set()
+    eventually("a leader", restart_those_that_ran_through_the_force)
     own_cluster.wait_until_ready()
     data = [node["data"] for node in own_cluster.nodes]
     assert any(b"secret" in content for content in files(data).values())

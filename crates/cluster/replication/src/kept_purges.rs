@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_index::ShardStore as Index;
-use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Schema, Snapshot, Version};
+use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::Lane;
 use tideline_state::{ClusterState, ShardRef};
@@ -35,8 +35,8 @@ pub(crate) struct Kept {
 pub(crate) struct Erasure {
     kept: Kept,
     /// The purges up to this position have been carried out wherever they can be.
-    through: Snapshot,
-    has_missed_some: bool,
+    pub through: Snapshot,
+    pub has_missed_some: bool,
     /// How long to wait after the next failure. A pass may read all of the data.
     pause: Duration,
 }
@@ -62,7 +62,7 @@ impl Replication {
         }
         let (state, after) = (self.log.cluster_state(), erasure.through);
         let has_news = state.discarded_at() > after || state.shards().any(|(_, it)| it.last_purge > after);
-        if has_news && state.version() >= Version::V5 {
+        if has_news {
             let mut shards = self.parts().kept_shards();
             shards.extend(erasure.kept.replicas.iter().map(|&(shard, _)| shard));
             let purges = Arc::new(self.purges_of(shards, &state, after).await?);

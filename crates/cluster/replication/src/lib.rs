@@ -115,6 +115,8 @@ pub struct Replication {
     /// Signalled when a replica has a new checkpoint to report.
     progressed: Notify,
     followed: FollowedFile,
+    /// If this is set, no replica reports a later purge yet. See `erase_unconfirmed_below_5`.
+    unreported_purges_after: watch::Sender<Option<Snapshot>>,
     /// Held while a kept replica is opened, or has purged documents erased.
     kept_turn: tokio::sync::Mutex<()>,
     /// Limits the bytes of the writes that this node is coordinating.
@@ -175,6 +177,7 @@ impl Replication {
             unexplained: watch::Sender::default(),
             progressed: Notify::new(),
             followed: FollowedFile::default(),
+            unreported_purges_after: watch::Sender::default(),
             kept_turn: Default::default(),
             coordinating: InFlightLimit::new(settings.memory_bytes),
             storing: InFlightLimit::new(settings.memory_bytes),

@@ -42,7 +42,7 @@ pub(crate) enum Request {
     /// Asks for which of these shards the node has no use for the parts up to the last purge. The reply is a
     /// `Vec<ShardRef>`.
     PastPurges(Vec<ShardRef>),
-    /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. This needs cluster version 5.
+    /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. 0.6.0 drops this.
     AllPurges(PurgeRange),
 }
 

@@ -231,7 +231,12 @@ impl Replication {
         self.record_history(start).await;
         let is_unrecorded =
             |it: &mut CheckpointProgress| it.since.max(it.durable) > self.followed.explained_through();
-        if news.extract_if(.., is_unrecorded).count() > 0 {
+        let (state, after) = (self.log.cluster_state(), *self.unreported_purges_after.borrow());
+        let is_unerased = |it: &mut CheckpointProgress| {
+            let Some((after, shard)) = after.zip(state.shard(it.shard)) else { return false };
+            after < shard.last_purge && shard.last_purge <= it.durable
+        };
+        if news.extract_if(.., |it| is_unrecorded(it) || is_unerased(it)).count() > 0 {
             self.progressed.notify_one();
         }
     }

@@ -21,7 +21,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Error, Result, Snapshot};
+use tideline_model::{Error, Result, Snapshot, Version};
 use tideline_runtime::Disk;
 use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::sleep;
@@ -184,7 +184,8 @@ impl Replication {
         let (mut replicas, (files_of_parts, has_unexplained_parts)) =
             listed.map_err(|error| Error::disk("listing unexplained data", &error))?;
         let paths = Vec::from_iter(replicas.iter().map(|(_, path)| path).chain(&files_of_parts).cloned());
-        if (has_unexplained_parts || !replicas.is_empty()) && paths != *reported {
+        let has_unexplained = has_unexplained_parts || !replicas.is_empty();
+        if has_unexplained && paths != *reported {
             tracing::error!(?paths, "keeping data that the log doesn't explain: see the runbook");
         }
         let keeps = !paths.is_empty();
@@ -195,20 +196,44 @@ impl Replication {
             !path.ends_with(KEPT) && (!has_started_all || self.replica(*shard).is_some())
         };
         let has_some_in_use = replicas.extract_if(.., is_in_use).count() > 0;
-        if !keeps {
-            return self.tell_log(incarnation, false, None).await;
+        let (kept, is_below_5) =
+            (Kept { replicas, files_of_parts }, self.log.cluster_state().version() < Version::V5);
+        if !keeps || is_below_5 && has_unexplained {
+            self.tell_log(incarnation, keeps, None).await?;
+            self.unreported_purges_after.send_replace(None);
+            return Ok(());
+        }
+        if is_below_5 {
+            return self.erase_unconfirmed_below_5(incarnation, kept, erasure).await;
         }
         let is_listed = self.log.cluster_state().node(self.me()).is_some_and(|it| it.keeps_unexplained);
         if !is_listed {
             self.tell_log(incarnation, true, None).await?;
         }
-        let erased = self.erase_from_kept(Kept { replicas, files_of_parts }, erasure).await;
+        self.unreported_purges_after.send_replace(None);
+        let erased = self.erase_from_kept(kept, erasure).await;
         self.tell_log(incarnation, true, erasure.complete_through().filter(|_| !has_some_in_use)).await?;
         if let Err(error) = erased {
             self.env.failures.report("erase", &error);
             sleep(erasure.next_pause()).await;
         }
         Ok(())
+    }
+
+    /// Below version 5 the log can't be told how far the unconfirmed parts are erased. So the replicas report no purge
+    /// until it has reached them, and the node says that it keeps something only while that fails.
+    async fn erase_unconfirmed_below_5(
+        &self,
+        incarnation: Incarnation,
+        kept: Kept,
+        erasure: &mut Erasure,
+    ) -> Result<()> {
+        self.unreported_purges_after.send_replace(Some(erasure.complete_through().unwrap_or_default()));
+        let erased = self.erase_from_kept(kept, erasure).await;
+        self.tell_log(incarnation, erased.is_err() || erasure.has_missed_some, None).await?;
+        let after = erased.is_ok().then_some(erasure.through);
+        self.unreported_purges_after.send_replace(after);
+        erased
     }
 
     async fn tell_log(

@@ -189,6 +189,15 @@ async fn nothing_of_version_5_is_stored_before_the_version_has_risen() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_reaches_unconfirmed_parts_and_ends_before_the_version_has_risen() {
+    let (mut cluster, other) = with_a_lost_write_at_version_4().await;
+    cluster.await_collection_of_parts().await;
+    purge(&mut cluster, [other]).await;
+    until("the purge is erased", || erasing(&cluster).is_empty()).await;
+    assert_eq!((holders(&cluster), salvage(&disks(&cluster)).0), (0, acknowledged(&cluster)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn parts_from_before_version_5_are_kept_and_listed_until_they_are_purged_or_dropped() {
     let (mut cluster, other) = with_a_lost_write_at_version_4().await;
     upgrade(&mut cluster).await;
