@@ -112,7 +112,9 @@ def test_documents_come_out_after_a_forced_recovery_from_logs_that_went_back(own
     assert contents(load(own_cluster, *salvaged)) == expected
 
 
-def test_commit_notes_stop_a_cluster_whose_logs_and_marks_went_back_and_purges_reach_what_it_keeps(own_cluster):
+def test_commit_notes_stop_a_cluster_whose_logs_and_marks_went_back_and_purges_reach_what_it_keeps(
+    own_cluster,
+):
     cases = create(own_cluster)
     folders = [own_cluster.folder / f"n{number}" / it for number in (1, 2, 3) for it in ("data/log", "marks")]
     for index in range(3):
@@ -131,19 +133,15 @@ def test_commit_notes_stop_a_cluster_whose_logs_and_marks_went_back_and_purges_r
     for index in range(3):
         own_cluster.start(index)
     eventually("the objection", lambda: "that the log has lost" in own_cluster.run("status"))
-    for url in own_cluster.urls:
-        own_cluster.spawn("cluster", "force-recovery", "--accept-data-loss", "--url", url).communicate()
-
-    def restart_those_that_ran_through_the_force():
-        for index, node in enumerate(own_cluster.nodes):
-            if index not in restarted and "recovered by force while" in Path(node["log"]).read_text():
-                restarted.add(index)
-                own_cluster.stop(index)
-                own_cluster.start(index)
-        return own_cluster.spawn("collection", "list").wait() == 0 and len(restarted) == 3
-
-    restarted = set()
-    eventually("a leader", restart_those_that_ran_through_the_force)
+    marks = [own_cluster.folder / f"n{number}/marks/seen" for number in (1, 2, 3)]
+    eventually("its record", lambda: all(b"objection\xc0" not in mark.read_bytes() for mark in marks))
+    for index in range(3):
+        own_cluster.stop(index)
+    for index in range(3):
+        own_cluster.start(index)
+    for node in own_cluster.nodes:
+        eventually("the refusal", lambda log=Path(node["log"]): "none has all the changes" in log.read_text())
+    force(own_cluster)
     own_cluster.wait_until_ready()
     data = [node["data"] for node in own_cluster.nodes]
     assert any(b"secret" in content for content in files(data).values())
