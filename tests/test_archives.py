@@ -224,7 +224,8 @@ def lose_power():
         disk = os.open("disk", os.O_RDONLY)
         fcntl.ioctl(disk, shut_down, without_flushing)
         os.close(disk)
-        subprocess.run(f"umount disk && {mount}", shell=True, check=True)
+        # Another process's mount namespace may keep the dead file system alive, so a copy is mounted.
+        subprocess.run(f"umount disk && cp image copy && mv copy image && {mount}", shell=True, check=True)
 
     yield lose
     subprocess.run("umount disk; rm image", shell=True)
