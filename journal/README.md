@@ -40,6 +40,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Lists, dates and texts](attribute-types.md): where a string gets its type, and adding attributes without telling the replicas.
 - [Checksums](checksums.md): why a flipped bit can't change an answer, even under a memory map.
 - [Loading, and what a document takes](loading-and-size.md): memory, the rate of a load, and searches beside it.
+- [Segment format 2](segment-format-2.md): the design of sections that are read apart, codes with one step for each dimension, passages and a sample.
 
 ## Writes and the cluster
 
@@ -74,6 +75,14 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, shares for a starved node, and cures that lost.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
 - [Results on 400 machines](results-on-400-machines.md) and [on small clusters](results-on-small-clusters.md): the figures of earlier versions.
+- [Cluster version 5](cluster-version-5.md): the facts that the log now records, and the rules for all of them.
+- [Founding with an id](founding-with-an-id.md): a random id in the first log entries, and no more comparing of logs.
+- [The migration to version 4](migration.md): a snapshot of the best log, which a crash only makes you run again.
+- [Commit notes](commit-notes.md): a majority of replicas note each commit, so that a salvage need not guess.
+- [Conditional writes](conditional-writes.md): hashes of ids that judge every check before a commit.
+- [Loading without overwriting](loads.md): the server compares, skips and replaces, so that no client has to.
+- [Erasure by a move](erasure-by-a-move.md): a replica that has no room to erase a purge leaves its node.
+- [Purges of kept data](purges-of-kept-data.md): erasing from a lost history, by the collection's uid.
 
 ## Custody and access
 
@@ -83,6 +92,12 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Purges](purges.md): erasing a document while hash chains and reruns still hold.
 - [Archives](archives.md): backups of writes, restored under their old numbers.
 - [Keys, walls and the audit log](access.md): revoking at once, filters on writes, and what leaks.
+- [The exit code of `verify`](verdict-exit-codes.md): 0 only against signers that the caller gave.
+- [One signature for an archive](signed-archives.md): a manifest with a version, which covers every file.
+- [Which idempotency keys a restore takes](restored-idempotency-keys.md): those whose writes the archive holds.
+- [A busy, slow or strict S3 store](s3-patience.md): retries, lost answers and Object Lock.
+- [The next archive format](archive-format-2.md): the design of binary partitions that all nodes write at once.
+- [Scopes' hash chains, and `disclose`](scope-chains.md): the design for verifying one matter alone.
 
 ## What users touch
 
@@ -99,6 +114,16 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The term report and `explain`](term-report.md): families across shards, in one round.
 - [Local clusters](local-clusters.md): choosing ports, and a pause that is not immediate.
 - [Walking the runbook](runbook.md): what happened when each procedure was tried.
+- [An import only inserts](import-only-inserts.md): repeated ids, the progress file, and the cost of reading twice.
+- [The node embeds what a load writes](embedding-in-the-load.md): refusals, pauses and headers, and a trial against Ollama.
+- [Encodings](encodings.md): the library guesses, and only one guess is believed.
+- [Kinds of columns](kinds-of-columns.md): most values decide, and the rest stop the import.
+- [Forms of tables](forms-of-tables.md): the header shows a table's marks.
+- [What an export may hand over unasked](safe-exports.md): any value but no is a mark of privilege.
+- [Conditions that can't hold](conditions-that-cannot-hold.md): values are compared with the documents' before a command runs.
+- [Term lists from letters and spreadsheets](term-lists.md): layout is taken off, and a doubtful line is refused.
+- [Rank fusion's window](fusion-window.md): it is not all matches, and no longer passes for them.
+- [A token rule that folds accents](second-token-rule.md): it folds the first rule's tokens.
 
 ## Finding bugs
 
@@ -112,6 +137,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Reading the whole tree](reading-the-tree.md): small requests that took a whole node, and what to redesign.
 - [Two programs, and a test of the structure](structure.md): the lab leaves the server, and import cycles stay out.
 - [Old and new names](names.md): the words that we coined, and those that replaced them.
+- [Conditional writes while nodes fail](conditional-writes-under-faults.md): racing writers on real processes.
+- [Quicker checks, and a smaller program](quicker-checks.md): stages side by side, and a profile that lost speed.
 
 ## Measuring
 
@@ -157,7 +184,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: Voters that went back whole served without writes that a draining node had seen](bug-a-draining-witness.md)
 - [A: Voters that had gone back served on after they had dropped the only witness](bug-a-dropped-witness.md)
 - [A: Voters helped an earlier program to elect a foreign log, and a node ignored that its marks didn't fit](bug-a-earlier-programs-fence-for-a-foreign-log.md)
-- [A: Below version 4, earlier programs and lone voters still take a foreign log (open)](bug-a-earlier-programs-take-a-foreign-log.md)
+- [A: Below version 4, earlier programs and lone voters still take a foreign log](bug-a-earlier-programs-take-a-foreign-log.md)
 - [A: A node whose clock showed 1970 could not rejoin](bug-a-early-clock.md)
 - [A: One failed sync during an erasure deleted intact unclaimed parts](bug-a-erasure-gave-up-intact-parts.md)
 - [A: A file named after a replica kept a node from registering after a force](bug-a-file-taken-for-a-replica.md)
@@ -172,7 +199,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A foreign log from before version 4 was taken for a node's own](bug-a-foreign-log-without-a-name.md)
 - [A: A foreign log without a name was elected if no node's mark named a commit](bug-a-foreign-log-without-a-witness.md)
 - [A: a force was accepted and forgotten](bug-a-forgotten-force.md)
-- [A: A former leader refuses its own log during an upgrade (open)](bug-a-former-leader-refuses-its-log.md)
+- [A: A former leader refuses its own log during an upgrade](bug-a-former-leader-refuses-its-log.md)
 - [A: A voter that went back after another's survey spared both the roll call](bug-a-gone-back-after-the-survey.md)
 - [A: A power loss could hide that a log had lost its end](bug-a-held-not-synced.md)
 - [A: A joining node answered searches with 404](bug-a-joining-node-says-404.md)
@@ -185,7 +212,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [A: A leader that restarted during its own removal left the cluster without a leader](bug-a-leader-removes-itself.md)
 - [A: A learner hid two old disks](bug-a-learner-hides-old-disks.md)
 - [A: A node that restarted while it was getting a vote never got it](bug-a-learner-never-starts.md)
-- [A: A lone voter refuses its own log beside a drained voter of an earlier program (open)](bug-a-lone-voter-beside-a-drained-one.md)
+- [A: A lone voter refuses its own log beside a drained voter of an earlier program](bug-a-lone-voter-beside-a-drained-one.md)
 - [A: A lone voter that knew of a former node didn't listen for later ones](bug-a-lone-voter-with-former-nodes.md)
 - [A: A voter behind a slow link never got commands with long descriptions of nodes](bug-a-long-descriptions-on-a-slow-link.md)
 - [A: A young cluster that had lost every log named no way out](bug-a-lost-logs-name-no-way-out.md)
@@ -272,7 +299,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An envelope at the end of a line joined two messages](bug-b-envelope-within-a-line.md)
 - [B: A pasted envelope cut a message's attachments off](bug-b-envelope-within-a-part.md)
 - [B: The console named only the last failed save](bug-b-failed-saves.md)
-- [B: A key with a filter is refused some honest resumes (open)](bug-b-filtered-key-cannot-always-resume.md)
+- [B: A key with a filter is refused some honest resumes](bug-b-filtered-key-cannot-always-resume.md)
 - [B: A resume took the next custodian's mail for the same, if no acknowledgment had been saved](bug-b-first-resume-merges-custodians.md)
 - [B: After a fork, the Python client returned another process's answer](bug-b-forked-clients-swap-answers.md)
 - [B: A formula after a space of no width got no apostrophe](bug-b-formula-after-a-space-of-no-width.md)
@@ -317,7 +344,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: An import resumed into another cluster that had the same ids](bug-b-resume-into-a-copy.md)
 - [B: A suspended import wiped tags when it woke after its resume](bug-b-resume-of-a-live-import.md)
 - [B: a resume mistook which records were in](bug-b-resume-of-moved-records.md)
-- [B: A resume removes the tags of what another command has imported far ahead (open)](bug-b-resume-overwrites-far-ahead.md)
+- [B: A resume removes the tags of what another command has imported far ahead](bug-b-resume-overwrites-far-ahead.md)
 - [B: A reviewer's tag blocked a resume](bug-b-resume-refused-after-a-tag.md)
 - [B: A resume wiped tags and brought purged mail back](bug-b-resume-replays-a-write.md)
 - [B: A late resume skipped a write that never committed](bug-b-resume-skips-a-lost-write.md)
@@ -329,7 +356,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [B: A text full of control characters stopped an import](bug-b-text-too-long-as-json.md)
 - [B: a message with an unusual envelope joined the one before it](bug-b-unusual-envelope.md)
 - [B: a uuencoded file was neither read nor marked](bug-b-uuencoded-files.md)
-- [B: A model's zero vector stops an import (open)](bug-b-zero-vector-stops-an-import.md)
+- [B: A model's zero vector stops an import](bug-b-zero-vector-stops-an-import.md)
 - [C1: a backup that could not be restored](bug-c1-run-too-long.md)
 - [C2: a restore forgot idempotency keys](bug-c2-keys-after-restore.md)
 - [C3: a lost snapshot was answered after a second restore](bug-c3-lost-snapshots.md)
@@ -531,15 +558,15 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: A full node with a very small limit lacks the memory to erase a purge (open)](bug-f-no-memory-to-erase.md)
 - [F: The simulated operator put no logs back beside an empty learner](bug-f-operator-misreads-a-count.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
-- [F: A cluster below version 4 waits for good after a power cut just after a drain (open)](bug-f-power-cut-after-an-early-drain.md)
+- [F: A cluster below version 4 waits for good after a power cut just after a drain](bug-f-power-cut-after-an-early-drain.md)
 - [F: With two replicas, a full one kept purged text on the other](bug-f-purge-beside-a-full-fellow.md)
-- [F: A purge doesn't reach the files that are kept after a force (open)](bug-f-purges-miss-kept-files.md)
+- [F: A purge doesn't reach the files that are kept after a force](bug-f-purges-miss-kept-files.md)
 - [F: The last two nodes waited for good after a restart right after a removal](bug-f-restart-right-after-a-removal.md)
 - [F: A revoked key was told to come back when the disk has room](bug-f-revoked-key-on-a-full-disk.md)
 - [F: A lone seed on a copy from before its first start founds a second cluster](bug-f-seed-from-before-its-first-start.md)
 - [F: the backlog of a short stall was shed](bug-f-short-stall-is-shed.md)
 - [F: Targets that were too small could be tried in turn for ever](bug-f-small-targets-are-tried-in-turn.md)
 - [F: A search whose key had not been checked ended as `incomplete`, with no audit line](bug-f-unchecked-key-is-incomplete.md)
-- [F: `verify` accepts changes to an archive's idempotency keys (open)](bug-f-unsigned-idempotency-keys.md)
+- [F: `verify` accepts changes to an archive's idempotency keys](bug-f-unsigned-idempotency-keys.md)
 - [F: `verify` accepted changes to the unsigned parts of a manifest](bug-f-unsigned-parts-of-a-manifest.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)

@@ -9,7 +9,7 @@ lost power with a write in flight.
 
 **Fix.** Since the two can't be told apart, both are kept. `followed` now also says up to where in the files every part had been committed or had expired. A start that meets another
 leader holds on to the later parts that the log doesn't name, and lists them in `data/unclaimed`. They stay in the ordinary files, so a salvage reads them, the usual sweep erases them, and an
-earlier program collects them. They raise no alarm, and [give way](../docs/guides/runbook.md#the-last-writes-before-a-stop) to purges of their documents, drops, a short disk and age.
+earlier program collects them. They raise no alarm, and give way to purges of their documents, drops, a short disk and age.
 A salvage lists such a part's id as a doubt, but doesn't let it undo a later write that is saved.
 
 To answer only once the replicas have recorded the commit would need a new message, and a second round of syncs for every write.

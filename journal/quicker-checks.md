@@ -19,8 +19,6 @@ Timed on an AMD EPYC (Zen 5) with 32 logical cores, the work is about 70 minutes
 | Lints and the earlier program beside the build. Clippy has its own folder, so that it doesn't wait for cargo's lock. | Their whole time |
 | Level 1 for the crates that don't work on each document, at which crates share their copies of generic functions | 76 minutes of CPU became 58, once each |
 
-CI_RESULT
-
 No test changed its limits. Those that race a real clock run after all others, four of each language at a time. With fewer than eight cores the stages run in turn.
 One test did depend on running alone. It shuts a file system down and mounts it again, and a mount namespace that another process made in between kept the dead one alive. It now mounts a copy.
 
