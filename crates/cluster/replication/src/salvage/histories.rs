@@ -138,6 +138,18 @@ impl<'a> Histories<'a> {
         self.purges.get(id).into_iter().flatten().any(|&purge| !history.has(purge))
     }
 
+    /// Whether the history has purged the id after it parted from each of the others, and is surely the latest. What
+    /// it has of the id then came after their purges too. That is so once an operator has repeated a lost purge.
+    fn has_purged_last(&self, history: &History, id: &DocId) -> bool {
+        let is_earlier =
+            |other: &History| other.rank < history.rank && other.rank.lineage <= history.rank.lineage;
+        let is_last = |&purge: &ChainLink| {
+            let mut others = self.all.iter().filter(|other| other.last != history.last);
+            history.has(purge) && others.all(|other| is_earlier(other) && !other.has(purge))
+        };
+        history.rank.is_in_use && self.purges.get(id).into_iter().flatten().any(is_last)
+    }
+
     pub fn last_write_to(&self, id: &DocId) -> Option<Snapshot> {
         self.all.iter().filter_map(|history| Some(history.last_write_to(id)?.number)).max()
     }
@@ -150,8 +162,9 @@ impl<'a> Histories<'a> {
             if lasts.iter().any(|&(other, its_last)| its_last != last && other.has(last)) {
                 continue;
             }
+            let may_be_purged = self.has_missed_a_purge(history, id) && !self.has_purged_last(history, id);
             let version = match history.version_of(id)? {
-                Version::Present(_) if self.has_missed_a_purge(history, id) => Version::Purged,
+                Version::Present(_) if may_be_purged => Version::Purged,
                 version => version,
             };
             versions.extend((!versions.contains(&version)).then_some(version));

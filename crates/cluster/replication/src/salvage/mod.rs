@@ -5,7 +5,8 @@
 //! once all their names are taken away is *unconfirmed*, and is only listed.
 //!
 //! Before cluster version 5 there were no notes, so an unconfirmed part of that time was probably acknowledged. Its
-//! changes are applied too, where no confirmed write has come since the part was made.
+//! changes are applied too, where no confirmed write has come since the part was made. Once the shard has reached
+//! version 5, all the writes that its log had are confirmed. The rest are mostly resends, and replace no confirmed write.
 
 mod checkpoint;
 mod histories;
@@ -98,8 +99,8 @@ struct Evidence {
 /// A change in a part that nothing confirms.
 struct Unconfirmed {
     change: Change,
-    follows: Snapshot,
-    is_before_notes: bool,
+    /// If its part is from before version 5: the last of the confirmed writes that it may replace.
+    replaces_through: Option<Snapshot>,
 }
 
 impl Salvage {
@@ -292,15 +293,21 @@ impl Evidence {
             self.checkpoints.iter().flat_map(|it| &it.erased).copied().collect();
         let unsaved = noted.values().flat_map(|write| &write.changes);
         purged.extend(unsaved.filter(|it| histories.last_purge_of(it.id()).is_some()).map(Change::digest));
+        let has_reached_notes = !self.notes.is_empty() || self.checkpoints.iter().any(|it| it.has_uid);
         let mut changes = BTreeMap::<DocId, Vec<_>>::new();
         for part in parts {
-            let (follows, is_before_notes) = (part.follows.unwrap_or_default(), part.uid.is_none());
+            let follows = part.follows.unwrap_or_default();
+            let replaces_through =
+                part.uid.is_none().then_some(if has_reached_notes { Snapshot(0) } else { follows });
+            // Up to 0.5.0 a part doesn't say when it was made, so its purge may be later than every confirmed write.
+            let may_be_latest = part.follows.is_none() && !has_reached_notes;
             for change in part.shares.iter().flat_map(|share| &share.changes) {
                 let is_clear = histories.last_purge_of(change.id()).is_none_or(|purge| {
                     let is_later = purge <= follows && !histories.differ_in_purges_of(change.id());
                     is_later && change.patch().is_none() && !purged.contains(&change.digest())
+                        || may_be_latest && matches!(change, Change::Purge(_))
                 });
-                let unconfirmed = || Unconfirmed { change: change.clone(), follows, is_before_notes };
+                let unconfirmed = || Unconfirmed { change: change.clone(), replaces_through };
                 let listed = changes.entry(change.id().clone()).or_default();
                 listed.extend((is_clear && !is_erased(change)).then(unconfirmed));
             }
@@ -324,9 +331,10 @@ fn findings_of(
     findings.extend((has_purged && document.is_none()).then(|| doubt(Doubt::Purged)));
     if let Some(unconfirmed) = unconfirmed {
         let last_write = histories.last_write_to(id).unwrap_or_default();
-        let applies = |it: &&Unconfirmed| it.is_before_notes && last_write <= it.follows;
+        let applies = |it: &&Unconfirmed| Some(last_write) <= it.replaces_through;
         let applied = Vec::from_iter(unconfirmed.iter().filter(applies).map(|it| &it.change));
-        if unconfirmed.iter().any(|it| it.is_before_notes && matches!(it.change, Change::Purge(_))) {
+        if unconfirmed.iter().any(|it| it.replaces_through.is_some() && matches!(it.change, Change::Purge(_)))
+        {
             return Ok(vec![doubt(Doubt::Purged)]);
         }
         let (confirmed, is_applied) = (document.clone(), !applied.is_empty());

@@ -8,7 +8,9 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tideline_model::{Change, CollectionId, DocId, Document, Error, NodeId, Snapshot, Write};
+use tideline_model::{
+    Change, CollectionId, DocId, Document, Error, NodeId, Snapshot, Version, VersionRange, Write,
+};
 use tideline_replication::{Doubt, Salvage, Salvaged, Settings};
 use tideline_runtime::{Disk, File, MemoryDisk, RealDisk};
 use tideline_state::{Backlog, Command};
@@ -17,16 +19,19 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER, until};
-use crate::unexplained::{force, go_on_with_log};
+use crate::unexplained::{force, go_on_with_log, restart_with_log};
 
 const CHECKPOINT_AGE: Duration = Duration::from_secs(20);
 
 /// Its files of parts are large, so parts stay in them after they have been saved.
-async fn cluster() -> Cluster {
+fn settings() -> Settings {
     let checkpoint_after = Backlog { writes: 1000, bytes: 1 << 30 };
     let (checkpoint_age, part_file_bytes) = (CHECKPOINT_AGE, 1 << 20);
-    Cluster::with(Settings { checkpoint_after, checkpoint_age, part_file_bytes, ..Settings::small() }, 3)
-        .await
+    Settings { checkpoint_after, checkpoint_age, part_file_bytes, ..Settings::small() }
+}
+
+async fn cluster() -> Cluster {
+    Cluster::with(settings(), 3).await
 }
 
 pub fn upsert(id: &str, text: &str) -> Change {
@@ -306,6 +311,40 @@ async fn the_lost_history_comes_out_without_what_the_new_one_has_purged() {
     write(&mut cluster, (0..30).map(|_| Change::Delete("c".into())).chain([Change::Purge("a".into())])).await;
     sleep(2 * CHECKPOINT_AGE).await;
     assert_eq!(Vec::from_iter(salvage(&disks(&cluster)).0.into_keys()), ["b".into()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_written_after_a_lost_purge_comes_out_once_that_purge_has_been_repeated() {
+    for is_repeated in [false, true] {
+        let mut cluster = cluster().await;
+        write(&mut cluster, [upsert("a", "secret")]).await;
+        let old_log = cluster.node(VOTER).disk.copy();
+        write(&mut cluster, [Change::Purge("a".into())]).await;
+        sleep(Duration::from_secs(2)).await;
+        go_on_with_log(&cluster, old_log).await;
+        write(&mut cluster, is_repeated.then(|| Change::Purge("a".into()))).await;
+        write(&mut cluster, [upsert("a", "redacted")]).await;
+        let texts = Vec::from_iter(salvage(&disks(&cluster)).0.into_values().map(|it| it.text));
+        assert_eq!(texts, Vec::from_iter(is_repeated.then_some("redacted")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_from_before_version_5_undoes_no_later_write() {
+    let versions = VersionRange { newest: Version::V4, ..VersionRange::SUPPORTED };
+    let mut cluster = Cluster::of_versions(versions, settings(), 3).await;
+    sleep(Duration::from_millis(2500)).await;
+    let first = Write { changes: vec![upsert("a", "first"), upsert("b", "first")] };
+    cluster.try_write(first.clone(), Some("key")).await.unwrap();
+    write(&mut cluster, [upsert("a", "second"), Change::Delete("b".into())]).await;
+    cluster.try_write(first, Some("key")).await.unwrap();
+    cluster.versions = VersionRange::SUPPORTED;
+    restart_with_log(&cluster, cluster.node(VOTER).disk.copy()).await;
+    for wait in [Duration::ZERO, 5 * CHECKPOINT_AGE] {
+        sleep(wait).await;
+        assert_eq!(salvage(&disks(&cluster)), (acknowledged(&cluster), vec![]));
+        assert_eq!(doubts(&disks(&cluster)).len(), 2);
+    }
 }
 
 #[tokio::test(start_paused = true)]
