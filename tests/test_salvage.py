@@ -3,11 +3,12 @@
 import json
 import os
 import shutil
+import tarfile
 from pathlib import Path
 
 import numpy as np
 
-from support import SCHEMA, Cluster, corpus, eventually
+from support import ROOT, SCHEMA, Cluster, corpus, eventually
 
 ATTRIBUTES = SCHEMA["attributes"] | {"tags": "keywords", "sent": "date", "subject": "text"}
 
@@ -184,3 +185,12 @@ def test_the_folders_of_two_clusters_are_not_mixed(tmp_path):
             cluster.stop(0)
     assert "of another cluster" in cluster.refuse("salvage", *folders, "-o", "salvaged")
     assert not Path("salvaged").exists()
+
+
+def test_the_second_purge_of_an_id_counts_in_a_folder_whose_parts_say_nothing_of_their_age(cluster):
+    """Release 0.5.0 has saved `a`, its purge, and `a` again. The second purge is only in a part."""
+    with tarfile.open(ROOT / "tests/fixtures/0.5-killed-after-a-second-purge.tar.gz") as pack:
+        pack.extractall(filter="data")
+    cluster.run("salvage", "data", "-o", "salvaged")
+    assert json.loads(Path("salvaged/8.jsonl").read_text())["text"] == "harmless"
+    assert json.loads(Path("salvaged/8.doubts.jsonl").read_text()) == {"id": "a", "doubt": "purged"}
