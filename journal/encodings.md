@@ -42,7 +42,8 @@ Some of the 16 are mislabelled: we saw Thai, Chinese and UTF-8 among the refusal
 ## Costs
 
 UTF-16 without a byte order mark used to be detected. The library can't, so it is refused by its zero bytes until `--encoding` names it.
-Mac Roman, and a short text in a Central European encoding, can still pass for Windows-1252.
+Mac Roman, the code pages of MS-DOS and a short text in a Central European encoding can still pass for Windows-1252, unless they have one of the five
+bytes that it leaves unassigned. Those are `ü` in MS-DOS, and `ç`, `è` and `ê` on the Macintosh.
 
 Mail keeps its own rules in `charset.rs`. Its parts have labels that are often wrong, a refusal would lose the message, and a doubt has a place
 to go, which is `text_missing`.

@@ -75,9 +75,10 @@ def test_a_second_import_skips_what_exists_or_was_removed_and_says_so(cluster, e
     said = cluster.run("import", empty.name, "in.jsonl")
     assert "60 records: 10 documents, 48 skipped as already there, 2 skipped as deleted or purged" in said
     assert marked(empty) == tagged and len(texts(empty)) == 58
-    for removal, count in ("deleted", 59), ("purged", 60):
+    for removal, count in ("purged", 59), ("deleted", 60):
         cluster.run("import", empty.name, "in.jsonl", "--bring-back", removal)
         assert len(texts(empty)) == count and marked(empty) >= tagged
+    assert "D01" in marked(empty)
 
 
 @pytest.mark.parametrize("flags", [[], ["--rejects=rejects.jsonl"]])
@@ -98,6 +99,17 @@ def test_a_record_that_differs_is_named_and_the_rest_go_in(cluster, empty, flags
     assert empty.document("a").text == "corrected" and marked(empty) == tagged
     assert empty.document("b").attributes == {"privileged": True}
     cluster.run("import", empty.name, "in.csv")
+
+
+@pytest.mark.parametrize("cell", ["", "No"])
+def test_a_record_that_has_not_changed_takes_no_mark_back_whatever_the_flags(cluster, empty, cell):
+    Path("in.csv").write_text(f"id,text,privileged\na,memo,{cell}\nb,memo,{cell}\nc,memo,{cell}\n")
+    cluster.run("import", empty.name, "in.csv")
+    mark_all(empty)
+    empty.write(delete=["c"])
+    Path("in.csv").write_text(Path("in.csv").read_text().replace("a,memo", "a,corrected"))
+    cluster.run("import", empty.name, "in.csv", "--replace", "--bring-back", "deleted")
+    assert texts(empty) == {"a": "corrected", "b": "memo", "c": "memo"} and marked(empty) == {"b", "c"}
 
 
 def test_a_replace_from_a_file_of_attributes_keeps_texts_and_vectors(cluster, empty):

@@ -42,6 +42,13 @@ def test_records_that_differ_are_named_and_replaced_only_if_that_is_asked_for(em
     assert marked(empty) == tagged and empty.document("b").attributes == {"privileged": True}
 
 
+def test_replacing_with_the_same_frame_keeps_the_marks_in_its_empty_column(empty):
+    frame = pd.DataFrame({"id": ["a", "b"], "text": "memo", "privileged": float("nan")})
+    empty.upload(frame)
+    tagged = mark_all(empty)
+    assert empty.upload(frame, replace=True).unchanged == 2 and marked(empty) == tagged
+
+
 @pytest.mark.parametrize("shape", SHAPES)
 @pytest.mark.parametrize("size", [3, 20])
 def test_the_last_record_with_an_id_counts(empty, shape, size):

@@ -361,17 +361,19 @@ impl<'a> Loader<'a> {
         }
         // A key must not be able to test guesses at what a document held while it was hidden.
         let differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored));
+        let is_same = differences.is_empty();
         let verdict = match is_deleted {
             true if load.brings_back_deleted => Verdict::Inserted,
             true => Verdict::Deleted,
-            false if !differences.is_empty() && !load.replaces => Verdict::Different(differences),
-            false if !differences.is_empty() => Verdict::Replaced,
-            false if load.replaces && !load.differences(record, &stored).is_empty() => Verdict::Replaced,
+            false if !is_same && !load.replaces => Verdict::Different(differences),
+            false if !is_same => Verdict::Replaced,
             false if load.replaces && self.embeds() && lacks_vector(&stored) => Verdict::Replaced,
             false => Verdict::Unchanged,
         };
         let is_written = matches!(verdict, Verdict::Inserted | Verdict::Replaced);
-        Ok((verdict, is_written.then(|| load.merged(record, stored, &self.collection.schema))))
+        // A record that says what it said before is older than the patches since, and takes none of them back.
+        let document = || if is_same { stored } else { load.merged(record, stored, &self.collection.schema) };
+        Ok((verdict, is_written.then(document)))
     }
 
     async fn write(

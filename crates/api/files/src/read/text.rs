@@ -17,6 +17,8 @@ use super::line_ends::with_line_feeds;
 
 /// The detector is slow, so it sees no more than this.
 const SAMPLE_BYTES: usize = 256 << 10;
+/// Windows-1252 has no characters for these bytes. MS-DOS and the Macintosh have common letters there.
+const UNASSIGNED: [u8; 5] = [0x81, 0x8d, 0x8f, 0x90, 0x9d];
 
 /// Reads a whole file. `label` names its encoding, in case that is neither Unicode nor Windows-1252.
 pub fn read_text(path: &Path, label: Option<&str>) -> Result<String> {
@@ -120,7 +122,7 @@ fn older_encoding(bytes: &[u8]) -> Result<&'static Encoding> {
     // One bad byte rules the true encoding out, and the detector then answers with its default.
     let is_foreign = |run: &[u8]| !run.iter().any(u8::is_ascii) && BTreeSet::from_iter(run).len() > 3;
     ensure!(
-        !sample.windows(6).any(is_foreign),
+        !sample.windows(6).any(is_foreign) && !sample.iter().any(|byte| UNASSIGNED.contains(byte)),
         "it is not Unicode and not Western text; name its --encoding"
     );
     Ok(WINDOWS_1252)
@@ -182,6 +184,14 @@ mod tests {
         let mut bytes = GBK.encode("汽车、交通行业工商管理硕士研修班").0.into_owned();
         bytes.extend(b"\xc6\n\xfb");
         assert!(decode(&bytes, None).unwrap_err().to_string().contains("--encoding"));
+    }
+
+    #[test]
+    fn a_byte_that_windows_has_no_character_for_rules_its_encoding_out() {
+        assert!(decode(b"Gr\x81\xe1e aus M\x81nchen f\x81r Jos\x82", None).is_err());
+        let macintosh = b"Fran\x8dois est tr\x8fs l\x88";
+        assert!(decode(macintosh, None).is_err());
+        assert_eq!(decode(macintosh, Some("macintosh")).unwrap(), "François est très là");
     }
 
     #[test]

@@ -7,31 +7,66 @@
 const ROUTING_HEADERS: [&str; 9] =
     ["from", "to", "cc", "bcc", "date", "sent", "sender", "received", "attachments"];
 
-/// The subject and the body of a message, or all of any other text, cut to `max_characters`.
+/// The text with each block of headers reduced to its subject, cut to `max_characters`. A block may also come
+/// after a banner, or begin a forwarded message. A text that would leave nothing stays whole.
 pub fn gist(text: &str, max_characters: usize) -> String {
-    let text = text.trim();
-    let (subject, body) = subject_and_body(text).unwrap_or(("", text));
-    let joint = if subject.is_empty() || body.is_empty() { "" } else { "\n\n" };
-    subject.chars().chain(joint.chars()).chain(body.chars()).take(max_characters).collect()
+    let (text, mut kept) = (text.trim(), String::new());
+    let mut rest = text;
+    // No character has more than four bytes.
+    while !rest.is_empty() && kept.len() / 4 < max_characters {
+        let block = Block::at(rest);
+        if block.headers >= 2 && block.has_address {
+            kept.extend(block.subject.iter().filter(|it| !it.is_empty()).flat_map(|it| [*it, "\n\n"]));
+            rest = block.rest.trim_start();
+        } else {
+            let line = rest.split_inclusive('\n').next().map_or(0, str::len);
+            let (passed, later) = rest.split_at(line.max(rest.len() - block.rest.len()));
+            kept.push_str(passed);
+            rest = later;
+        }
+    }
+    let kept = Some(kept.trim_end()).filter(|it| !it.is_empty()).unwrap_or(text);
+    kept.chars().take(max_characters).collect()
 }
 
-/// `None` unless the text begins with two headers or more, one of which names a sender or a recipient, and
-/// something is left without them.
-fn subject_and_body(text: &str) -> Option<(&str, &str)> {
-    let (mut subject, mut rest) = ("", text);
-    let (mut headers, mut has_address) = (0, false);
-    while let Some((name, value, later)) = first_header(rest) {
-        if name == "subject" {
-            subject = if subject.is_empty() { value.trim() } else { subject };
-        } else if !(ROUTING_HEADERS.contains(&name.as_str()) || name.contains('-')) {
-            break;
+/// The headers with which a text begins.
+struct Block<'a> {
+    headers: usize,
+    /// Whether one of them names a sender or a recipient.
+    has_address: bool,
+    subject: Option<&'a str>,
+    rest: &'a str,
+}
+
+impl<'a> Block<'a> {
+    fn at(text: &'a str) -> Self {
+        let mut block = Self { headers: 0, has_address: false, subject: None, rest: text };
+        while let Some((name, value, later)) = first_header(block.rest) {
+            if name == "subject" {
+                block.subject.get_or_insert(value.trim());
+            } else if !(ROUTING_HEADERS.contains(&name.as_str()) || name.contains('-')) {
+                break;
+            }
+            block.has_address |= name == "from" || name == "to";
+            block.headers += 1;
+            // Text that was extracted from a page has wrapped lists of recipients, and may be double-spaced.
+            let spaced = Some(later.trim_start()).filter(|it| block.subject.is_none() && is_usual_header(it));
+            let wrapped = || ["to", "cc", "bcc"].contains(&name.as_str()).then(|| next_in_paragraph(later))?;
+            block.rest = spaced.or_else(wrapped).unwrap_or(later);
         }
-        has_address |= name == "from" || name == "to";
-        headers += 1;
-        rest = later;
+        block
     }
-    let body = rest.trim_start();
-    (headers >= 2 && has_address && !(subject.is_empty() && body.is_empty())).then_some((subject, body))
+}
+
+fn is_usual_header(text: &str) -> bool {
+    first_header(text).is_some_and(|(name, ..)| name == "subject" || ROUTING_HEADERS.contains(&name.as_str()))
+}
+
+/// The text from the next usual header on, if one comes before an empty line.
+fn next_in_paragraph(text: &str) -> Option<&str> {
+    let lines = text.split_inclusive('\n').take_while(|line| !line.trim().is_empty());
+    let starts = lines.scan(0, |start, line| Some(std::mem::replace(start, *start + line.len())));
+    starts.map(|start| &text[start..]).find(|rest| is_usual_header(rest))
 }
 
 /// The name in lower case, the value with its indented further lines, and the text after those.
@@ -63,6 +98,10 @@ mod tests {
             ("\nFrom: a@x\nSent: Monday\nNote: hold it\nTo: the end", "Note: hold it\nTo: the end"),
             ("From: a@x\nTo: b@x\n \n  Hold it", "Hold it"),
             ("From: a@x\nSubject: Price\n", "Price"),
+            ("Message\n\nFrom: a@x\nTo: b@x\nSubject: Price\n\nHold", "Message\n\nPrice\n\nHold"),
+            ("From: a@x\nTo: Roe, Bob; Poe,\nCy; Doe\nSubject: Price\n\nHold", "Price\n\nHold"),
+            ("From: a@x\n\nTo: b@x\n\nSubject: Price\n\nDate: Monday", "Price\n\nDate: Monday"),
+            ("From: a@x\nTo: b@x\n\nSee\n--\nFrom: c@x\nTo: d@x\n\nHold", "See\n--\nHold"),
         ] {
             assert_eq!(gist(text, 100), expected);
         }
@@ -74,7 +113,7 @@ mod tests {
             "From: a@x To: b@x Subject: Price Hold it",
             "From: a@x\nTo: b@x",
             "Date: 7 December\nCo-signer: Lay\nThe minutes",
-            "Q: Who?\nFrom: a@x\nTo: b@x\nHe did.",
+            "Q: Who?\nTo: b@x\nHe did.",
             "é: 東",
         ] {
             assert_eq!(gist(text, 100), text);

@@ -184,8 +184,9 @@ async fn a_load_that_replaces_keeps_all_that_the_input_says_nothing_about() {
     commit(&serve, "write", json!({"patch": [{"id": "a", "set": {"custodian": "fastow"}}]})).await;
     assert_eq!(
         load(&serve, replace(&["purged"])).await,
-        json!({"inserted": ["c"], "replaced": ["a"], "unchanged": ["b"]})
+        json!({"inserted": ["c"], "unchanged": ["a", "b"]})
     );
+    expected["attributes"]["custodian"] = json!("fastow");
     assert_eq!(fetch(&serve, "a").await, expected);
     assert_eq!(
         fetch(&serve, "c").await,

@@ -71,7 +71,7 @@ impl Totals {
         ensure!(
             self.different == 0,
             "{}, named {}, left out for differing from the collection's documents. --replace writes them, and keeps \
-             the attributes that the input has no column for",
+             the attributes that the input has no column for. To keep the reviewers' changes in a column, --ignore it",
             counted(self.different, "record"),
             self.place()
         );
