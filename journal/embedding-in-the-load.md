@@ -50,8 +50,8 @@ The mail reader could have sent a second text to embed. But the text files of a 
 mail that is uploaded from Python. So the node leaves out any block of headers in a document's text, if it has two or more and one
 is `From` or `To`. A lone line that begins with `To:` may be prose, and stays.
 
-At first only a block at the very start counted. Of eleven layouts of a message to 120 recipients, written as processing tools extract them, the model then
-got the body of five. The others had a banner above the headers, a list that was wrapped without indenting, empty lines between the headers, a forwarded
+At first only a block at the very start counted. Of twelve layouts of a message to 120 recipients, written as processing tools extract them, the model then
+got the body of six. The others had a banner above the headers, a list that was wrapped without indenting, empty lines between the headers, a forwarded
 message, or German names. Only the last is still missed.
 
 ## Against Ollama

@@ -12,10 +12,9 @@ const MAX_JOINED_WORDS: usize = 64;
 pub fn mend(headers: &str) -> String {
     let mut mended = String::with_capacity(headers.len());
     let (mut has_addresses, mut follows_address) = (false, false);
-    for line in join_split_letters(headers).split_inclusive('\n') {
+    for line in drop_open_brackets(&join_split_letters(headers)).split_inclusive('\n') {
         if !line.starts_with([' ', '\t']) {
-            let name = line.split_once(':').unwrap_or_default().0.trim_ascii_end().to_lowercase();
-            has_addresses = ["from", "to", "cc", "bcc"].contains(&name.as_str());
+            has_addresses = is_of_addresses(line);
         }
         for character in pad_encoded_words(&decode_japanese(line)).chars() {
             // Without a comma, `<a@x> <b@y>` would be read as one address.
@@ -27,6 +26,37 @@ pub fn mend(headers: &str) -> String {
         }
     }
     mended
+}
+
+fn is_of_addresses(header: &str) -> bool {
+    let name = header.split_once(':').unwrap_or_default().0.trim_ascii_end().to_lowercase();
+    ["from", "to", "cc", "bcc"].contains(&name.as_str())
+}
+
+/// In a name that was cut short, as in `Cy (Legal <cy@acme.com>`, the bracket would begin a comment that
+/// swallows every address after it.
+fn drop_open_brackets(headers: &str) -> String {
+    let mut bytes = headers.as_bytes().to_vec();
+    let is_start = |&place: &usize| !headers[place..].starts_with([' ', '\t']);
+    let ends = headers.match_indices('\n').map(|(place, _)| place + 1).filter(is_start);
+    let mut start = 0;
+    for end in ends.chain([headers.len()]) {
+        let header = &headers[start..end];
+        let (mut open, mut is_quoted) = (Vec::new(), false);
+        for (place, byte) in header.bytes().enumerate() {
+            match byte {
+                b'"' if open.is_empty() => is_quoted = !is_quoted,
+                b'(' if !is_quoted => open.push(place),
+                b')' => _ = open.pop(),
+                _ => {}
+            }
+        }
+        if !open.is_empty() && is_of_addresses(header) {
+            open.into_iter().for_each(|place| bytes[start + place] = b' ');
+        }
+        start = end;
+    }
+    String::from_utf8(bytes).expect("only a byte of ASCII has become another")
 }
 
 /// This charset has only bytes of ASCII, so it passes for UTF-8.
