@@ -23,14 +23,18 @@ Loading the same records again wiped their privilege marks, because an upsert re
 **What is compared.** Only the record's own fields, with the version as it was upserted. A replace copies tags into the new version, so comparing all
 attributes would make every later load differ. The client names the input's columns, since an empty cell and a missing column look the same in a record.
 
-**A replace overwrites a patched column.** A three-way merge would keep a reviewer's value where the input has not changed. But the merged version would then be
-the upserted one, and the next run of the same file would undo the value after all. So the input's columns win at once, and only when `replace` is given.
+**A replace and a patched column.** A three-way merge would keep a reviewer's value where the input has not changed. But the merged version would then be
+the upserted one, and the next run of the same file would undo the value after all. So at first the input's columns won at once, if `replace` was given.
 
-**But not if the record is the same.** At first `replace` also wrote a record that equalled its upserted version, if a patch had since changed one of its columns.
+That was wrong twice. `replace` also wrote a record that equalled its upserted version, if a patch had since changed one of its columns.
 A trial showed the cost. A load file has an empty column `Privileged`, reviewers mark documents, and the vendor corrects two texts. The import names two records and
 advises `--replace`, which then cleared the marks of all the others, with exit code 0. Such a record is now skipped, which needs no memory and gives the same result on
 every run. If it is written all the same, to bring its document back or to embed it, the patches stay. They are then part of the upserted version, so the next load names that record as different in the patched
 column. We prefer that false alarm to a privileged document that comes back unmarked. The other price is that the same file can't undo a patch; another patch does that.
+
+And a volume that comes again with better texts still has its empty column, so every record differed and every mark went. Such a record is now refused as
+`different`, with the fields in which it would undo a patch. A refusal changes nothing, so unlike the merge it says the same on every run. One gap stays: after any replace
+the tags are part of the upserted version, and a later replace with that column overwrites them. Closing it needs a stored note of which attributes came from the input.
 
 **A resend.** An insert needs no key to be safe, but a resend would then report the client's own documents as skipped. With a key, the log gives the first try's
 number. That try may have had another plan, or may still be racing the resend, and the log doesn't say whose commit it took. So the shards are always asked which

@@ -102,14 +102,17 @@ def test_a_record_that_differs_is_named_and_the_rest_go_in(cluster, empty, flags
 
 
 @pytest.mark.parametrize("cell", ["", "No"])
-def test_a_record_that_has_not_changed_takes_no_mark_back_whatever_the_flags(cluster, empty, cell):
+def test_a_cell_that_has_not_changed_takes_no_mark_back(cluster, empty, cell):
     Path("in.csv").write_text(f"id,text,privileged\na,memo,{cell}\nb,memo,{cell}\nc,memo,{cell}\n")
     cluster.run("import", empty.name, "in.csv")
     mark_all(empty)
     empty.write(delete=["c"])
     Path("in.csv").write_text(Path("in.csv").read_text().replace("a,memo", "a,corrected"))
-    cluster.run("import", empty.name, "in.csv", "--replace", "--bring-back", "deleted")
-    assert texts(empty) == {"a": "corrected", "b": "memo", "c": "memo"} and marked(empty) == {"b", "c"}
+    said = cluster.refuse("import", empty.name, "in.csv", "--replace", "--bring-back", "deleted")
+    assert "a is in the collection, and differs in attributes.privileged" in said and "--ignore" in said
+    assert texts(empty) == dict.fromkeys("abc", "memo") and marked(empty) == set("abc")
+    cluster.run("import", empty.name, "in.csv", "--replace", "--ignore", "privileged")
+    assert texts(empty)["a"] == "corrected" and marked(empty) == set("abc")
 
 
 def test_a_replace_from_a_file_of_attributes_keeps_texts_and_vectors(cluster, empty):

@@ -367,6 +367,7 @@ def test_a_partitioned_table_keeps_the_columns_in_its_folders_names(importer, fo
         "Roe, Bob <bob@firm.com>",
         "Bob [mailto:bob@firm.com]",
         "'bob@firm.com'",
+        "Bob Roe (Legal <bob@firm.com>",
     ],
 )
 def test_the_address_in_a_header_is_found_however_its_name_is_written(importer, written):

@@ -107,4 +107,8 @@ class Upload:
         reasons += [f"{id!r} gets no vector: {reason}" for id, reason in self._unembedded.items()]
         shown = "; ".join(reasons[:MOST_NAMED]) + ("; ..." if len(reasons) > MOST_NAMED else "")
         hint = ". `replace=True` writes records that differ, and keeps other attributes"
+        if self._options["replace"]:
+            hint = (
+                ". Those attributes were patched since, so leave their columns out or take the patches back"
+            )
         return f"all records but {len(reasons)} are in: {shown}{hint if self._different else ''}"

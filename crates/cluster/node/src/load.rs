@@ -52,7 +52,8 @@ pub enum Verdict {
     Inserted,
     Replaced,
     Unchanged,
-    /// It is skipped, and these of its fields differ from those with which its document was upserted.
+    /// It is skipped, and these of its fields differ from those with which its document was upserted. In a
+    /// load that replaces, they are those in which it would undo a patch.
     Different(Vec<String>),
     Deleted,
     Purged,
@@ -360,12 +361,16 @@ impl<'a> Loader<'a> {
             return Err(outside("the last version of", &stored.id));
         }
         // A key must not be able to test guesses at what a document held while it was hidden.
-        let differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored));
+        let mut undone = load.differences(record, &stored);
+        let differences = as_upserted.unwrap_or_else(|| undone.clone());
+        // These are the fields that a patch has changed, while the record still has their old values.
+        undone.retain(|field| !differences.contains(field));
         let is_same = differences.is_empty();
         let verdict = match is_deleted {
             true if load.brings_back_deleted => Verdict::Inserted,
             true => Verdict::Deleted,
             false if !is_same && !load.replaces => Verdict::Different(differences),
+            false if !is_same && !undone.is_empty() => Verdict::Different(undone),
             false if !is_same => Verdict::Replaced,
             false if load.replaces && self.embeds() && lacks_vector(&stored) => Verdict::Replaced,
             false => Verdict::Unchanged,

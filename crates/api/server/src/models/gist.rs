@@ -51,7 +51,8 @@ impl<'a> Block<'a> {
             block.headers += 1;
             // Text that was extracted from a page has wrapped lists of recipients, and may be double-spaced.
             let spaced = Some(later.trim_start()).filter(|it| block.subject.is_none() && is_usual_header(it));
-            let wrapped = || ["to", "cc", "bcc"].contains(&name.as_str()).then(|| next_in_paragraph(later))?;
+            let wrapped =
+                || ["to", "cc", "bcc"].contains(&name.as_str()).then(|| next_in_paragraph(later))?;
             block.rest = spaced.or_else(wrapped).unwrap_or(later);
         }
         block
