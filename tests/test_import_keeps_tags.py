@@ -1,5 +1,6 @@
 """An import that is run again changes no document unless told to, and even then keeps tags."""
 
+import contextlib
 import json
 import threading
 import uuid
@@ -113,6 +114,17 @@ def test_a_cell_that_has_not_changed_takes_no_mark_back(cluster, empty, cell):
     assert texts(empty) == dict.fromkeys("abc", "memo") and marked(empty) == set("abc")
     cluster.run("import", empty.name, "in.csv", "--replace", "--ignore", "privileged")
     assert texts(empty)["a"] == "corrected" and marked(empty) == set("abc")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_an_empty_cell_takes_no_mark_back_that_an_earlier_replace_has_kept(cluster, empty):
+    Path("in.csv").write_text("id,text,privileged\na,memo,\n")
+    cluster.run("import", empty.name, "in.csv")
+    mark_all(empty)
+    empty.upload([{"id": "a", "text": "corrected"}], replace=True)
+    with contextlib.suppress(AssertionError):
+        cluster.run("import", empty.name, "in.csv", "--replace")
+    assert marked(empty) == {"a"}
 
 
 def test_a_replace_from_a_file_of_attributes_keeps_texts_and_vectors(cluster, empty):

@@ -411,3 +411,20 @@ def test_the_parts_of_a_table_may_be_empty_or_deep_or_have_floats_for_families(i
     save("set/privileged=true/batch/0.csv", "")
     save("set/privileged=true/batch/1.csv", "id,text,family\na,x,1.0\n")
     assert importer.read("set") == {"a": {"text": "x", "family": "1", "privileged": True}}
+
+
+def test_a_size_that_the_first_volume_lacks_is_still_an_integer(importer):
+    assert importer.column("File Size", ["N/A", "N/A"]) == ("integer", [None, None])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_text_in_mac_roman_is_not_garbled(importer):
+    importer.refuse("in.csv", "id,text\na,José Muñoz était là\n".encode("mac_roman"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_a_damaged_page_of_parquet_is_refused_by_the_name_of_its_file(importer):
+    pq.write_table(pa.table({"id": ["a", "b"] * 3}), "in.parquet", compression="none")
+    content = bytearray(Path("in.parquet").read_bytes())
+    content[12] = 64  # The dictionary now claims 32 values.
+    assert "in.parquet" in importer.refuse("in.parquet", bytes(content), "--no-text")

@@ -173,7 +173,7 @@ impl KindEvidence {
     fn is_integer(&self, name: &str) -> bool {
         let (numbers, codes) = (self.count(Look::Number), self.count(Look::Code));
         if names::is_quantity(name) {
-            return numbers + self.count(Look::HasDigit) > 0;
+            return numbers + self.count(Look::HasDigit) > 0 || self.count(Look::Any) == 0;
         }
         let is_padded = codes > 0 && (self.widths.len() == 1 || codes * 2 >= numbers);
         let is_code = names::is_code(name)
