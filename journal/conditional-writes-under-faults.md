@@ -36,7 +36,7 @@ One client at a time would never notice. Three nodes, seed 5, 20 s:
 
 ## What the races leave out
 
-They have no purges, confined keys, large batches or loads. Those were recorded once by a script that shares no code with the project, and is not in the repository.
+They have no purges, confined keys, large batches or loads. Those were recorded by a script that shares no code with the project, and is not in the repository.
 It had 19 clients: counters, races to insert, deletes, patches, purges, batches of 3,000 ids, a key with a filter, and loads of up to 840 records beside taggers.
 A quarter of the writes went to two nodes at once. It took the order of the writes from the history, and checked each answer against every snapshot that its request could have seen.
 
@@ -45,8 +45,11 @@ A quarter of the writes went to two nodes at once. It took the order of the writ
 | 4 | 12 | 2,719 | 433 | 112 | 0 |
 | 3, small thresholds | 30 | 30,658 | 4,553 | 1,302 | 0 |
 | 5 | 30 | 10,449 | 1,573 | 439 | 0 |
+| 3, each in a network of its own, on ext4 | 44 | 7,749 | 847 | 296 | 0 |
+| 5, each in a network of its own, small thresholds | 48 | 8,389 | 1,234 | 388 | 0 |
+
+The last two runs also had partitions, lost packets and full disks, and the one on ext4 had losses of power and failing disks.
 
 It caught the same planted fault, and five lies planted in its record. The machine was overloaded, so the counts say nothing about speed.
 
 The first guess was that two copies of one write would race, and the slower would take the faster for a rival. That never showed.
-No run cut the network or the power beside conditional writes.
