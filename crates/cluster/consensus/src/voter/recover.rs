@@ -238,13 +238,19 @@ impl Voter {
         let seeds = self.context.config.seeds.keys();
         let foreign = seeds.clone().filter(|seed| strangers.contains(seed)).count();
         let answered = seeds.clone().filter(|seed| reports.contains_key(seed)).count();
+        let me = self.context.me;
+        let votes_alone = self.store.read(|image| image.membership().voter_ids().eq([me]));
+        // The only voter needs no quorum, so its own word must not outweigh that of a seed which contradicts it.
+        let vouching = seeds
+            .clone()
+            .filter(|&&seed| reports.contains_key(&seed) && !(votes_alone && seed == me))
+            .count();
         // A cluster that has several seeds was not founded by one. Such a log needs no other voter's answer.
         // Nor does that of a cluster which shrank to one voter, and only the marks can vouch for it.
-        let is_unvouched =
-            self.is_new() && self.store.read(|image| image.membership().voter_ids().eq([self.context.me]));
+        let is_unvouched = self.is_new() && votes_alone;
         let is_of_lone_seed =
             seeds.len() > 1 && (self.was_founded_alone() || is_unvouched) && !self.state.lock().is_forced;
-        foreign > answered
+        foreign > vouching
             || is_of_lone_seed && 2 * answered <= seeds.len()
             || !strangers.is_empty() && self.context.tail.cluster_id().is_none()
     }

@@ -7,7 +7,7 @@ use tideline_model::NodeId;
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::Command;
 use tokio::runtime::Builder;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::A_WHILE;
 use crate::harness::Cluster;
@@ -264,7 +264,8 @@ async fn a_lone_voter_refuses_a_log_that_its_marks_do_not_name() {
     goes_not_on_alone(Cluster::ready(1, 1, 0).await, data, None).await;
 }
 
-/// A known issue: see the README. To that node this is bit for bit a start in the other cluster.
+/// A known issue: see the README. To the log this is bit for bit a start in the other cluster. The program refuses
+/// such folders before it opens the log, but only if both nodes have a `setup-id`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the foreign log is served")]
 async fn both_folders_of_a_lone_voter_go_not_on_alone_in_another_cluster() {
@@ -333,6 +334,63 @@ fn a_lone_voter_restarts_beside_a_drained_voter() {
             cluster.start(1);
             cluster.expect_collections(60).await;
         });
+    }
+}
+
+/// The foreign log too has shrunk to one voter.
+#[test]
+fn a_drained_voter_vouches_for_no_foreign_lone_voter() {
+    for has_foreign_marks in [false, true] {
+        simulate(async {
+            let (data, marks) = foreign_image(shrunk(1).await, 3, 120).await;
+            let mut cluster = lone_beside_drained(0).await;
+            cluster.disks.insert(1, data);
+            if has_foreign_marks {
+                cluster.bootstrap_disk.insert(1, marks);
+            }
+            cluster.start(1);
+            cluster.expect_refusal([1], "another cluster").await;
+        });
+    }
+}
+
+/// Raft's own requests name no cluster, so a foreign voter must not get as far as sending any.
+#[test]
+fn a_force_on_a_foreign_disk_harms_no_other_voter() {
+    for (voters, collections) in [2, 3, 5].into_iter().flat_map(|it| [(it, 9), (it, 120)]) {
+        for others in [Others::Run, Others::Restart] {
+            simulate(async {
+                let foreign = foreign_image(Cluster::ready(voters, voters, 1).await, 3, collections).await;
+                let mut cluster = own(voters).await;
+                let own = cluster.image(1);
+                cluster.put_back(1, foreign);
+                cluster.start_beside(others).await;
+                sleep(MARKING).await;
+                cluster.log(1).force_recovery();
+                cluster.expect_no_harm(2..=voters, own).await;
+            });
+        }
+    }
+}
+
+/// The old leader comes back with entries that no other voter has.
+#[test]
+fn a_former_leader_whose_log_is_ahead_is_not_taken_for_foreign() {
+    for (voters, seed) in [2, 3, 5].into_iter().flat_map(|it| (0..crate::SEEDS).map(move |seed| (it, seed))) {
+        for is_power_cut in [false, true] {
+            simulate(async {
+                let mut cluster = Cluster::ready(voters, voters, seed).await;
+                cluster.create_many(1, "own", 6).await;
+                let leader = cluster.leader();
+                cluster.mute(Some(leader));
+                _ = timeout(Duration::from_millis(200), cluster.log(leader).commit(Command::Tick(1))).await;
+                let stopped = if is_power_cut { 1..=voters } else { leader..=leader };
+                cluster.crash_all(stopped.clone());
+                cluster.mute(None);
+                cluster.start_all(stopped);
+                cluster.expect_collections(6).await;
+            });
+        }
     }
 }
 

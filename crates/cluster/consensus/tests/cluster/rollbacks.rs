@@ -258,7 +258,7 @@ async fn a_foreign_log_of_a_later_lineage_makes_no_voter_set_its_own_aside() {
 
 #[tokio::test(start_paused = true)]
 async fn a_removed_voter_on_an_old_or_foreign_disk_leaves_the_leader_alone() {
-    let unnamed = foreign_image().await.0;
+    let unnamed = without_identity(foreign_image().await.0);
     for foreign in [None, Some(foreign_image().await), Some((unnamed, MemoryDisk::default()))] {
         let mut cluster = named(3, 4, 0).await;
         let old = cluster.image(1);
