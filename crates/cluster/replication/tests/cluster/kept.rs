@@ -158,6 +158,63 @@ async fn a_node_whose_disk_refuses_the_erasure_is_named_until_it_succeeds() {
     assert_eq!(holders(&cluster), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_purge_reaches_kept_data_whose_shard_moves_away_before_or_meanwhile() {
+    for (is_saved, delay_ms) in
+        [false, true].into_iter().flat_map(|it| [0, 100, 300, 10_000].map(|ms| (it, ms)))
+    {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        let other = lose_two(&mut cluster, is_saved).await;
+        let shard = cluster.shard(other.shard(2).0);
+        let placed_at = cluster.collection("cases").shard(shard.shard).unwrap().placed_at;
+        cluster.open_spare().await;
+        cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        purge(&mut cluster, [other]).await;
+        await_erasure(&cluster).await;
+        assert_eq!((holders(&cluster), has(&cluster.node(SPARE).disk, SECRET)), (0, false));
+        assert_eq!(salvage(&[cluster.node(1).disk.copy()]).0[&"a".into()].text, "harmless");
+    }
+}
+
+/// A replica leaves the ids of such purges in its files, and the node learns of this one only from a copy of those.
+#[tokio::test(start_paused = true)]
+async fn a_purge_among_many_that_find_nothing_reaches_kept_data_on_a_node_that_was_down() {
+    for is_saved in [false, true] {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        lose_two(&mut cluster, is_saved).await;
+        let disk = cluster.kill(1);
+        purge(&mut cluster, neighbours().take(200)).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(has(&disk, SECRET));
+        let found = salvage(&[disk.copy(), cluster.node(2).disk.copy()]).0;
+        assert_eq!(found, acknowledged(&cluster), "a salvage brings the purged document back");
+        cluster.start(1, disk);
+        await_erasure(&cluster).await;
+        assert_eq!(holders(&cluster), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rest_of_a_kept_part_keeps_its_place_among_the_others() {
+    async fn lose(cluster: &Cluster, text: &str) {
+        let (old_log, write) = (cluster.node(VOTER).disk.copy(), Write { changes: vec![upsert("a", text)] });
+        cluster.node(SPARE).replication.write("cases", write, None).await.unwrap();
+        go_on_with_log(cluster, old_log).await;
+    }
+    for later in [None, Some("later")] {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        lose(&cluster, "earlier").await;
+        let other = lose_two(&mut cluster, false).await;
+        if let Some(text) = later {
+            lose(&cluster, text).await;
+        }
+        purge(&mut cluster, [other]).await;
+        await_erasure(&cluster).await;
+        assert_eq!(salvage(&disks(&cluster)).0[&"a".into()].text, later.unwrap_or("harmless"));
+    }
+}
+
 /// A cluster at version 4 has acknowledged a write, and its log has lost that at once.
 async fn with_a_lost_write_at_version_4() -> (Cluster, DocId) {
     let versions = VersionRange { newest: Version::V4, ..VersionRange::SUPPORTED };

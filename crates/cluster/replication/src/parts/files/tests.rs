@@ -216,3 +216,30 @@ fn the_parts_of_a_file_from_under_a_higher_limit_are_moved_a_few_at_a_time() {
     let are_kept = parts.iter().map(|(part, _)| files.read(part.name).unwrap().is_some());
     assert!(are_kept.eq((0..10).map(|place| place < 9)));
 }
+
+/// If the parts can't be gathered, a start sets their whole files aside.
+#[test]
+fn a_power_loss_or_a_failing_disk_loses_no_unconfirmed_part_on_the_way_to_its_own_file() {
+    let mut cluster_state = ClusterState::default();
+    cluster_state.apply(Snapshot(10), &Command::AddNodes(vec![NodeSpec::default()])).unwrap();
+    let create = Command::CreateCollection { spec: CollectionSpec::default(), seen: Snapshot(10) };
+    cluster_state.apply(Snapshot(40), &create).unwrap();
+    let start = |disk: &MemoryDisk, fault| {
+        let files = open(disk);
+        disk.set_fault(fault);
+        if files.keep_unconfirmed(&cluster_state, |_, _| true).or_else(|_| files.keep_all(&[])).is_ok() {
+            (0..2).for_each(|_| _ = files.collect(&cluster_state));
+        }
+        files
+    };
+    let faults = (0..12).map(DiskFault::StopAfter).chain([DiskFault::Full, DiskFault::FailingSync]);
+    for (fault, seed) in faults.flat_map(|fault| (0..30).map(move |seed| (fault, seed))) {
+        let disk = MemoryDisk::default();
+        open(&disk).append(&[part(0, 40), part(1, 0)], Instant::now()).unwrap();
+        start(&disk, DiskFault::None);
+        open(&disk).append(&[part(2, 40), part(3, 0)], Instant::now()).unwrap();
+        start(&disk, fault);
+        let found = readable(&start(&disk.after_power_loss(seed), DiskFault::None));
+        assert!(found.contains(&0) && found.contains(&2), "{fault:?}, {seed}: {found:?}");
+    }
+}
