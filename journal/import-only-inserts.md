@@ -41,6 +41,19 @@ The file holds the collection's uid, an offset and a hash of the input. The plan
 into a file that has gained a line at its top passes over a record that was never sent, and nothing would say so. On any
 mismatch the import starts from the beginning, which is now harmless. For the same reason it needs no lock and no sync.
 
+The uid was not enough either. A second reading of the deleted tests found one that nothing replaced: a forced recovery keeps the uid and may lose
+acknowledged writes, as does a copy of a whole cluster. A resume then passed over the lost records and reported success. So the file also holds
+the collection's hash chain at a snapshot that has all records before the offset, and a resume that finds another chain there, or none, starts from the beginning.
+
+| where the chain comes from | verdict |
+|---|---|
+| Once in a run, as in 0.6.0 | It covers only the first batch, and needed a sample document for the rest. |
+| In each load's answer | No extra request, but the check needs a search anyway, and a load that writes nothing has no chain at hand. |
+| **A search that matches nothing, after each batch** | Chosen. It runs in the batch's own task, and needs no change to the server. A key that can't search sends everything again, which only costs time. |
+
+It is not free. Importing 50,000 documents of 60 words into one node took 1.00, 1.03 and 1.22 s without it, and 1.13, 1.25 and 1.29 s with it. The node's CPU time was
+2.37, 2.41 and 2.80 s against 2.55, 2.88 and 2.98 s (in turn, debug builds, on a busy AMD EPYC, Zen 5). Asking once a second would remove most of that, and is not built.
+
 The offset stops at the first record that is named as different. Otherwise a resumed run would report success.
 
 The first version refused a progress file that it couldn't parse. The first trial after an old release's failed import ran into

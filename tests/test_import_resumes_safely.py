@@ -3,12 +3,14 @@
 import io
 import itertools
 import json
+import shutil
 import threading
 from pathlib import Path
 
 import pytest
 
 from support import SCHEMA, TIMEOUT_S, Cluster, Proxy
+from test_archive_ahead import go_back, restart
 from test_import import save
 from test_import_again import messages, new_key
 from test_import_keeps_tags import RECORDS, mail, mark_all, marked, texts  # noqa: F401
@@ -86,6 +88,18 @@ def test_it_starts_over_in_another_collection_of_the_same_name(cluster, empty, t
     with Cluster(tmp_path / "other", nodes=1) as other:
         other.client().create_collection(empty.name, **SCHEMA).write(GARBLED)
         assert "60 records" in other.refuse("import", empty.name, "in.jsonl")
+
+
+@pytest.mark.parametrize("later_writes", [0, 40])
+def test_a_resume_sends_again_what_the_cluster_has_lost_meanwhile(tmp_path, later_writes):
+    with Cluster(tmp_path / "other", nodes=1) as cluster:
+        cases = cluster.client().create_collection("cases", **SCHEMA)
+        restart(cluster, lambda: shutil.copytree(cluster.folder / "n1", "earlier"))
+        stop_after(cluster, cases, RECORDS, 20)
+        go_back(cluster)
+        for _ in range(later_writes):
+            cases.write(delete=["absent"])
+        assert resume(cluster, cases)["inserted"] == 60 and texts(cases) == as_texts(RECORDS)
 
 
 def test_a_resume_names_again_what_the_first_run_named(cluster, empty):

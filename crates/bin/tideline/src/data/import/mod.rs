@@ -3,6 +3,7 @@
 //! The node skips a record whose id it has or had. So an import can be interrupted, repeated or run twice at once,
 //! and changes no document unless it is told to. See journal/import-only-inserts.md.
 
+mod history;
 mod input;
 mod mail;
 mod progress;
@@ -22,6 +23,7 @@ use anyhow::{Result, bail};
 use tideline_api::{LoadRequest, Removal};
 use tideline_model::Digest;
 
+use self::history::History;
 use self::input::Input;
 use self::mail::{MailCheck, names_custodian};
 use self::progress::{Job, Progress};
@@ -110,17 +112,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let remote = Arc::new(plan.carry_out(&arguments).await?);
     let collection = remote.describe().await?;
     let job = Job::new(collection.uid, arguments.input_digest(&survey)?);
-    let mut progress = Progress::open(arguments.progress_path(), job)?;
+    let history = History::open(remote.clone(), collection.snapshot).await;
+    let mut progress = Progress::open(arguments.progress_path(), job, history.as_ref()).await?;
     if let Some(mail) = mail.filter(|_| !progress.is_resumed && !arguments.expects_known_mail()) {
         mail.refuse_known()?;
     }
     if progress.offset() > 0 {
         eprintln!("Resuming after record {}", progress.offset());
     }
-    progress.save(progress.offset())?;
+    progress.save()?;
     totals.snapshot = Some(collection.snapshot);
     let batch_size = arguments.batch_size as usize;
-    let sender = Sender::new(remote.clone(), arguments.template(), batch_size, &mut totals, &mut progress);
+    let sender =
+        Sender::new(remote.clone(), history, arguments.template(), batch_size, &mut totals, &mut progress);
     let outcome = sender.send_all(Records::new(&sources, &options, &remote.schema, "sent"), &survey).await;
     outcome.inspect_err(|_| {
         eprintln!("{} records are in. The same command goes on from there.", progress.offset())

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
 use tideline_files::BadRecord;
-use tideline_model::DocId;
+use tideline_model::{DocId, Snapshot};
 use tokio::task::JoinHandle;
 
+use super::history::{Chain, History};
 use super::progress::Progress;
 use super::records::{BATCH_BYTES, Record, Records};
 use super::survey::{CHANGED, Survey};
@@ -19,6 +20,7 @@ const BATCHES_IN_FLIGHT: usize = 4;
 
 pub struct Sender<'a> {
     remote: Arc<Remote>,
+    history: Option<History>,
     /// Every request has the flags of this one.
     template: LoadRequest,
     batch_size: usize,
@@ -40,12 +42,20 @@ struct Batch {
 struct Sent {
     places: BTreeMap<DocId, BadRecord>,
     last_number: u64,
-    answers: JoinHandle<tideline_client::Result<Vec<LoadResponse>>>,
+    loaded: JoinHandle<tideline_client::Result<Loaded>>,
+}
+
+struct Loaded {
+    answers: Vec<LoadResponse>,
+    /// A snapshot that has the whole batch, and the chain there if it could be read.
+    snapshot: Snapshot,
+    chain: Option<Chain>,
 }
 
 impl<'a> Sender<'a> {
     pub fn new(
         remote: Arc<Remote>,
+        history: Option<History>,
         template: LoadRequest,
         batch_size: usize,
         totals: &'a mut Totals,
@@ -53,6 +63,7 @@ impl<'a> Sender<'a> {
     ) -> Self {
         Self {
             remote,
+            history,
             template,
             batch_size,
             totals,
@@ -101,19 +112,19 @@ impl<'a> Sender<'a> {
         let documents = records.iter().map(Record::body).collect();
         let request = LoadRequest { documents, columns, ..self.template.clone() };
         let places = records.into_iter().map(|record| (record.document.id, record.place)).collect();
-        let answers = tokio::spawn(load_all(self.remote.clone(), request));
-        self.in_flight.push_back(Sent { places, last_number, answers });
+        let loaded = tokio::spawn(load_all(self.remote.clone(), self.history.clone(), request));
+        self.in_flight.push_back(Sent { places, last_number, loaded });
         Ok(())
     }
 
     async fn settle_oldest(&mut self) -> Result<()> {
-        let Sent { places, last_number, answers } = self.in_flight.pop_front().expect("a batch is in flight");
-        let answers =
-            answers.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
+        let Sent { places, last_number, loaded } = self.in_flight.pop_front().expect("a batch is in flight");
+        let Loaded { answers, snapshot, chain } =
+            loaded.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
         for answer in answers {
             self.count(answer, &places)?;
         }
-        if self.has_named_a_record { Ok(()) } else { self.progress.save(last_number) }
+        if self.has_named_a_record { Ok(()) } else { self.progress.advance(last_number, snapshot, chain) }
     }
 
     fn count(&mut self, answer: LoadResponse, places: &BTreeMap<DocId, BadRecord>) -> Result<()> {
@@ -154,8 +165,9 @@ impl Batch {
 /// Sends a batch, and then whatever the node has left for later, until nothing is left.
 async fn load_all(
     remote: Arc<Remote>,
+    history: Option<History>,
     mut request: LoadRequest,
-) -> tideline_client::Result<Vec<LoadResponse>> {
+) -> tideline_client::Result<Loaded> {
     let mut answers = Vec::new();
     while !request.documents.is_empty() {
         // Without a key, a lost answer would make the batch's own documents count as already there.
@@ -165,5 +177,10 @@ async fn load_all(
         request.documents.retain(|document| pending.contains(&document.id));
         answers.push(answer);
     }
-    Ok(answers)
+    let snapshot = answers.iter().map(|answer| answer.snapshot).max().expect("a batch has a record");
+    let chain = match history {
+        Some(history) => history.chain_at(snapshot).await,
+        None => None,
+    };
+    Ok(Loaded { answers, snapshot, chain })
 }
