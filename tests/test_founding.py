@@ -1,6 +1,7 @@
 """A cluster is founded once, and not again by a machine that replaces its seed."""
 
 import shutil
+import subprocess
 
 from support import Cluster, eventually
 
@@ -22,3 +23,27 @@ def test_a_lone_seed_on_a_new_machine_founds_a_cluster_only_if_it_is_permitted_a
         cluster.run("cluster", "found")
         cluster.wait_until_ready()
         assert "founded already" in cluster.refuse("cluster", "found")
+
+
+def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):
+    with Cluster(tmp_path / "foreign", nodes=1) as foreign:
+        foreign.client().create_collection("foreign")
+    with Cluster(tmp_path / "own", nodes=1) as cluster:
+        cluster.stop(0)
+        home = cluster.folder / "n1"
+        for name in "data", "marks":
+            shutil.rmtree(home / name)
+            shutil.copytree(foreign.folder / "n1" / name, home / name)
+        assert "another cluster" in cluster.refuse("node", "--config", home / "node.toml")
+        assert subprocess.run(["diff", "-r", home / "data", foreign.folder / "n1/data"]).returncode == 0
+
+        # A configuration from an earlier release has no such file. One that was made anew can adopt the folders.
+        for holder in home, home / "marks":
+            (holder / "setup-id").rename("aside")
+            cluster.start(0)
+            cluster.wait_until_ready()
+            cluster.client().collection("foreign").describe()
+            cluster.stop(0)
+            if holder == home:
+                shutil.move("aside", home / "setup-id")
+        assert (home / "marks/setup-id").read_text() == (home / "setup-id").read_text()

@@ -6,6 +6,7 @@
 //! root.key, monitor.key            API keys, of which nodes have only the hashes
 //! n1/node.toml                     one folder a node, which can be copied to its machine
 //! n1/peers.toml                    some nodes that are not seeds, if there are any
+//! n1/setup-id                      a random text, by which the node knows its own marks
 //! n1/authority.pem, node.pem, node.key, https.pem, https.key
 //! n1/marks/may-found               lets a seed found the cluster, and is deleted when it has
 //! n1/marks/, n1/data/, n1/audit/   made by the node itself
@@ -26,7 +27,7 @@ use tideline_transport::tls::Authority;
 
 use crate::node_file::read;
 use crate::peers::{PEERS_FILE, peers_text};
-use crate::{Access, Member, NodeFile, Seed};
+use crate::{Access, Member, NodeFile, SETUP_ID, Seed, setup_id};
 
 /// The file among a seed's marks without which it founds no cluster. It lies there because a machine that is
 /// set up again from the node's configuration must not have it.
@@ -212,6 +213,7 @@ impl ClusterFolder {
         replace(&folder.join(&file.authority), &credentials.authority, ANYONE_READS)?;
         replace(&folder.join(&file.certificate), &credentials.certificate, ANYONE_READS)?;
         replace(&folder.join(&file.key), &credentials.key, OWNER_ONLY)?;
+        replace(&folder.join(SETUP_ID), &setup_id::draw(), ANYONE_READS)?;
         let config_path = folder.join("node.toml");
         replace(&config_path, &toml::to_string(&file)?, ANYONE_READS)?;
         self.nodes.push(NodeFile::load(&config_path)?);

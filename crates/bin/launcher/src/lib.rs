@@ -8,6 +8,7 @@ mod local;
 mod node_file;
 mod peers;
 mod ports;
+mod setup_id;
 
 pub use access::Access;
 pub use embeddings::EmbeddingSettings;
@@ -15,3 +16,4 @@ pub use folder::{ClusterFolder, MAY_FOUND, Security, Site, sync_name, write_new_
 pub use local::{ClusterListing, LocalCluster, LocalNode, raise_open_file_limit};
 pub use node_file::{Member, NodeFile, Seed};
 pub use peers::read_peers;
+pub use setup_id::{SETUP_ID, check_setup_id};

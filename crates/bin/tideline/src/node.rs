@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
-use tideline_launcher::{Access, MAY_FOUND, Member, NodeFile, read_peers, sync_name};
+use tideline_launcher::{
+    Access, MAY_FOUND, Member, NodeFile, SETUP_ID, check_setup_id, read_peers, sync_name,
+};
 use tideline_migration::NodeFolders;
 use tideline_node::{Config, Node};
-use tideline_runtime::RealDisk;
+use tideline_runtime::{Disk, RealDisk};
 use tideline_scan::Engine;
 use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
@@ -48,10 +50,15 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     let stop = stop_signal()?;
     let models = models.open(file.embeddings.clone())?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
+    let unrecorded_id = check_setup_id(home, &file.marks)?;
     let env = tuning.env(&file.data)?;
     let marks = Arc::new(RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?);
     let (id, name) = (file.node.id, file.node.name.clone());
     migrate::require_done(&NodeFolders { id, name, data: env.disk.clone(), marks: marks.clone() })?;
+    // A full disk must not keep the node from starting. The next start tries again.
+    if let Some(Err(error)) = unrecorded_id.map(|id| marks.replace(SETUP_ID, id.as_bytes())) {
+        tracing::warn!(%error, "can't write {SETUP_ID} in the folder of the marks");
+    }
     let mut http = http::open(&file.listen, file.access.clone(), home, &[&file.data, &file.marks]).await?;
     http.allowed_hosts.own.push(file.node.url.clone());
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;

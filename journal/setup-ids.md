@@ -1,0 +1,32 @@
+# Setup ids
+
+Each node's configuration gets a line of random text, in the file `setup-id`, and the node copies it into its marks at its first start.
+A node refuses to start on marks that have another, so it can tell even if both of its folders are another cluster's.
+A configuration without the file, or marks without it, pass as before.
+
+## The problem
+
+`data` and `marks` both name the cluster, so either one exposes a foreign other. Both together are consistent. If they come from a cluster's only voter, that node needs
+nobody's answer, and serves the other cluster's documents at this cluster's address. `both_folders_of_a_lone_voter_go_not_on_alone_in_another_cluster` stages it.
+The evidence has to lie outside both folders, which leaves the configuration.
+
+## Options
+
+| what is compared | verdict |
+|---|---|
+| The list of seeds with the log's founders | A cluster that is made again on the same hosts has the same list, and that is where old disks turn up. Nodes may also move to other addresses. |
+| The certificate authority | New certificates would lock a cluster out of its own data. |
+| The cluster's id, drawn by `cluster init` | A second founding from a first copy would have the same id: see [founding](founding-with-an-id.md). |
+| The cluster's id, written beside `node.toml` by the node | The configuration may be read-only, and is replaced from the operator's copy, which would lack it. |
+| A random key in `node.toml` | 0.6.0 refuses unknown keys, so a node that is added during an upgrade couldn't go back. |
+| **A random text in a file of its own, for each node** | Chosen. It means nothing else, so nothing else can change it. `cluster add` needs no value from the other nodes. |
+
+Only `marks` gets the copy. A foreign `data` beside the node's own marks is already refused by the cluster's id.
+
+We considered refusing used marks that have no copy, since a configuration with the file makes one before anything else. But a full disk, a start with
+0.6.0, and an operator who adds the file to an old node all lead there honestly. So only two texts that differ count.
+
+## What is left
+
+Either node's configuration is from an earlier release and nobody has added the file, or both clusters were founded from one folder of `cluster init`.
+The log's own test has no configuration files, so it still fails as expected. `tests/test_founding.py` tests the refusal on real processes.
