@@ -7,7 +7,9 @@ import re
 import shutil
 import subprocess
 import tempfile
+import threading
 import time
+import tomllib
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
@@ -181,6 +183,19 @@ class Member(Node):
             quiet = os.environ | {"TIDELINE_LOG": "error,openraft=off"}
             self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=quiet)
         self.pid = self.process.pid
+        threading.Thread(target=self.found_if_only_seed, args=[self.process], daemon=True).start()
+
+    def found_if_only_seed(self, process):
+        """The only seed of a new cluster waits to be asked, and then for its peers. Programs before 0.7 refuse the
+        command, and found the cluster unasked."""
+        config = tomllib.loads((self.home / "node.toml").read_text())
+        command = [self.program, "cluster", "found", "--url", config["node"]["url"]]
+        environment = dict(os.environ)
+        if (key := self.home.parent / "root.key").exists():
+            environment |= {"TIDELINE_KEY": key.read_text().strip(), "TIDELINE_CA": str(self.home / "authority.pem")}
+        while len(config["seeds"]) == 1 and (self.home / "marks/may-found").exists() and process.poll() is None:
+            subprocess.run(command, env=environment, capture_output=True)
+            time.sleep(0.1)
 
 
 @contextlib.contextmanager
