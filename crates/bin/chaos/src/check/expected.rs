@@ -8,7 +8,7 @@ use tideline_api::{PatchRequest, WriteRequest};
 use tideline_model::{Change, DocId, Patch, PatchByFilter, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
-use super::conditions::Changes;
+use super::changes::Changes;
 
 /// What each collection must hold, by its name.
 pub type ExpectedCollections = BTreeMap<String, ExpectedCollection>;

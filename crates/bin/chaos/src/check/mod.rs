@@ -1,6 +1,7 @@
 //! Checks a record against the promises, in two passes. The first works out, from the replies to
 //! writes, what each snapshot must hold. The second checks every request and reply against that.
 
+mod changes;
 mod conditions;
 mod drills;
 mod expected;
