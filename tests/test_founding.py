@@ -37,7 +37,7 @@ def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):
         assert "another cluster" in cluster.refuse("node", "--config", home / "node.toml")
         assert subprocess.run(["diff", "-r", home / "data", foreign.folder / "n1/data"]).returncode == 0
 
-        # A configuration from an earlier release has no such file. One that was made anew can adopt the folders.
+        # An older configuration has no such file. One that was made anew can adopt the folders.
         for holder in home, home / "marks":
             (holder / "setup-id").rename("aside")
             cluster.start(0)
