@@ -203,6 +203,14 @@ impl Image {
         }
     }
 
+    /// Whether Raft, when it starts on this log, takes more than the founding for committed. It does so with the
+    /// snapshot, and with every set of members but the newest.
+    pub fn implies_commits(&self) -> bool {
+        let mut sets =
+            self.entries.iter().filter(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
+        self.snapshot.is_some() || sets.nth(2).is_some()
+    }
+
     /// The newest set of members in the log, whether or not it is committed.
     pub fn membership(&self) -> Membership {
         let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {

@@ -230,18 +230,17 @@ impl Voter {
         }
     }
 
-    /// Sets the log aside if Raft can't be trusted to mend it. Raft takes a snapshot for committed, although a
-    /// forced recovery may have abandoned it. It would also take the first entries of a founding that the other seeds
-    /// didn't go on with for the real ones, since their terms match.
+    /// Sets the log aside if Raft can't be trusted to mend it. Raft takes a snapshot or a past change of members
+    /// for committed, although a forced recovery may have abandoned it. It would also take the first entries of a
+    /// founding that the other seeds didn't go on with for the real ones, since their terms match.
     async fn abandon_other_history(&self) {
-        let (tip, has_snapshot, founding) = self
-            .store
-            .read(|image| (image.last().map(Tip::from), image.snapshot.is_some(), image.founding()));
+        let (tip, implies_commits, founding) =
+            self.store.read(|image| (image.last().map(Tip::from), image.implies_commits(), image.founding()));
         let is_superseded = tip == Some(Tip::FOUNDED)
             && founding.map(|founding| founding.cluster) != self.context.tail.cluster_id();
         {
             let mut state = self.state.lock();
-            let is_overruled = has_snapshot
+            let is_overruled = implies_commits
                 && tip.zip(state.target).is_some_and(|(tip, target)| tip.lineage() < target.lineage());
             if !is_superseded && !is_overruled {
                 return;

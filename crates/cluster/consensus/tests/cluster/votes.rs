@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tideline_model::NodeId;
-use tideline_runtime::MemoryDisk;
+use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::Command;
 use tokio::runtime::Builder;
 use tokio::time::sleep;
 
 use crate::harness::Cluster;
+use crate::rollbacks::{MARKING, mark};
 
 async fn await_voters(cluster: &Cluster, voters: &[u32]) {
     let are_voters = |log: &std::sync::Arc<tideline_consensus::Log>| {
@@ -177,4 +178,31 @@ fn the_leader_of_two_voters_may_restart_at_any_moment_while_it_gives_up_its_vote
 fn a_node_may_restart_at_any_moment_while_it_gets_a_vote() {
     restart_at_any_moment(1, [false, true]);
     restart_at_any_moment(1, [true, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_whose_votes_a_forced_recovery_has_undone_get_them_again() {
+    let mut cluster = Cluster::new(1, 0);
+    (cluster.voters, cluster.settings.raft_snapshot_entries) = (3, 10_000);
+    cluster.start(1);
+    cluster.found().await;
+    mark(&cluster).await;
+    let (data, _) = cluster.image(1);
+    cluster.create_many(1, "lost", 20).await;
+    sleep(MARKING).await;
+    let (_, marks) = cluster.image(1);
+    cluster.start_all(2..=3);
+    await_voters(&cluster, &[1, 2, 3]).await;
+    cluster.crash_all(2..=3);
+    cluster.put_back(1, (data, marks));
+    cluster.start(1);
+    cluster.expect_refusal([1], "has lost its end").await;
+    cluster.log(1).force_recovery();
+    cluster.expect_collections(1).await;
+    cluster.start_all(2..=3);
+    await_voters(&cluster, &[1, 2, 3]).await;
+    cluster.expect_collections(1).await;
+    cluster.crash(1);
+    cluster.create(2, "later").await.unwrap();
+    assert!((2..=3).all(|node| cluster.disks[&node].length("log/journal.abandoned").is_ok()));
 }
