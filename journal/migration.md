@@ -95,3 +95,8 @@ refused, and the migration gives it the id and leaves the others alone. The fixt
 The last row is three runs of the development build on a busy AMD EPYC (Zen 5). Its cost is that of reading each replica once, which every start does too.
 
 The logs record the nodes' addresses, so each fixture has its own ports on a loopback address of its own.
+
+## A cluster that was killed in its first moment
+
+Killing old clusters 10 to 50 ms after their first start found two hangs. A log with only its first entry needed no migration, but its seeds had marked their founding and so made no id.
+A log with an election and no command was migrated to a snapshot at position 0, which a node takes for no state at all. Neither holds any data, so both are now refused, with the advice to run the old program once.

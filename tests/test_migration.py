@@ -149,3 +149,12 @@ def test_a_foreign_folder_is_named_and_nothing_changes_until_it_is_gone():
         assert "The folders are migrated" in run("migrate", folder)
         with Cluster(folder, nodes=4) as cluster:
             check_everything(cluster)
+
+
+@pytest.mark.parametrize("name", ["bcd56c1-killed-before-an-election", "0.6-killed-before-a-command"])
+def test_a_node_that_was_killed_in_its_first_moment_is_refused_with_the_cause(name):
+    with tarfile.open(ROOT / f"tests/fixtures/{name}.tar.gz") as pack:
+        pack.extractall("data", filter="data")
+    before = contents("data/log")
+    assert "stopped in its first moment" in run("serve", "--data=data", "--listen=127.0.0.1:0", status=1)
+    assert contents("data/log") == before

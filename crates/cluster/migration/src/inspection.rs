@@ -100,7 +100,8 @@ impl NodeFolders {
         }
         Ok(match stopped::read::<Mark>(&*self.marks, MARK)? {
             Some(mark) if mark.identity.cluster.is_some() => false,
-            _ => !Inventory::is_blank(&*self.data)?,
+            // Seeds that have gone on with a first entry which has no id will found no cluster again.
+            _ => log.tip == Some(Tip::FIRST) && log.founded.is_some() || !Inventory::is_blank(&*self.data)?,
         })
     }
 }

@@ -6,7 +6,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tideline_consensus::stopped::StoppedLog;
-use tideline_model::{Digest, NodeId};
+use tideline_model::{Digest, NodeId, Snapshot};
 use tideline_state::{ClusterId, ClusterState, ShardRef, ShardState};
 
 use crate::fit::Reference;
@@ -48,6 +48,7 @@ impl Plan {
         refuse_for(nodes.values().filter_map(|node| reference.check(node).err()).collect())?;
         refuse_for(lost_majority(best, &nodes).into_iter().chain(unconfirmed(best, &nodes)).collect())?;
         refuse_for(end.shards().filter_map(|(at, shard)| lost_write(at, shard, &nodes, &end)).collect())?;
+        refuse_for(Vec::from_iter(unborn(best, &end)))?;
         Ok(plan)
     }
 
@@ -128,6 +129,12 @@ fn unconfirmed(best: &Inspection, nodes: &Nodes) -> Option<String> {
     is_too_many.then(|| {
         format!("{behind}: the log ends before entries that {} takes for committed, so these are old copies, or it is from a copy of the cluster", best.name)
     })
+}
+
+/// The id can't be put in a cluster state at position 0, since nodes take that for no state at all.
+fn unborn(best: &Inspection, end: &ClusterState) -> Option<String> {
+    let reason = "the cluster was stopped in its first moment. Run the old program until it is ready, and then migrate";
+    (end.position() == Snapshot(0)).then(|| format!("{}: {reason}", best.name))
 }
 
 /// Looks for a committed write that no folder has. It can't tell while one of the shard's nodes is absent.
