@@ -171,21 +171,36 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
 #[cfg(test)]
 mod tests {
+    use openraft::StorageError;
+    use openraft::testing::log::{StoreBuilder, Suite};
     use tideline_routing::Router;
     use tideline_runtime::MemoryDisk;
     use tideline_transport::LocalHub;
 
     use super::*;
     use crate::Settings;
-    use crate::types::{NOBODY, Vote};
+    use crate::types::{NOBODY, Runtime, Vote};
+
+    struct OnEmptyDisk;
+
+    impl StoreBuilder<Types, Store, StateMachine> for OnEmptyDisk {
+        async fn build(&self) -> Result<((), Store, StateMachine), StorageError<Types>> {
+            let env = Env::simulated(Arc::new(MemoryDisk::default()), 0);
+            let store = Store::open(&env, env.disk.clone()).await.unwrap();
+            let router = Router::new(env.clone(), LocalHub::default().join(NOBODY), usize::MAX);
+            let tail = LogTail::new(Arc::new(router), &Settings::small());
+            Ok(((), store.clone(), StateMachine::new(env, store, Arc::new(tail))))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_store_and_the_state_machine_pass_openraft_s_own_suite() {
+        Runtime::scope(0, Suite::test_all(OnEmptyDisk)).await.unwrap();
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_snapshot_is_put_off_until_it_replaces_enough_entries_unless_raft_insists() {
-        let env = Env::simulated(Arc::new(MemoryDisk::default()), 0);
-        let store = Store::open(&env, env.disk.clone()).await.unwrap();
-        let router = Router::new(env.clone(), LocalHub::default().join(NOBODY), usize::MAX);
-        let tail = LogTail::new(Arc::new(router), &Settings::small());
-        let mut state_machine = StateMachine::new(env, store.clone(), Arc::new(tail));
+        let ((), store, mut state_machine) = OnEmptyDisk.build().await.unwrap();
         assert!(state_machine.try_create_snapshot_builder(false).await.is_some());
 
         let at = |index| Some(LogId::new(Vote::new(1, NOBODY).leader_id, index));

@@ -45,6 +45,14 @@ number! {
     NodeId(u32)
 }
 
+/// Only openraft's test suite needs this. It panics if the number is too large.
+#[doc(hidden)]
+impl From<u64> for NodeId {
+    fn from(number: u64) -> Self {
+        Self(number.try_into().expect("a node's number has 32 bits"))
+    }
+}
+
 /// A collection's random id. Unlike a [`CollectionId`], it is not given out again by a log that has gone
 /// back, or by another cluster. It is shown as 32 hex digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
