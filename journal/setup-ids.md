@@ -26,6 +26,9 @@ Only `marks` gets the copy. A foreign `data` beside the node's own marks is alre
 We considered refusing used marks that have no copy, since a configuration with the file makes one before anything else. But a full disk, a start with
 0.6.0, and an operator who adds the file to an old node all lead there honestly. So only two texts that differ count.
 
+Our first version copied the bare text. One flipped bit in `marks` would then have kept a node from starting, although all other marks heal.
+The copy now has a digest, and a damaged one is written again.
+
 ## What is left
 
 Either node's configuration is from an earlier release and nobody has added the file, or both clusters were founded from one folder of `cluster init`.

@@ -46,4 +46,4 @@ def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):
             cluster.stop(0)
             if holder == home:
                 shutil.move("aside", home / "setup-id")
-        assert (home / "marks/setup-id").read_text() == (home / "setup-id").read_text()
+        assert (home / "marks/setup-id").read_text().startswith((home / "setup-id").read_text())

@@ -3,10 +3,13 @@
 //! A node's `data` and `marks` vouch for each other, so both together pass for its own even if they are another
 //! cluster's. Only something outside both can tell. So each configuration gets a line of random text, which the node
 //! copies into its marks. It is a file of its own because release 0.6.0 refuses an unknown key in `node.toml`.
+//!
+//! The copy has the text, and then a line with its digest. A damaged copy counts as absent, like any other mark.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use tideline_model::Digest;
 
 use crate::node_file::read;
 
@@ -17,18 +20,51 @@ pub(crate) fn draw() -> String {
 }
 
 /// Fails if the marks were made under another configuration than the one in `home`. If they don't say, it returns
-/// the id that they are to record. A configuration without the file accepts any marks.
+/// the copy that they are to get. A configuration without the file accepts any marks.
 pub fn check_setup_id(home: &Path, marks: &Path) -> Result<Option<String>> {
-    let [own_path, recorded_path] = [home, marks].map(|folder| folder.join(SETUP_ID));
-    let [own, recorded] =
-        [&own_path, &recorded_path].map(|path| path.exists().then(|| read(path)).transpose());
-    let (own, recorded) = (own?, recorded?);
+    let [own_path, copy_path] = [home, marks].map(|folder| folder.join(SETUP_ID));
+    if !own_path.exists() {
+        return Ok(None);
+    }
+    let own = copy_of(read(&own_path)?.trim());
+    let is_intact =
+        |copy: &String| copy.trim_end().rsplit_once('\n').is_some_and(|(id, _)| copy_of(id) == *copy);
+    let Some(copy) = read(&copy_path).ok().filter(is_intact) else { return Ok(Some(own)) };
     ensure!(
-        own.as_ref().zip(recorded.as_ref()).is_none_or(|(own, recorded)| own.trim() == recorded.trim()),
+        copy == own,
         "the marks are of another node or another cluster: {} differs from {}. Give the node its own `data` and \
          `marks`, or empty ones. If they are its own, and only its configuration was made anew, delete the first file",
-        recorded_path.display(),
+        copy_path.display(),
         own_path.display()
     );
-    Ok(own.filter(|_| recorded.is_none()))
+    Ok(None)
+}
+
+fn copy_of(id: &str) -> String {
+    format!("{id}\n{}\n", Digest::of(id.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_damaged_copy_is_written_again_and_only_an_intact_foreign_one_is_refused() {
+        let (home, marks) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        fs::write(home.path().join(SETUP_ID), draw()).unwrap();
+        let own = check_setup_id(home.path(), marks.path()).unwrap().unwrap();
+        let check = |copy: &[u8]| {
+            fs::write(marks.path().join(SETUP_ID), copy).unwrap();
+            check_setup_id(home.path(), marks.path())
+        };
+        assert_eq!(check(own.as_bytes()).unwrap(), None);
+        for bit in 0..8 * own.len() {
+            let mut damaged = own.clone().into_bytes();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(check(&damaged).unwrap().as_ref(), Some(&own), "bit {bit}");
+        }
+        assert!(check(copy_of("other").as_bytes()).is_err());
+    }
 }
