@@ -1,10 +1,12 @@
 //! Limits on the memory that writes in progress may hold.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::{ByteAccount, Charge};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What each request counts besides its own bytes, so that the number of small requests is bounded too.
 const OVERHEAD_BYTES: u64 = 64 << 10;
@@ -24,6 +26,13 @@ pub(crate) struct PeerLimits {
     for_all_bytes: u64,
     all: ByteAccount,
     each: Mutex<BTreeMap<NodeId, ByteAccount>>,
+}
+
+/// Limits the bytes on their way to each peer, for requests that can't be refused and so wait for their turn.
+/// A peer that has stopped answering holds up only its own.
+pub(crate) struct PeerTurns {
+    for_one_bytes: u32,
+    each: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
 }
 
 impl InFlightLimit {
@@ -53,6 +62,20 @@ impl PeerLimits {
     }
 }
 
+impl PeerTurns {
+    pub fn new(for_one_bytes: u64) -> Self {
+        Self { for_one_bytes: for_one_bytes.try_into().unwrap_or(u32::MAX), each: Mutex::default() }
+    }
+
+    /// Waits until a request of `bytes` to `peer` fits. One that is larger than the limit goes alone.
+    pub async fn acquire(&self, peer: NodeId, bytes: u64) -> OwnedSemaphorePermit {
+        let unused = || Arc::new(Semaphore::new(self.for_one_bytes as usize));
+        let free = self.each.lock().entry(peer).or_insert_with(unused).clone();
+        let bytes = bytes.min(self.for_one_bytes.into()) as u32;
+        free.acquire_many_owned(bytes).await.expect("it is never closed")
+    }
+}
+
 fn charge_request(account: &ByteAccount, request_bytes: u64, limit_bytes: u64) -> Result<Charge> {
     let bytes = request_bytes + OVERHEAD_BYTES;
     let charge = account.charge_if(bytes, |in_flight| in_flight == 0 || in_flight + bytes <= limit_bytes);
@@ -61,7 +84,20 @@ fn charge_request(account: &ByteAccount, request_bytes: u64, limit_bytes: u64) -
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn a_request_waits_only_for_those_to_its_own_peer_and_a_huge_one_goes_alone() {
+        let turns = PeerTurns::new(100);
+        let take = |peer, bytes| turns.acquire(NodeId(peer), bytes).now_or_never();
+        let first = take(1, 60).unwrap();
+        assert_eq!([40, 41, 1000].map(|bytes| take(1, bytes).is_some()), [true, false, false]);
+        assert!(take(2, 100).is_some());
+        drop(first);
+        assert!(take(1, 1000).is_some());
+    }
 
     #[test]
     fn peers_that_take_nothing_share_one_bound_and_leave_room_for_others() {

@@ -74,7 +74,7 @@ use tokio::time::timeout;
 pub use conditions::{Check, Checked};
 use exports::Exports;
 use followed::FollowedFile;
-use in_flight::{InFlightLimit, PeerLimits};
+use in_flight::{InFlightLimit, PeerLimits, PeerTurns};
 pub use inventory::Inventory;
 use lowered_limit::LoweredLimit;
 use parts::PartStore;
@@ -125,6 +125,8 @@ pub struct Replication {
     storing: InFlightLimit,
     /// Limits the bytes on their way to each peer, so that a paused peer can't fill this node's memory.
     sending: PeerLimits,
+    /// Limits the long runs of notes that are on their way to replicas that lack earlier ones.
+    closing_gaps: PeerTurns,
     work_limits: WorkLimits,
     space: SpaceReservations,
     merges: AtomicU64,
@@ -183,6 +185,7 @@ impl Replication {
             storing: InFlightLimit::new(settings.memory_bytes),
             // All peers together may have four times what is being coordinated. Each write goes to about
             // three replicas, and the slowest may still be receiving it after the commit.
+            closing_gaps: PeerTurns::new(settings.memory_bytes / 8),
             sending: PeerLimits::new(settings.memory_bytes / 2, 4 * settings.memory_bytes),
             work_limits: WorkLimits {
                 applying: Semaphore::new(settings.cores.max(2)),

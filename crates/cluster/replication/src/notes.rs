@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Lineage, NodeId, Result, ShardId, Snapshot};
+use tideline_runtime::joined;
 use tideline_state::{ClusterState, Collection, Incarnation, ShardRef};
 use tokio::time::{Instant, sleep};
 
@@ -75,8 +77,10 @@ impl Replication {
         for (node, shards) in quorum.shares().clone() {
             let (call, first_reply) = Call::new(node, notes_for(&shards, NOTES_IN_TRIES[0]));
             calls.push(call);
+            let places = Vec::from_iter(shards.iter().map(|shard| counts[shard]));
             let notes = move |most| notes_for(&shards, most);
-            replies.push(async move { (node, self.close_gap(node, first_reply.await, notes).await) });
+            replies
+                .push(async move { (node, self.close_gap(node, first_reply.await, &places, notes).await) });
         }
         group.note(self, calls);
         quorum.gather(replies).await.map_err(|error| {
@@ -86,20 +90,28 @@ impl Replication {
         Ok(number)
     }
 
-    /// Sends a node longer runs of notes, for as long as it replies that it lacks earlier ones.
+    /// Sends a node longer runs of notes, for as long as it replies that it lacks earlier ones. `places` has the
+    /// length of the longest possible run for each shard.
+    ///
+    /// One gap refuses all the writes behind it at once, and their runs together would take the square of their
+    /// number. So each waits for its turn before its runs are made.
     async fn close_gap(
         self: &Arc<Self>,
         node: NodeId,
         mut reply: Result<Incarnation>,
+        places: &[usize],
         notes: impl Fn(usize) -> Notes,
     ) -> Result<Incarnation> {
         for &most in &NOTES_IN_TRIES[1..] {
             if !reply.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict) {
                 break;
             }
+            let bytes = places.iter().map(|&place| (place.min(most) * Note::MAX_BYTES) as u64).sum();
+            let held = (self.closing_gaps.acquire(node, bytes).await, self.env.memory.charge(bytes));
             let (call, next_reply) = Call::new(node, notes(most));
             self.send_calls([call]);
-            reply = next_reply.await;
+            // The call goes on if other replicas make up the majority, and keeps its turn until it ends.
+            reply = joined(tokio::spawn(next_reply.inspect(move |_| drop(held)))).await;
         }
         reply
     }

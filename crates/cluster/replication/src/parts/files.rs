@@ -336,7 +336,9 @@ impl PartFiles {
             None => self.begin_file(tail)?,
         };
         let stored_after = self.catalog.lock().reviewed_at;
-        let mut records = Vec::new();
+        // A buffer that grew would be in memory up to three times over.
+        let mut records =
+            Vec::with_capacity(parts.iter().map(|(part, _)| HEADER_BYTES + part.bytes.len()).sum());
         let (mut entries, mut notes) = (Vec::new(), Vec::new());
         for (part, lease) in parts {
             let note = Note::in_record(part.name, &part.bytes);
