@@ -17,7 +17,7 @@ use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
 
 use crate::models::ModelFlags;
-use crate::process::block_on_within;
+use crate::process::{block_on_within, keep_charging_recent_ids};
 use crate::tuning::Tuning;
 use crate::{http, migrate};
 
@@ -78,6 +78,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
         settings: tuning.settings(),
     };
     let node = Node::start(env, network.clone(), config);
+    tokio::spawn(keep_charging_recent_ids(node.clone()));
     network.serve(node.clone(), node.env.memory.limit_bytes())?;
     tokio::spawn(use_up(permission, node.clone()));
     tideline_server::serve(http, name, node, models, stop).await;

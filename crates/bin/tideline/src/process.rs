@@ -1,8 +1,10 @@
-//! The async runtime of the process, and the tasks that give free memory back to the system.
+//! The async runtime of the process, and the tasks that look after its memory.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use tideline_node::Node;
 use tideline_runtime::{Memory, joined};
 
 /// The blocking pool has more threads than all of a node's bounded kinds of heavy work can use
@@ -68,6 +70,18 @@ pub async fn return_memory_promptly_when_short(memory: Memory) {
         tokio::time::sleep(RETURN_SHORT_MEMORY_EVERY).await;
         if memory.used_bytes() > memory.limit_bytes() / 5 * 3 {
             release_free_pages().await;
+        }
+    }
+}
+
+/// Charges the cluster state's window of recent ids. Measuring the process counts it against writes in any case, but
+/// only a charge takes it out of the room for clients.
+pub async fn keep_charging_recent_ids(node: Arc<Node>) {
+    let (mut changes, mut charge) = (node.log.changes(), node.env.memory.charge(0));
+    loop {
+        charge.resize(changes.borrow_and_update().recent_id_bytes());
+        if changes.changed().await.is_err() {
+            return;
         }
     }
 }

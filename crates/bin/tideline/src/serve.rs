@@ -14,7 +14,7 @@ use tideline_state::NodeSpec;
 use tideline_transport::LocalHub;
 
 use crate::models::ModelFlags;
-use crate::process::block_on_within;
+use crate::process::{block_on_within, keep_charging_recent_ids};
 use crate::tuning::Tuning;
 use crate::{http, migrate};
 
@@ -57,6 +57,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
         };
         let network = LocalHub::default().join(id);
         let node = Node::start(env, network.clone(), config);
+        tokio::spawn(keep_charging_recent_ids(node.clone()));
         network.serve(node.clone());
         println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
         println!("Next, open that for the console, or run: tideline collection create cases --url {url}");

@@ -17,6 +17,8 @@ use crate::{AttributeBits, Commit, IdHashes};
 
 /// The window holds this many ids, and so takes about 5 MiB.
 const WINDOW_IDS: usize = IdHashes::MAX_IDS;
+/// What one unit of a write's weight takes in memory.
+const BYTES_PER_ID: usize = 5;
 /// Each write counts as this many more ids, which leaves room for about 16,000 small ones.
 const IDS_PER_WRITE: usize = 64;
 /// Every command copies the cluster state. A copy shares all blocks of writes but the newest.
@@ -71,6 +73,10 @@ impl RecentIds {
     /// An empty window, for the writes after this position.
     pub fn new(after: Snapshot) -> Self {
         Self { after, blocks: VecDeque::new(), weight: 0, ticked_at: after }
+    }
+
+    pub fn heap_bytes(&self) -> u64 {
+        (self.weight * BYTES_PER_ID) as u64
     }
 
     pub fn has_all_after(&self, since: Snapshot) -> bool {

@@ -8,6 +8,11 @@ use crate::recent_ids::RecentIds;
 use crate::{ClusterState, Collection, Commit, Concern, IdHashes};
 
 impl ClusterState {
+    /// About how much memory the window takes. Copies of the state share it.
+    pub fn recent_id_bytes(&self) -> u64 {
+        self.recent_ids.as_ref().map_or(0, |window| window.heap_bytes())
+    }
+
     /// Whether the window has every write that the collection got after the snapshot `since`.
     pub fn knows_writes_after(&self, collection: &Collection, since: Snapshot) -> bool {
         // The writes of a restore keep their old numbers, and don't say which documents they change.
