@@ -89,3 +89,36 @@ def test_ordinary_mail_gains_neither_words_nor_a_mark(imported):  # noqa: F811
 def test_an_ordinary_invitation_is_not_marked(imported):  # noqa: F811
     family = imported("in.eml", HEADERS + invitation(b"LOCATION:C:\\\\new\\, upstairs"))
     assert "C:\\new, upstairs" in family[1]["text"] and not any(it["text_missing"] for it in family)
+
+
+@pytest.mark.parametrize(
+    "written",
+    [
+        b"Cy (Legal <cy@a.com>, di@a.com",
+        b"cy@a.com (Legal,\n Di (HR) <DI@a.com>",
+        b"Cy <cy@a.com, Di <di@a.com>",
+        b'"Cy <cy@a.com>, "Di <di@a.com>',
+        b"Cy [Legal <cy@a.com>, di@a.com",
+        b"Cy (cy@a.com), Di (di@a.com)",
+        b"cy@a.com di@a.com",
+        b"Cy <cy@a.com> di@a.com",
+        b"cy@a.com: di@a.com",
+        b"=?utf-8?Q?Cy_x@y.com?= (Legal <cy@a.com>, =?utf-8?B?RGk=?=<di@a.com>",
+    ],
+)
+def test_no_flaw_in_a_header_hides_an_address(imported, written):  # noqa: F811
+    headers = b"".join(b"%s: %s\n" % (header, written) for header in [b"To", b"CC", b"Bcc"])
+    [message] = imported("in.eml", HEADERS + headers + b"\nHi")
+    for attribute in ["to", "cc", "bcc"]:
+        assert {"cy@a.com", "di@a.com"} <= set(message[attribute])
+
+
+def test_an_open_bracket_does_not_hide_the_sender(imported):  # noqa: F811
+    [message] = imported("in.eml", b"From: Cy (Legal <cy@a.com>\nSubject: Lunch\n\nHi")
+    assert (message["from"], message["subject"]) == ("cy@a.com", "Lunch")
+
+
+def test_a_sound_header_gains_no_address(imported):  # noqa: F811
+    written = b"To: 'cy@old.com' <cy@a.com>, =?utf-8?Q?Di_di@a.com?= <di@a.com>, Ed@a.com (Ed)\n"
+    [message] = imported("in.eml", HEADERS + written + b"\nHi")
+    assert message["to"] == ["cy@a.com", "di@a.com", "ed@a.com"]

@@ -1,5 +1,7 @@
 //! Turns one message into a *family*: a record for the message, and one for each attachment.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
@@ -272,9 +274,9 @@ fn message_record(message: &Message, body: &Body) -> Record {
     fields(json!({
         "text": format!("{heading}{}", body.text),
         "from": sender(message),
-        "to": addresses(message.all_to()),
-        "cc": addresses(message.all_cc()),
-        "bcc": addresses(message.all_bcc()),
+        "to": addresses(message, HeaderName::To),
+        "cc": addresses(message, HeaderName::Cc),
+        "bcc": addresses(message, HeaderName::Bcc),
         "subject": message.subject(),
         "sent": sent(message),
         "message_id": message.message_id(),
@@ -317,12 +319,29 @@ fn heading(message: &Message, attachments: &[String]) -> String {
 
 /// The first address of `From`, or else the name.
 fn sender(message: &Message) -> Option<String> {
-    let all = addresses(message.from());
+    let all = with_overlooked(parsed_addresses(message.from()), message, HeaderName::From);
     all.iter().find(|it| it.contains('@')).or(all.first()).cloned()
 }
 
+fn addresses(message: &Message, name: HeaderName<'static>) -> Vec<String> {
+    let parsed = parsed_addresses(message.header_values(name.clone()).filter_map(HeaderValue::as_address));
+    with_overlooked(parsed, message, name)
+}
+
+/// Adds each address that is written in the headers of this name and is not among `all`. By the grammar of mail, a
+/// bracket or a quote that is left open makes all that follows a name, and a missing comma joins two addresses.
+fn with_overlooked(mut all: Vec<String>, message: &Message, name: HeaderName) -> Vec<String> {
+    let mut known = BTreeSet::from_iter(all.iter().cloned());
+    for (_, written) in message.headers_raw().filter(|(it, _)| it.eq_ignore_ascii_case(name.as_str())) {
+        let words = written.split_inclusive([' ', '\t', '\n', ',', '<', '(']);
+        let unencoded = String::from_iter(words.filter(|word| !word.contains("=?") && !word.contains("?=")));
+        all.extend(in_entry(&unencoded).into_iter().filter(|address| known.insert(address.clone())));
+    }
+    all
+}
+
 /// In lower case. A name stands in for an address that is missing.
-fn addresses<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> Vec<String> {
+fn parsed_addresses<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> Vec<String> {
     let (mut all, mut names) = (Vec::new(), Vec::new());
     for entry in headers.into_iter().flat_map(Address::iter) {
         let Some(written) = entry.address().or(entry.name()) else { continue };
