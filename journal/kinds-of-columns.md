@@ -48,6 +48,10 @@ The whole import of that DAT took 4.1 to 4.4 s of the command's CPU in 0.6.0, an
 rest is that every record is now read twice more, to check it and to send it, with its addresses and times. No function has over 7% of the samples.
 The reading is on one thread, so that is where to look next.
 
+By callers, the two readings take 60% of the samples, the profile 13%, and addresses about 20% in all. We then stopped copying each record into its request, and searching for
+an address in text without an `@`. Together those took a DAT of 60,000 records and 92 MB from 4.6, 5.1 and 5.4 s to 4.6, 4.8 and 5.1 s, in turn on a busy machine.
+The worst cause, the second reading, stays. To save it, the checked records would have to be kept in memory, which has no bound, or on disk, which leaves a copy of the evidence.
+
 ## Wrong guesses
 
 - We meant to put bare addresses in lower case everywhere. A test showed that our own Parquet export then came back changed.

@@ -21,7 +21,7 @@ pub fn in_cell(cell: &str, spelling: &Spelling) -> Vec<String> {
         true => vec![entry.to_owned()],
         false => split_list(entry, separator),
     };
-    let listed = || entries(cell, separator).into_iter().flat_map(unquoted).collect();
+    let listed = || entries(cell, separator).flat_map(unquoted).collect();
     in_entries(lists::bracketed(cell, spelling).unwrap_or_else(listed).iter().map(String::as_str))
 }
 
@@ -38,12 +38,12 @@ pub fn in_entry(entry: &str) -> Vec<String> {
     let mut pieces = entry.split('<').peekable();
     while let Some(piece) = pieces.next() {
         // A name is often an address itself, as in `'bob@old.com' <bob@firm.com>`.
-        let is_name = |span: &&str| piece.trim_end_matches(['"', '\'', ')', ' ']).ends_with(span);
-        let mut spans_here: Vec<&str> = spans(piece).collect();
-        if pieces.peek().is_some_and(|next| spans(next).next().is_some()) {
-            spans_here.pop_if(|span| is_name(span));
+        let is_name = |span: &str| piece.trim_end_matches(['"', '\'', ')', ' ']).ends_with(span);
+        let mut last = None;
+        found.extend(spans(piece).inspect(|&span| last = Some(span)).map(str::to_lowercase));
+        if last.is_some_and(is_name) && pieces.peek().is_some_and(|next| spans(next).next().is_some()) {
+            found.pop();
         }
-        found.extend(spans_here.into_iter().map(str::to_lowercase));
     }
     found
 }
@@ -55,7 +55,7 @@ pub fn has_names(text: &str) -> bool {
         let kept: usize = in_entries([entry]).iter().map(|address| letters(address)).sum();
         kept < letters(entry)
     };
-    text.contains('@') && entries(text, LIST_SEPARATOR).into_iter().any(has_names)
+    text.contains('@') && entries(text, LIST_SEPARATOR).any(has_names)
 }
 
 /// Whether the text ends as a list of addresses does, and not as a sentence or a file's name that mentions one.
@@ -71,14 +71,14 @@ pub fn is_address_list(text: &str) -> bool {
 }
 
 /// Splits at the separator and at line breaks, but not within quotes.
-fn entries(cell: &str, separator: char) -> Vec<&str> {
+fn entries(cell: &str, separator: char) -> impl Iterator<Item = &str> {
     let has_pairs = cell.matches('"').count().is_multiple_of(2);
     let mut is_quoted = false;
-    let ends_entry = |character| {
+    let ends_entry = move |character| {
         is_quoted ^= has_pairs && character == '"';
         !is_quoted && (character == separator || character == '\n')
     };
-    cell.split(ends_entry).collect()
+    cell.split(ends_entry)
 }
 
 /// Each stretch of the form `local@host.domain`.
@@ -90,7 +90,8 @@ fn spans(entry: &str) -> impl Iterator<Item = &str> {
                 '@' | '.' | '_' | '-' | '+' | '\'' | '=' | '/' | '%' | '&' | '#' | '!' | '$' | '*' | '~'
             ))
     };
-    let words = entry.split(is_outside).map(|word| word.trim_matches(['\'', '.']));
+    let searched = if entry.contains('@') { entry } else { "" };
+    let words = searched.split(is_outside).map(|word| word.trim_matches(['\'', '.']));
     words.filter(|word| {
         word.rsplit_once('@').is_some_and(|(local, domain)| !local.is_empty() && domain.contains('.'))
     })

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use serde_json::json;
 use tideline_api::{
-    Attribute, DocumentBody, FilterBody, LoadRequest, Removal, SearchRequest, VersionsRequest,
+    Attribute, DocumentBody, FilterBody, LoadRequest, Removal, SearchRequest, Vector, VersionsRequest,
 };
 use tideline_files::MailOrigin;
 use tideline_model::{DocId, Snapshot, Value};
@@ -311,7 +311,11 @@ impl<'a> MailCheck<'a> {
     /// The record without its text and vector. It keeps the attributes that the collection has so far, since a key's
     /// filter may need them.
     fn outline(&self, record: &Record) -> DocumentBody {
-        let mut body = DocumentBody { text: None, vector: None, ..record.body() };
+        let mut body = DocumentBody {
+            text: None,
+            vector: None,
+            ..DocumentBody::new(record.document.clone(), Vector::Packed)
+        };
         body.attributes.0.retain(|name, _| self.remote.schema.attributes.contains_key(name));
         body
     }

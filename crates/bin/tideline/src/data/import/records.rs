@@ -32,10 +32,10 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn body(&self) -> DocumentBody {
-        let mut body = DocumentBody::new(self.document.clone(), Vector::Packed);
+    pub fn into_body(self) -> (DocumentBody, BadRecord) {
+        let mut body = DocumentBody::new(self.document, Vector::Packed);
         body.text.take_if(|_| !self.has_text_field);
-        body
+        (body, self.place)
     }
 
     pub fn named(&self, reason: String) -> BadRecord {

@@ -109,9 +109,9 @@ impl<'a> Sender<'a> {
         if self.in_flight.len() == BATCHES_IN_FLIGHT {
             self.settle_oldest().await?;
         }
-        let documents = records.iter().map(Record::body).collect();
+        let bodies = records.into_iter().map(Record::into_body);
+        let (places, documents) = bodies.map(|(body, place)| ((body.id.clone(), place), body)).unzip();
         let request = LoadRequest { documents, columns, ..self.template.clone() };
-        let places = records.into_iter().map(|record| (record.document.id, record.place)).collect();
         let loaded = tokio::spawn(load_all(self.remote.clone(), self.history.clone(), request));
         self.in_flight.push_back(Sent { places, last_number, loaded });
         Ok(())
