@@ -18,7 +18,7 @@ These are the peaks in MiB of that test's burst, on a busy AMD EPYC (Zen 5). Syn
 | | 0.6.0 | with notes | with turns |
 |---|---|---|---|
 | as it is, 10 bursts | 101 to 106 | 102 to 109 | |
-| on one core, 10 bursts | 99 to 103 | 101 to 113 | |
+| on one core, 10 or 12 bursts | 99 to 103 | 101 to 113 | 99 to 104 |
 | syncs 2 and 5 ms slower, 24 bursts | 89 to 107 | 94 to 120 | 97 to 105 |
 | the same at twice the machine's load, 10 bursts | | 101 to 125 | |
 | syncs 3 ms slower, 12 bursts | | 94 to 117 | 100 to 105 |
