@@ -77,8 +77,12 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Results on 400 machines](results-on-400-machines.md) and [on small clusters](results-on-small-clusters.md): the figures of earlier versions.
 - [Cluster version 5](cluster-version-5.md): the facts that the log now records, and the rules for all of them.
 - [Founding with an id](founding-with-an-id.md): a random id in the first log entries, and no more comparing of logs.
+- [Setup ids](setup-ids.md): a random text beside the configuration lets a node refuse both folders of another cluster.
+- [A lone voter and a foreign seed](lone-voter-and-a-foreign-seed.md): the only voter doesn't count its own answer against a seed that contradicts it.
+- [Changes of voters that a force has undone](lost-changes-of-voters.md): Raft takes past sets of members for committed, so such a log is set aside.
 - [The migration to version 4](migration.md): a snapshot of the best log, which a crash only makes you run again.
 - [Commit notes](commit-notes.md): a majority of replicas note each commit, so that a salvage need not guess.
+- [Salvage of parts from before the notes](salvage-of-earlier-parts.md): an old resend undid later writes, and a second purge was missed.
 - [Conditional writes](conditional-writes.md): hashes of ids that judge every check before a commit.
 - [Loading without overwriting](loads.md): the server compares, skips and replaces, so that no client has to.
 - [Erasure by a move](erasure-by-a-move.md): a replica that has no room to erase a purge leaves its node.

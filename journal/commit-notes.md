@@ -57,6 +57,19 @@ busy, with a load of 20 to 30 on 32 cores, so the latencies are many times those
 
 By the means, a lone client waits 17% longer, and CPU rises by 10% to 34%. That fits a fourth round trip after three, and a third sync after two. The latencies under load vary more from run to run than between the programs.
 
+Release builds on a quiet machine of the same kind cost less. These are `c7f73982` and `01af6968` in turn, so they include the hashes of ids and the new build profile.
+
+| `benchmarks/small_writes.py --seconds 6` | | `c7f73982` | with notes |
+|---|---|---|---|
+| `--rate 200` | median, ms | 6.3, 5.5, 6.9 | 7.3, 8.3, 6.5 |
+| | p99, ms | 24, 24, 25 | 25, 27, 24 |
+| | CPU, ms a write | 6.2, 5.6, 6.4 | 7.0, 7.6, 6.5 |
+| `--rate 2000` | median, ms | 19.4, 19.2, 18.8 | 19.3, 22.2, 20.0 |
+| | p99, ms | 35, 44, 52 | 39, 55, 40 |
+| | CPU, ms a write | 1.42, 1.45, 1.42 | 1.44, 1.71, 1.48 |
+
+By the medians that is 1 ms more, and 4% to 12% more CPU.
+
 The other cost is in availability. A resend of a write whose shard has lost its majority used to get its number from the log. It now gets `outcome_unknown` until the write is trimmed,
 since nothing says that the first try was noted.
 

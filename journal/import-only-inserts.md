@@ -104,3 +104,8 @@ with and without `--replace`. Every acknowledged tag must be there at the end, a
 
 The tutorial's mail was also imported by 0.6.0, tagged, and imported again by this program. It made no copy, and named 44 documents
 whose addresses are now read otherwise. `--replace` mended those, and all 5,387 marks stayed.
+
+## The cost in release builds
+
+On a quiet AMD EPYC (Zen 5), `c7f73982` and `01af6968` in turn imported a DAT of 100,000 records of 250 words into one node, with `--create`. The command took 3.1, 3.4 and 2.8 s before, and 4.9, 5.1 and 4.8 s after.
+Its own CPU rose only from about 3.5 s to 3.9, and the node's not at all. The rest is waiting: the node is idle while the input is checked. Checking on several cores is the next thing to try.

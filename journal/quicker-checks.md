@@ -36,6 +36,6 @@ on 200,000 documents, three nodes and 12 cores, from the same generator.
 The wrong guess was that the program's own crate is cold. Link-time optimisation runs when that crate is built, so its level probably reaches the kernels too. The mix lost 14%.
 The three settings that stayed were not timed apart. Stripping alone takes 21 MB off the old program.
 
-Neither aim is met: the size is at 59% and the build at 76%. What is left has no large part. The 1,019 copies of one MessagePack function were 4.2 MB, and 3.0 in the first variant.
+Neither aim is met: the size is at 59% and the build at 76%. The features of version 5 then added 3 MB. What is left has no large part. The 1,019 copies of one MessagePack function were 4.2 MB, and 3.0 in the first variant.
 Decoding through one function that isn't generic would remove them, but puts a dynamic call on every field of every message, so it waits until the cost of messages has been profiled.
 In the first variant the two link-time passes were over 40% of the build's CPU.
