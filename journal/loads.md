@@ -33,8 +33,22 @@ every run. If it is written all the same, to bring its document back or to embed
 column. We prefer that false alarm to a privileged document that comes back unmarked. The other price is that the same file can't undo a patch; another patch does that.
 
 And a volume that comes again with better texts still has its empty column, so every record differed and every mark went. Such a record is now refused as
-`different`, with the fields in which it would undo a patch. A refusal changes nothing, so unlike the merge it says the same on every run. One gap stays: after any replace
-the tags are part of the upserted version, and a later replace with that column overwrites them. Closing it needs a stored note of which attributes came from the input.
+`different`, with the fields in which it would undo a patch. A refusal changes nothing, so unlike the merge it says the same on every run. One gap stayed: after any replace
+the tags were part of the upserted version, and a later replace with that column overwrote them. So did a bring-back whose record had another text.
+
+We thought that closing it needed a stored note of which attributes came from the input. It doesn't, because a shard keeps every earlier version, and for each the
+attributes that its patches named. An attribute is *decided by a patch* from that patch on, through every upsert that has the same value. A record's value for it is *outdated*
+if any version was upserted with that value, and is then neither compared nor written. This is the three-way merge after all, and it replaces the refusal and the false alarm.
+
+| the record's value is outdated if it is that of | what is wrong with it |
+|---|---|
+| the last upsert | The gap above. |
+| the last upsert that changed the attribute | With an empty cell in one volume and `No` in the next, loading the first again clears the mark. |
+| any upsert | Chosen. A file can't bring back an earlier value over a patch, not even one that a replace had only carried along. Another patch can. |
+| anything: a load never overrides a patch | An overlay of coding could not be loaded, though `replace` promises the input's columns. |
+
+So a value that the document never had still overrides a patch, such as `No` in a column that was empty. Earlier versions are read only for an id that has been patched, but then all of them are.
+A confined key must not test guesses at a hidden version. If there is one, only the last upsert counts, and a record that would override a patch is `different` whatever its value.
 
 **A resend.** An insert needs no key to be safe, but a resend would then report the client's own documents as skipped. With a key, the log gives the first try's
 number. That try may have had another plan, or may still be racing the resend, and the log doesn't say whose commit it took. So the shards are always asked which

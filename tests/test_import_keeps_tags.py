@@ -1,13 +1,15 @@
 """An import that is run again changes no document unless told to, and even then keeps tags."""
 
-import contextlib
 import json
+import random
 import threading
 import uuid
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
+import tideline
 from support import TIMEOUT_S, Proxy, eventually
 from test_import import save
 from test_meaning import endpoint, node  # noqa: F401
@@ -109,22 +111,101 @@ def test_a_cell_that_has_not_changed_takes_no_mark_back(cluster, empty, cell):
     mark_all(empty)
     empty.write(delete=["c"])
     Path("in.csv").write_text(Path("in.csv").read_text().replace("a,memo", "a,corrected"))
-    said = cluster.refuse("import", empty.name, "in.csv", "--replace", "--bring-back", "deleted")
-    assert "a is in the collection, and differs in attributes.privileged" in said and "--ignore" in said
-    assert texts(empty) == dict.fromkeys("abc", "memo") and marked(empty) == set("abc")
-    cluster.run("import", empty.name, "in.csv", "--replace", "--ignore", "privileged")
-    assert texts(empty)["a"] == "corrected" and marked(empty) == set("abc")
+    for flags in [["--replace", "--bring-back", "deleted"], [], ["--replace"]]:
+        cluster.run("import", empty.name, "in.csv", *flags)
+        assert texts(empty) == {"a": "corrected", "b": "memo", "c": "memo"} and marked(empty) == set("abc")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
-def test_an_empty_cell_takes_no_mark_back_that_an_earlier_replace_has_kept(cluster, empty):
-    Path("in.csv").write_text("id,text,privileged\na,memo,\n")
+@pytest.mark.parametrize("cell", ["", "false"])
+def test_an_empty_cell_takes_no_mark_back_that_an_earlier_replace_has_kept(cluster, empty, cell):
+    Path("in.csv").write_text(f"id,text,privileged\na,memo,{cell}\n")
     cluster.run("import", empty.name, "in.csv")
     mark_all(empty)
     empty.upload([{"id": "a", "text": "corrected"}], replace=True)
-    with contextlib.suppress(AssertionError):
-        cluster.run("import", empty.name, "in.csv", "--replace")
-    assert marked(empty) == {"a"}
+    cluster.run("import", empty.name, "in.csv", "--replace")
+    assert marked(empty) == {"a"} and texts(empty) == {"a": "memo"}
+
+
+class Model:
+    """What loads and patches make of one id. A missing value is `None`."""
+
+    def __init__(self):
+        self.values, self.upserts, self.patched, self.is_deleted = {}, [], set(), False
+
+    def load(self, record, replace, bring_back):
+        """Returns the verdict."""
+        outdated = {it for it in self.patched if any(old.get(it) == record.get(it) for old in self.upserts)}
+        news = {name: value for name, value in record.items() if name not in outdated}
+        if not self.is_there():
+            verdict = "removed" if self.is_deleted and not bring_back else "inserted"
+        elif all(self.upserts[-1].get(name) == value for name, value in news.items()):
+            verdict = "unchanged"
+        else:
+            verdict = "replaced" if replace else "different"
+        if verdict in ("inserted", "replaced"):
+            self.patched -= {name for name, value in news.items() if value != self.values.get(name)}
+            self.values, self.is_deleted = self.values | news, False
+            self.upserts.append(dict(self.values))
+        return verdict
+
+    def patch(self, name, value):
+        self.values[name] = value
+        self.patched.add(name)
+
+    def is_there(self):
+        return bool(self.upserts) and not self.is_deleted
+
+
+CELLS = {"text": ["memo", "corrected"], "privileged": [None, False, True], "custodian": [None, "lay", "kean"]}
+
+
+def upload(collection, record, **flags):
+    """Returns the verdict."""
+    types = {"id": pa.string(), "text": pa.string(), "privileged": pa.bool_(), "custodian": pa.string()}
+    table = pa.table({name: pa.array([value], types[name]) for name, value in record.items()})
+    try:
+        done = collection.upload(table, **flags)
+    except tideline.NotAllUploaded:
+        return "different"
+    return next(it for it in ("inserted", "replaced", "unchanged", "removed") if getattr(done, it))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a_patch(empty, seed):
+    draw = random.Random(seed)
+    for id in "abcdef":
+        model, loaded = Model(), []
+        files = [
+            {it: draw.choice(CELLS[it]) for it in draw.sample(list(CELLS), draw.randint(1, 3))}
+            for _ in range(4)
+        ]
+        for step in draw.choices(["load", "patch", "delete"], [6, 3, 1], k=25):
+            if step == "load" or not model.is_there():
+                record, replace, bring_back = (
+                    draw.choice(files),
+                    draw.random() < 0.7,
+                    draw.choice([[], ["deleted"]]),
+                )
+                marks = {name: model.values[name] for name in model.patched if record in loaded}
+                verdict = upload(empty, {"id": id} | record, replace=replace, bring_back=bring_back)
+                assert verdict == model.load(record, replace, bring_back)
+                assert marks.items() <= model.values.items()
+                loaded += [record] * (verdict not in ("different", "removed"))
+            elif step == "patch":
+                name = draw.choice(["privileged", "custodian"])
+                value = draw.choice(CELLS[name])
+                empty.write(
+                    patch=[{"id": id} | ({"unset": [name]} if value is None else {"set": {name: value}})]
+                )
+                model.patch(name, value)
+            else:
+                empty.write(delete=[id])
+                model.is_deleted = True
+            hits = empty.search(filter={"eq": {"_id": id}}, include=["text", "attributes"]).hits
+            expected = {"text": ""} | {
+                name: value for name, value in model.values.items() if value is not None
+            }
+            assert [{"text": hit.text} | hit.attributes for hit in hits] == [expected] * model.is_there()
 
 
 def test_a_replace_from_a_file_of_attributes_keeps_texts_and_vectors(cluster, empty):

@@ -4,6 +4,9 @@
 //! [`Loader::commit`] writes the documents that the plan chose, on condition that none of them has changed since
 //! that snapshot. If one has, the load is planned again. So a document that is replaced keeps every tag that was
 //! acknowledged before its new version.
+//!
+//! A record is older than the patches that came after it was first loaded. So where a patch has decided an attribute, a
+//! value with which any version of the document was upserted is *outdated*: it is neither compared nor written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -46,6 +49,18 @@ pub struct Record {
     emptied: Vec<String>,
 }
 
+/// How a record stands to the last version of its document.
+struct Comparison {
+    /// That version after its patches.
+    stored: Document,
+    /// The fields in which the record differs from the version as it was upserted.
+    differences: Vec<String>,
+    /// The attributes that a patch has decided, and for which the record has the value of some upsert.
+    outdated: BTreeSet<String>,
+    /// The fields in which it would undo a patch, and may be outdated by a version that is hidden from the key.
+    doubtful: Vec<String>,
+}
+
 /// What a load does with one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -53,7 +68,8 @@ pub enum Verdict {
     Replaced,
     Unchanged,
     /// It is skipped, and these of its fields differ from those with which its document was upserted. In a
-    /// load that replaces, they are those in which it would undo a patch.
+    /// load that writes such records, they are those in which it would undo a patch, if the key can't see whether
+    /// the record is outdated there.
     Different(Vec<String>),
     Deleted,
     Purged,
@@ -144,8 +160,8 @@ impl Load {
             || record.emptied.contains(name)
     }
 
-    /// The names of the record's own fields in which it differs from `stored`.
-    fn differences(&self, record: &Record, stored: &Document) -> Vec<String> {
+    /// The names of the record's own fields in which it differs from `stored`, but for the `outdated` attributes.
+    fn differences(&self, record: &Record, stored: &Document, outdated: &BTreeSet<String>) -> Vec<String> {
         let Document { text, vector, attributes, .. } = &record.document;
         let mut fields = Vec::new();
         fields.extend((record.has_text && *text != stored.text).then(|| "text".to_owned()));
@@ -154,21 +170,30 @@ impl Load {
             attributes.keys().chain(stored.attributes.keys().filter(|&it| !attributes.contains_key(it)));
         let differing = names.filter(|&name| attributes.get(name) != stored.attributes.get(name));
         fields.extend(
-            differing.filter(|name| self.owns(record, name)).map(|name| format!("attributes.{name}")),
+            differing
+                .filter(|&name| self.owns(record, name) && !outdated.contains(name))
+                .map(|name| format!("attributes.{name}")),
         );
         fields
     }
 
-    /// The record's own fields, and the others of `stored`. A model's vector doesn't outlast the text that it is of.
-    fn merged(&self, record: &Record, mut stored: Document, schema: &Schema) -> Document {
+    /// The record's own fields but for the `outdated` attributes, and the others of `stored`. A model's vector doesn't
+    /// outlast the text that it is of.
+    fn merged(
+        &self,
+        record: &Record,
+        mut stored: Document,
+        outdated: &BTreeSet<String>,
+        schema: &Schema,
+    ) -> Document {
         let Document { text, vector, attributes, .. } = &record.document;
         if record.has_text && *text != stored.text {
             stored.text.clone_from(text);
             stored.vector.take_if(|_| schema.model.is_some());
         }
         stored.vector = vector.clone().or(stored.vector);
-        stored.attributes.retain(|name, _| !self.owns(record, name));
-        stored.attributes.extend(attributes.clone());
+        stored.attributes.retain(|name, _| !self.owns(record, name) || outdated.contains(name));
+        stored.attributes.extend(attributes.clone().into_iter().filter(|(name, _)| !outdated.contains(name)));
         stored
     }
 }
@@ -349,36 +374,56 @@ impl<'a> Loader<'a> {
     async fn judge_beside(
         &self,
         record: &Record,
-        KeptVersion { upserted: mut stored, patched, is_deleted }: KeptVersion,
+        version: KeptVersion,
         access_filter: Option<&ValidatedAccessFilter<'_>>,
         pace: &mut Pacer,
     ) -> Result<(Verdict, Option<Document>)> {
-        let load = &self.load;
-        let as_upserted =
-            allows(access_filter, &stored, pace).await?.then(|| load.differences(record, &stored));
-        stored.attributes = patched.unwrap_or(stored.attributes);
-        if !allows(access_filter, &stored, pace).await? {
-            return Err(outside("the last version of", &stored.id));
-        }
-        // A key must not be able to test guesses at what a document held while it was hidden.
-        let mut undone = load.differences(record, &stored);
-        let differences = as_upserted.unwrap_or_else(|| undone.clone());
-        // These are the fields that a patch has changed, while the record still has their old values.
-        undone.retain(|field| !differences.contains(field));
+        let (load, is_deleted) = (&self.load, version.is_deleted);
+        let Comparison { stored, differences, outdated, doubtful } =
+            self.compare(record, version, access_filter, pace).await?;
         let is_same = differences.is_empty();
         let verdict = match is_deleted {
-            true if load.brings_back_deleted => Verdict::Inserted,
-            true => Verdict::Deleted,
+            true if !load.brings_back_deleted => Verdict::Deleted,
             false if !is_same && !load.replaces => Verdict::Different(differences),
-            false if !is_same && !undone.is_empty() => Verdict::Different(undone),
+            _ if !doubtful.is_empty() => Verdict::Different(doubtful),
+            true => Verdict::Inserted,
             false if !is_same => Verdict::Replaced,
             false if load.replaces && self.embeds() && lacks_vector(&stored) => Verdict::Replaced,
             false => Verdict::Unchanged,
         };
         let is_written = matches!(verdict, Verdict::Inserted | Verdict::Replaced);
-        // A record that says what it said before is older than the patches since, and takes none of them back.
-        let document = || if is_same { stored } else { load.merged(record, stored, &self.collection.schema) };
-        Ok((verdict, is_written.then(document)))
+        Ok((verdict, is_written.then(|| load.merged(record, stored, &outdated, self.schema()))))
+    }
+
+    /// A key must not be able to test guesses at what a document held while it was hidden, so no such values are compared.
+    async fn compare(
+        &self,
+        record: &Record,
+        mut version: KeptVersion,
+        access_filter: Option<&ValidatedAccessFilter<'_>>,
+        pace: &mut Pacer,
+    ) -> Result<Comparison> {
+        let (load, given) = (&self.load, &record.document.attributes);
+        let shows_upserted = allows(access_filter, &version.upserted, pace).await?;
+        let shows_all = shows_upserted && allows_earlier(access_filter, &version, pace).await?;
+        let hidden = if shows_all { 0 } else { version.earlier.len() + usize::from(!shows_upserted) };
+        let was_upserted = |name: &String| {
+            version.history().skip(hidden).any(|(upserted, _)| upserted.get(name) == given.get(name))
+        };
+        let decided = version.decided_by_patches().into_iter().filter(|name| load.owns(record, name));
+        let (outdated, new): (BTreeSet<_>, BTreeSet<_>) = decided.cloned().partition(was_upserted);
+        let as_upserted = shows_upserted.then(|| load.differences(record, &version.upserted, &outdated));
+
+        version.upserted.attributes = version.patched.applied_to(&version.upserted.attributes);
+        let stored = version.upserted;
+        if !allows(access_filter, &stored, pace).await? {
+            return Err(outside("the last version of", &stored.id));
+        }
+        let differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored, &outdated));
+        let doubtful =
+            new.iter().filter(|&name| !shows_all && given.get(name) != stored.attributes.get(name));
+        let doubtful = doubtful.map(|name| format!("attributes.{name}")).collect();
+        Ok(Comparison { stored, differences, outdated, doubtful })
     }
 
     async fn write(
@@ -412,6 +457,24 @@ impl<'a> Loader<'a> {
 /// Whether a model could give the document a vector, and it has none.
 pub fn lacks_vector(document: &Document) -> bool {
     document.vector.is_none() && !document.text.trim().is_empty()
+}
+
+/// Whether the filter passes each of the earlier versions, both as it was upserted and after its patches.
+async fn allows_earlier(
+    filter: Option<&ValidatedAccessFilter<'_>>,
+    version: &KeptVersion,
+    pace: &mut Pacer,
+) -> Result<bool> {
+    let Some(filter) = filter else { return Ok(true) };
+    for earlier in &version.earlier {
+        for attributes in [earlier.upserted.clone(), earlier.patched.applied_to(&earlier.upserted)] {
+            let document = Document { id: version.upserted.id.clone(), attributes, ..Document::default() };
+            if !filter.allows(&document, pace).await? {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
 }
 
 async fn allows(

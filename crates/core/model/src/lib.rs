@@ -51,7 +51,7 @@ pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
 pub use held::{Held, Reserved, Room};
 pub use highlight::{highlights, highlights_in_steps};
 pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snapshot};
-pub use last_version::{KeptVersion, LastVersion, Standing};
+pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Patches, Standing};
 pub use like::Like;
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{

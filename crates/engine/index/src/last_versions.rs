@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::{DocId, ErasedScope, Filter, KeptVersion, LastVersion, Result, Snapshot, Standing};
+use tideline_model::{
+    DocId, Document, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Patches, Result,
+    Snapshot, Standing,
+};
 use tideline_postings::{DocSet, Pacer};
 
 use crate::hidden::LOOK_UP_EFFORT;
@@ -65,14 +68,54 @@ impl View {
         if self.is_erased(&fate) {
             return self.erased_scope(&fate).map(LastVersion::Purged);
         }
-        let upserted = self.all_segments()[fate.place as usize].document(fate.ordinal)?;
-        let log = self.patch_log(fate.place, self.snapshot())?;
-        let patched = log.last_patch(fate.ordinal, self.snapshot()).map(|_| {
+        let (upserted, patched) = self.with_patches(fate.place, fate.ordinal)?;
+        let earlier = self.earlier_versions(id, fate.upserted, !patched.0.is_empty())?;
+        let is_deleted = fate.deleted.is_some();
+        Ok(LastVersion::Kept(Box::new(KeptVersion { upserted, patched, earlier, is_deleted })))
+    }
+
+    /// A version as it was upserted, and what its patches have done.
+    fn with_patches(&self, place: u32, ordinal: u32) -> Result<(Document, Patches)> {
+        let upserted = self.all_segments()[place as usize].document(ordinal)?;
+        let log = self.patch_log(place, self.snapshot())?;
+        let mut patched = Patches::default();
+        let names = log.names_patched(ordinal, self.snapshot());
+        if !names.is_empty() {
             let mut attributes = upserted.attributes.clone();
-            log.apply(fate.ordinal, self.snapshot(), &mut attributes);
-            attributes
-        });
-        Ok(LastVersion::Kept(Box::new(KeptVersion { upserted, patched, is_deleted: fate.deleted.is_some() })))
+            log.apply(ordinal, self.snapshot(), &mut attributes);
+            patched.0.extend(names.into_iter().map(|name| (name.clone(), attributes.remove(&name))));
+        }
+        Ok((upserted, patched))
+    }
+
+    /// The versions of `id` between its last purge and the upsert `last`. None is read unless one of them has been
+    /// patched, or the last has.
+    fn earlier_versions(
+        &self,
+        id: &DocId,
+        last: Snapshot,
+        mut is_patched: bool,
+    ) -> Result<Vec<EarlierVersion>> {
+        let segments = self.all_segments();
+        let mut changes =
+            Vec::from_iter(purge::supersessions(segments, id.as_str()).filter(|it| it.0 < last));
+        changes.sort_unstable();
+        let mut versions = Vec::new();
+        for (_, place, ordinal) in changes.into_iter().rev() {
+            let rows = &segments[place as usize].rows;
+            if rows.tombstones.get(&ordinal) == Some(&Tombstone::Purge) {
+                break;
+            } else if rows.is_upsert(ordinal) {
+                let log = self.patch_log(place, self.snapshot())?;
+                is_patched |= !log.names_patched(ordinal, self.snapshot()).is_empty();
+                versions.push((place, ordinal));
+            }
+        }
+        let read = |(place, ordinal)| {
+            let (document, patched) = self.with_patches(place, ordinal)?;
+            Ok(EarlierVersion { upserted: document.attributes, patched })
+        };
+        versions.into_iter().rev().filter(|_| is_patched).map(read).collect()
     }
 
     /// It is `None` if the id has had no version up to the snapshot.

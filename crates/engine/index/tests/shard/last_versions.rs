@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use tideline_index::View;
 use tideline_model::{
-    Change, DocId, Document, ErasedScope, Filter, KeptVersion, LastVersion, Snapshot, Standing, Write,
+    Change, DocId, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Patches, Snapshot,
+    Standing, Write,
 };
 use tideline_postings::{Pacer, run_steps};
 use tideline_runtime::MemoryDisk;
@@ -21,12 +22,21 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
     {
         let before = fates.get(change.id()).map(|(version, _): &(LastVersion, _)| version.clone());
         let after = match (change, before) {
-            (Change::Upsert(document), _) => {
-                let upserted = document.clone();
-                LastVersion::Kept(Box::new(KeptVersion { upserted, patched: None, is_deleted: false }))
+            (Change::Upsert(document), before) => {
+                let mut earlier = Vec::new();
+                if let Some(LastVersion::Kept(kept)) = before {
+                    earlier = kept.earlier;
+                    earlier
+                        .push(EarlierVersion { upserted: kept.upserted.attributes, patched: kept.patched });
+                }
+                let (upserted, patched) = (document.clone(), Patches::default());
+                LastVersion::Kept(Box::new(KeptVersion { upserted, patched, earlier, is_deleted: false }))
             }
             (Change::Patch(patch), Some(LastVersion::Kept(mut kept))) if !kept.is_deleted => {
-                patch.edit.apply(kept.patched.get_or_insert_with(|| kept.upserted.attributes.clone()));
+                let mut attributes = kept.patched.applied_to(&kept.upserted.attributes);
+                patch.edit.apply(&mut attributes);
+                let names = patch.edit.operations().map(|(name, _)| name);
+                kept.patched.0.extend(names.map(|name| (name.to_owned(), attributes.remove(name))));
                 LastVersion::Kept(kept)
             }
             (Change::Delete(_), Some(LastVersion::Kept(kept))) if !kept.is_deleted => {
@@ -40,12 +50,18 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
         };
         fates.insert(change.id().clone(), (after, number));
     }
+    for (version, _) in fates.values_mut() {
+        if let LastVersion::Kept(kept) = version
+            && kept.history().all(|(_, patched)| patched.0.is_empty())
+        {
+            kept.earlier.clear();
+        }
+    }
     fates
 }
 
 fn is_privileged(kept: &KeptVersion) -> bool {
-    let Document { attributes, .. } = &kept.upserted;
-    kept.patched.as_ref().unwrap_or(attributes).get("privileged")
+    kept.patched.applied_to(&kept.upserted.attributes).get("privileged")
         == Some(&tideline_model::Value::Boolean(true))
 }
 

@@ -71,8 +71,8 @@ impl Totals {
         ensure!(
             self.different == 0,
             "{}, named {}, left out for differing from the collection's documents. --replace writes them, and keeps \
-             the attributes that the input has no column for. It still leaves out a record whose unchanged cell would \
-             undo a patch, until you --ignore that column",
+             the attributes that the input has no column for. With a key from which the document was once hidden, it undoes \
+             no patch; --ignore that column",
             counted(self.different, "record"),
             self.place()
         );

@@ -74,3 +74,18 @@ async fn a_load_confirms_no_guess_at_what_a_document_held_while_it_was_hidden() 
     };
     assert_eq!(guess("settle").await, guess("fight").await);
 }
+
+#[tokio::test]
+async fn a_load_confirms_no_guess_at_an_earlier_hidden_version_and_undoes_no_patch_since() {
+    let (secure, barred, _) = start().await;
+    let written = json!({"id": "a", "attributes": {"privileged": true, "note": "settle"}});
+    secure.ok(&secure.root, WRITE, json!({"upsert": [written]})).await;
+    let release = json!({"id": "a", "unset": ["privileged"], "set": {"note": "released"}});
+    secure.ok(&secure.root, WRITE, json!({"patch": [release]})).await;
+    secure.ok(&secure.root, LOAD, json!({"documents": [{"id": "a", "text": "new"}], "replace": true})).await;
+    for note in ["settle", "fight"] {
+        let guess = json!({"documents": [{"id": "a", "attributes": {"note": note}}], "replace": true});
+        let answer = secure.ok(&barred, LOAD, guess).await;
+        assert_eq!(answer["different"], json!([{"id": "a", "fields": ["attributes.note"]}]));
+    }
+}

@@ -157,6 +157,14 @@ impl PatchLog {
         }
     }
 
+    /// The attributes that the document's patches up to `snapshot` have named. Thinning forgets none of them.
+    pub fn names_patched(&self, ordinal: u32, snapshot: Snapshot) -> Vec<String> {
+        let attributes = self.0.lock();
+        let named =
+            attributes.iter().filter(|(_, it)| it.log.lock().last_number(ordinal, snapshot).is_some());
+        named.map(|(name, _)| name).filter(|&name| name != NO_ATTRIBUTE).cloned().collect()
+    }
+
     /// The number of the document's last patch up to `snapshot`. Thinning never forgets that one.
     pub fn last_patch(&self, ordinal: u32, snapshot: Snapshot) -> Option<Snapshot> {
         self.0.lock().values().filter_map(|it| it.log.lock().last_number(ordinal, snapshot)).max()
