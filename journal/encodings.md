@@ -45,5 +45,9 @@ UTF-16 without a byte order mark used to be detected. The library can't, so it i
 Mac Roman, the code pages of MS-DOS and a short text in a Central European encoding can still pass for Windows-1252, unless they have one of the five
 bytes that it leaves unassigned. Those are `ü` in MS-DOS, and `ç`, `è` and `ê` on the Macintosh.
 
+We know no sound cure for that. Such a file has no label, and its bytes are well-formed Windows-1252: `José` from a Macintosh is `JosŽ`. `chardetng` has no model of Mac Roman or of
+the Western code pages of MS-DOS, so telling them apart would take a detector of our own, which would guess too. Refusing Windows-1252 until it is named would be sound, but would refuse the load files
+that Windows saves every day. So this stays a known issue, with `test_text_in_mac_roman_is_not_garbled` as its test.
+
 Mail keeps its own rules in `charset.rs`. Its parts have labels that are often wrong, a refusal would lose the message, and a doubt has a place
 to go, which is `text_missing`.

@@ -422,7 +422,6 @@ def test_text_in_mac_roman_is_not_garbled(importer):
     importer.refuse("in.csv", "id,text\na,José Muñoz était là\n".encode("mac_roman"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
 def test_a_damaged_page_of_parquet_is_refused_by_the_name_of_its_file(importer):
     pq.write_table(pa.table({"id": ["a", "b"] * 3}), "in.parquet", compression="none")
     content = bytearray(Path("in.parquet").read_bytes())

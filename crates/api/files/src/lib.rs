@@ -12,8 +12,8 @@ use anyhow::{Result, bail};
 pub use jiff::tz::TimeZone;
 pub use read::{
     AS_WRITTEN, Backslashes, BadRecord, DateNumbers, DateOrder, Fields, Form, MailOrigin, Options,
-    ProposedSchema, Reader, Source, Spelling, Texts, Thousands, parse_boolean, parse_integer,
-    parse_time_zone, profile, read_text,
+    ProposedSchema, Reader, Source, Spelling, Texts, Thousands, parquet_being_decoded, parse_boolean,
+    parse_integer, parse_time_zone, profile, read_text,
 };
 pub use write::{Columns, SafeCsv, Writer};
 

@@ -45,6 +45,7 @@ use tideline_model::{AttributeKind, DocId, Document, Schema};
 
 use self::cells::Ambiguous;
 use self::fields::Untyped;
+pub use self::parquet::parquet_being_decoded;
 use self::text_files::TextFiles;
 use crate::Format;
 

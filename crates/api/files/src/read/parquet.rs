@@ -1,8 +1,10 @@
 //! Reads the rows of a Parquet file as JSON values. Ignored columns are never read.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, TimeUnit};
@@ -23,7 +25,25 @@ const NO_COUNTERPART: &str =
 /// How pandas begins the name of a column that holds an index without a name.
 const UNNAMED_INDEX: &str = "__index_level_";
 
+thread_local! {
+    static BEING_DECODED: Cell<Option<Arc<Path>>> = const { Cell::new(None) };
+}
+
+/// The Parquet file that this thread is decoding, if any. The library panics at some kinds of damage, and our panics
+/// don't unwind, so only a panic hook can refuse such a file by its name.
+pub fn parquet_being_decoded() -> Option<Arc<Path>> {
+    BEING_DECODED.take().inspect(|path| BEING_DECODED.set(Some(path.clone())))
+}
+
+fn decoding<T>(path: &Arc<Path>, decode: impl FnOnce() -> T) -> T {
+    BEING_DECODED.set(Some(path.clone()));
+    let decoded = decode();
+    BEING_DECODED.set(None);
+    decoded
+}
+
 pub struct Rows {
+    path: Arc<Path>,
     rows: RowIter<'static>,
     /// The types of the columns that are read. The library gives some timestamps as plain integers.
     columns: Type,
@@ -33,8 +53,13 @@ pub struct Rows {
 
 impl Rows {
     /// An unnamed index is only a row's old number, and is left out unless it is named in `fields`.
-    pub fn open(path: &Path, mut fields: Fields) -> Result<(Self, Fields)> {
-        let file = SerializedFileReader::new(File::open(path)?)?;
+    pub fn open(path: &Path, fields: Fields) -> Result<(Self, Fields)> {
+        let path = Arc::from(path);
+        decoding(&path, || Self::read_footer(path.clone(), fields))
+    }
+
+    fn read_footer(path: Arc<Path>, mut fields: Fields) -> Result<(Self, Fields)> {
+        let file = SerializedFileReader::new(File::open(&path)?)?;
         check_compression(file.metadata())?;
         let metadata = file.metadata().file_metadata();
         check_range_index(metadata, &fields)?;
@@ -52,7 +77,7 @@ impl Rows {
             Type::group_type_builder(schema.name()).with_fields(wanted.cloned().collect()).build()?;
         check_columns(&wanted)?;
         let rows = RowIter::from_file_into(Box::new(file)).project(Some(wanted.clone()))?;
-        Ok((Self { rows, columns: wanted, number: 0, total }, fields))
+        Ok((Self { path, rows, columns: wanted, number: 0, total }, fields))
     }
 }
 
@@ -130,7 +155,8 @@ fn check_compression(metadata: &ParquetMetaData) -> Result<()> {
 impl Records for Rows {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         self.number += 1;
-        Ok(self.rows.next().transpose()?.map(|row| Ok(columns(&row, &self.columns)?.into_iter().collect())))
+        let row = decoding(&self.path, || self.rows.next()).transpose()?;
+        Ok(row.map(|row| Ok(columns(&row, &self.columns)?.into_iter().collect())))
     }
 
     fn columns(&self) -> Vec<String> {

@@ -89,7 +89,21 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
+/// Turns a panic of the Parquet library into the refusal of the file that caused it. Any other panic is left as it is.
+fn refuse_undecodable_parquet() {
+    let otherwise = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let Some(path) = tideline_files::parquet_being_decoded() else { return otherwise(panic) };
+        let cause = panic.payload_as_str().unwrap_or("no cause is given");
+        let error =
+            anyhow::anyhow!("{}: it can't be decoded, and is probably damaged: {cause}", path.display());
+        tideline_cli::exit_code(Err(error));
+        std::process::exit(1);
+    }));
+}
+
 pub async fn run(arguments: Arguments) -> Result<()> {
+    refuse_undecodable_parquet();
     if let Some(path) = &arguments.rejects {
         rejects::check_path(
             path,
