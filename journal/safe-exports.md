@@ -25,6 +25,9 @@ is taken out of a value before it is tested. Subjects and file names are not sea
 The price is false alarms, such as `privilege_reviewer=ann`. With only `--include-privileged` to get past one, users would switch off the whole guard. So
 `--not-privileged` names the harmless attribute or value. `--where privileged=true` counts as an answer too, which keeps privilege logs working.
 
+Redaction counts as privilege does, since a document that is to be redacted must not leave whole. A denial clears only what it denies: "PII but not privileged" in a column `Redact` is a mark,
+and so is "Advice (not redacted)" in `Privilege`. Dates were exempt at first, for the sake of `privilege_review_date`. But `privilege_asserted` is a date too, and an unknown value must cost a flag and not a leak.
+
 ## Where the check runs
 
 Counting the marked matches before the export was the first plan. A filter can't say "a list with any value but no", and a count covers more than a

@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 
 from browsing import downloaded, search, settled, shown
 from support import TIMEOUT_S, corpus, demo
-from test_export_safety import MARKS, column
+from test_export_safety import MARKS, MARKS_BY_PRESENCE, column
 
 MARKUP = '<img src=x onerror="window.ran = true"><script>window.ran = true</script>'
 
@@ -666,7 +666,7 @@ def test_a_saved_answer_is_not_confirmed_if_it_hides_something(visit, cluster, m
     expect(page.locator("#search-error")).to_contain_text(reason)
 
 
-@pytest.mark.parametrize("name, kind, clear, marked, _", MARKS)
+@pytest.mark.parametrize("name, kind, clear, marked, _", MARKS + MARKS_BY_PRESENCE)
 def test_an_export_warns_of_any_mark_of_privilege(visit, cluster, name, kind, clear, marked, _):
     page = visit(cluster, column(cluster, name, kind, clear, marked, clear))
     page.click("#export")

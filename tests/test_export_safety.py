@@ -18,7 +18,7 @@ def collection_of(cluster, kinds, *records, **settings):
 
 
 def column(cluster, name, kind, *values):
-    return collection_of(cluster, {name: kind}, *({name: value} for value in values))
+    return collection_of(cluster, {name: kind}, *({} if value is None else {name: value} for value in values))
 
 
 def refusal(cluster, collection, *flags):
@@ -43,6 +43,18 @@ MARKS = [
     ("doc_type", "keyword", "Email", "Privileged", "doc_type=Privileged"),
     ("coding", "keyword", "No Privilege", "Hot: No Privileged: Yes", "coding=Hot: No Privileged: Yes"),
     ("designation", "keyword", "Non-Privileged", "Work Product", "designation=Work Product"),
+    ("Redact", "boolean", False, True, "Redact=true"),
+    ("Needs Redaction", "keyword", "No redactions", "Partial", "Needs Redaction=Partial"),
+    ("redactions", "integer", 0, 3, "redactions=3"),
+    ("redact_for", "keyword", "N/A", "PII but not privileged", "redact_for=PII but not privileged"),
+    ("privilege", "keyword", "No", "Advice (not redacted)", "privilege=Advice (not redacted)"),
+    ("tags", "keywords", ["unredacted", "do not redact"], ["To Redact"], "tags=To Redact"),
+]
+# Of these kinds, what counts is that the attribute is there.
+MARKS_BY_PRESENCE = [
+    ("privilege_basis", "text", None, "Legal advice of counsel", "privilege_basis~*"),
+    ("Redaction Notes", "text", None, "Names on page 2", "Redaction Notes~*"),
+    ("privilege_asserted", "date", None, "2001-12-07", "privilege_asserted~*"),
 ]
 
 
@@ -60,6 +72,25 @@ def test_an_export_stops_at_any_mark_of_privilege(cluster, name, kind, clear, ma
     cases.write(patch=[{"id": "c", "set": {name: marked}}])
     assert "c has come under" in refusal(cluster, cases, *before)
     assert "c has come under a mark of privilege" in refusal(cluster, cases, before[2], "--where=_id!=b")
+
+
+@pytest.mark.parametrize("name, kind, clear, marked, condition", MARKS_BY_PRESENCE)
+def test_an_export_stops_at_a_text_or_date_of_privilege(cluster, name, kind, clear, marked, condition):
+    cases = column(cluster, name, kind, clear, marked, clear)
+    said = refusal(cluster, cases)
+    assert "(1 in all, such as b)" in said and f"--withhold '{condition}' leaves" in said
+    assert exported(cluster, cases, "--withhold", condition) == "ac"
+    assert exported(cluster, cases, "--not-privileged", name) == "abc"
+
+    before = [f"--snapshot={cases.describe()['snapshot']}", "--where=_id!=b"]
+    cases.write([{"id": "c", name: marked}])
+    assert "c has come under a mark of privilege" in refusal(cluster, cases, *before)
+
+
+def test_a_text_that_says_no_or_only_mentions_redaction_is_no_mark(cluster):
+    kinds = {"privilege_basis": "text", "subject": "keyword", "redacted": "keyword"}
+    record = {"privilege_basis": "Not privileged", "subject": "Please redact", "redacted": "No"}
+    assert exported(cluster, collection_of(cluster, kinds, record, {"privilege_basis": "no"})) == "ab"
 
 
 def test_a_third_value_stops_an_export_that_withholds_the_second(cluster):

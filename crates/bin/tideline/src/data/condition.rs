@@ -85,7 +85,9 @@ impl Condition {
     pub fn positive_filter(&self) -> Result<FilterBody> {
         let mut bounds = Bounds::default();
         let bound = match self.operator {
-            Operator::Like if self.kind == AttributeKind::Text && self.value == "*" => {
+            Operator::Like
+                if matches!(self.kind, AttributeKind::Text | AttributeKind::Date) && self.value == "*" =>
+            {
                 return Ok(FilterBody::Exists(self.name.clone()));
             }
             Operator::Like => return Ok(FilterBody::Like(entry(&self.name, self.value.clone()))),

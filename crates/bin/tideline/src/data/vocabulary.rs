@@ -12,6 +12,7 @@ struct Words {
     privilege: String,
     privilege_likes: Vec<String>,
     denial: String,
+    redaction: String,
     classifying: String,
     yes: Vec<String>,
     no: Vec<String>,
@@ -25,6 +26,7 @@ static WORDS: LazyLock<Words> =
     LazyLock::new(|| serde_json::from_str(tideline_server::VOCABULARY).expect("the vocabulary is JSON"));
 static PRIVILEGE: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.privilege));
 static DENIAL: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.denial));
+static REDACTION: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.redaction));
 static CLASSIFYING: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.classifying));
 static METADATA: LazyLock<Regex> =
     LazyLock::new(|| pattern(&format!("^(?:(?:{})s?[ _.-]*)+$", WORDS.metadata.join("|"))));
@@ -46,6 +48,11 @@ pub fn may_hold_tags(name: &str, schema: &Schema) -> bool {
     !is_metadata(name, schema) || CLASSIFYING.is_match(name)
 }
 
+pub fn mentions_redaction(text: &str) -> bool {
+    REDACTION.is_match(text)
+}
+
+/// Whether the text mentions privilege, or a way to protect it, such as withholding or redaction.
 pub fn mentions_privilege(text: &str) -> bool {
     PRIVILEGE.is_match(text)
 }

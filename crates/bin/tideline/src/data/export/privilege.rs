@@ -1,7 +1,7 @@
 //! Recognizes the documents that are marked as privileged. The console has the same rule, in `privilege.js`.
 //!
-//! A mark is any value but no in an attribute whose name mentions privilege, whatever its type. So `Yes`, `1` and
-//! `Redact` all count. A tag that mentions privilege is a mark too.
+//! A mark is any value but no in an attribute whose name mentions privilege or redaction, whatever its type. So `Yes`,
+//! `1`, `Partial` and a date all count. A tag that mentions either is a mark too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,7 +11,9 @@ use tideline_api::{Attribute, FilterBody, HitBody};
 use tideline_model::{AttributeKind, DocId, Schema};
 
 use crate::data::condition::{Condition, Operator, entry, shown, unknown_attribute, written};
-use crate::data::vocabulary::{self, claims_privilege, may_hold_tags, mentions_privilege};
+use crate::data::vocabulary::{
+    self, claims_privilege, may_hold_tags, mentions_privilege, mentions_redaction,
+};
 
 const LISTED_MARKS: usize = 10;
 
@@ -33,6 +35,8 @@ enum Role {
     /// Any value but this answer is a mark. It is no, unless the name is like `not_privileged`.
     Question {
         clearing: bool,
+        /// A denial clears only what it denies, so "not privileged" is no answer to whether to redact.
+        is_about_redaction: bool,
     },
     Tags,
 }
@@ -41,7 +45,7 @@ enum Role {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
     name: String,
-    /// `None` for a `text` attribute, of which a filter can only tell that it is there.
+    /// `None` for a `text` or a `date`, where what counts is that the attribute is there.
     value: Option<String>,
 }
 
@@ -77,8 +81,10 @@ fn named_mark(text: &str, schema: &Schema) -> Result<Mark> {
 
 fn role(name: &str, kind: AttributeKind, schema: &Schema) -> Option<Role> {
     match kind {
-        AttributeKind::Date => None,
-        _ if mentions_privilege(name) => Some(Role::Question { clearing: !claims_privilege(name) }),
+        _ if mentions_privilege(name) => Some(Role::Question {
+            clearing: !claims_privilege(name),
+            is_about_redaction: mentions_redaction(name),
+        }),
         AttributeKind::Keyword | AttributeKind::Keywords => may_hold_tags(name, schema).then_some(Role::Tags),
         _ => None,
     }
@@ -86,10 +92,12 @@ fn role(name: &str, kind: AttributeKind, schema: &Schema) -> Option<Role> {
 
 impl Role {
     fn is_marked_by(self, value: &str) -> bool {
-        let Self::Question { clearing } = self else { return claims_privilege(value) };
+        let Self::Question { clearing, is_about_redaction } = self else { return claims_privilege(value) };
         match vocabulary::flag(value) {
             Some(answer) => answer != clearing,
-            None if mentions_privilege(value) => claims_privilege(value),
+            None if mentions_privilege(value) && mentions_redaction(value) == is_about_redaction => {
+                claims_privilege(value)
+            }
             None => !vocabulary::is_blank(value),
         }
     }
@@ -104,7 +112,7 @@ impl Marks {
             let values = if let Attribute::Keywords(words) = held { words } else { &vec![shown(held)] };
             marks.extend(values.iter().filter(|value| role.is_marked_by(value)).map(|value| Mark {
                 name: name.clone(),
-                value: (kind != AttributeKind::Text).then(|| value.clone()),
+                value: (!matches!(kind, AttributeKind::Text | AttributeKind::Date)).then(|| value.clone()),
             }));
         }
         marks.retain(|mark| !self.harmless.contains(mark));
@@ -117,7 +125,9 @@ impl Marks {
             let like_any = |patterns: &[String]| {
                 FilterBody::Or(patterns.iter().map(|it| FilterBody::Like(entry(name, it.clone()))).collect())
             };
-            let Role::Question { clearing } = role else { return like_any(vocabulary::privilege_likes()) };
+            let Role::Question { clearing, .. } = role else {
+                return like_any(vocabulary::privilege_likes());
+            };
             let cleared = match kind {
                 AttributeKind::Boolean => FilterBody::Eq(entry(name, Attribute::Boolean(clearing))),
                 AttributeKind::Integer => FilterBody::Eq(entry(name, Attribute::Integer(clearing.into()))),
