@@ -108,7 +108,5 @@ class Upload:
         shown = "; ".join(reasons[:MOST_NAMED]) + ("; ..." if len(reasons) > MOST_NAMED else "")
         hint = ". `replace=True` writes records that differ, and keeps other attributes"
         if self._options["replace"]:
-            hint = (
-                ". Those attributes were patched since, so leave their columns out or take the patches back"
-            )
+            hint = ". Leave those attributes out, since they were patched and this key lacks their history"
         return f"all records but {len(reasons)} are in: {shown}{hint if self._different else ''}"
