@@ -29,6 +29,9 @@ We considered refusing used marks that have no copy, since a configuration with 
 Our first version copied the bare text. One flipped bit in `marks` would then have kept a node from starting, although all other marks heal.
 The copy now has a digest, and a damaged one is written again.
 
+Two honest setups were still locked out. With `marks = "."` the copy overwrote the original, and the second start failed. And where `uuidgen` is missing, the shell leaves
+an empty file, whose copy then contradicted the real id. Neither gets a copy now.
+
 ## What is left
 
 Either node's configuration is from an earlier release and nobody has added the file, or both clusters were founded from one folder of `cluster init`.

@@ -20,13 +20,17 @@ pub(crate) fn draw() -> String {
 }
 
 /// Fails if the marks were made under another configuration than the one in `home`. If they don't say, it returns
-/// the copy that they are to get. A configuration without the file accepts any marks.
+/// the copy that they are to get. A configuration without the file accepts any marks. So does one whose file is empty,
+/// as after a failed `uuidgen > setup-id`, or lies among the marks, where a copy would overwrite it.
 pub fn check_setup_id(home: &Path, marks: &Path) -> Result<Option<String>> {
     let [own_path, copy_path] = [home, marks].map(|folder| folder.join(SETUP_ID));
-    if !own_path.exists() {
+    if !own_path.exists() || own_path.canonicalize().ok() == copy_path.canonicalize().ok() {
         return Ok(None);
     }
-    let own = copy_of(read(&own_path)?.trim());
+    let own = match read(&own_path)?.trim() {
+        "" => return Ok(None),
+        id => copy_of(id),
+    };
     let is_intact =
         |copy: &String| copy.trim_end().rsplit_once('\n').is_some_and(|(id, _)| copy_of(id) == *copy);
     let Some(copy) = read(&copy_path).ok().filter(is_intact) else { return Ok(Some(own)) };
@@ -49,6 +53,15 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn no_copy_is_made_of_an_empty_file_or_over_the_file_itself() {
+        let (home, marks) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        fs::write(home.path().join(SETUP_ID), "").unwrap();
+        assert_eq!(check_setup_id(home.path(), marks.path()).unwrap(), None);
+        fs::write(home.path().join(SETUP_ID), draw()).unwrap();
+        assert_eq!(check_setup_id(home.path(), &home.path().join(".")).unwrap(), None);
+    }
 
     #[test]
     fn a_damaged_copy_is_written_again_and_only_an_intact_foreign_one_is_refused() {
