@@ -126,6 +126,37 @@ def test_an_empty_cell_takes_no_mark_back_that_an_earlier_replace_has_kept(clust
     assert marked(empty) == {"a"} and texts(empty) == {"a": "memo"}
 
 
+def test_a_bring_back_undoes_no_patch_unless_it_replaces(cluster, empty):
+    empty.write([{"id": "a", "text": "memo", "privileged": False}])
+    mark_all(empty)
+    empty.write(delete=["a"])
+    Path("in.csv").write_text("id,text,privileged\na,memo,\n")
+    command = ["import", empty.name, "in.csv", "--bring-back", "deleted"]
+    assert "attributes.privileged" in cluster.refuse(*command) and not texts(empty)
+    cluster.run(*command, "--replace")
+    assert empty.document("a").attributes == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_an_overlay_that_restores_a_mark_is_written_or_named(empty):
+    empty.upload([{"id": "a", "text": "memo"}])
+    mark_all(empty)
+    empty.upload([{"id": "a", "text": "corrected"}], replace=True)
+    empty.write(patch=[{"id": "a", "set": {"privileged": False}}])
+    assert upload(empty, {"id": "a", "privileged": True}, replace=True) != "unchanged"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_a_load_does_not_show_which_attributes_were_patched_in_a_hidden_version(cluster, empty):
+    unmarked = json.dumps({"not": {"eq": {"privileged": True}}})
+    key = cluster.run("key", "create", empty.name, "--role=write", "--filter", unmarked).strip()
+    empty.write([{"id": id, "privileged": True} for id in "ab"])
+    empty.write(patch=[{"id": "a", "unset": ["custodian"]}, {"id": "b", "unset": ["date"]}])
+    empty.write([{"id": id, "text": "released"} for id in "ab"])
+    confined = cluster.client(key=key).collection(empty.name)
+    assert len({upload(confined, {"id": id, "custodian": "lay"}, replace=True) for id in "ab"}) == 1
+
+
 class Model:
     """What loads and patches make of one id. A missing value is `None`."""
 
@@ -136,14 +167,17 @@ class Model:
         """Returns the verdict."""
         outdated = {it for it in self.patched if any(old.get(it) == record.get(it) for old in self.upserts)}
         news = {name: value for name, value in record.items() if name not in outdated}
-        if not self.is_there():
+        undone = {name for name, value in news.items() if value != self.values.get(name)} & self.patched
+        if self.is_deleted and bring_back and undone and not replace:
+            verdict = "different"
+        elif not self.is_there():
             verdict = "removed" if self.is_deleted and not bring_back else "inserted"
         elif all(self.upserts[-1].get(name) == value for name, value in news.items()):
             verdict = "unchanged"
         else:
             verdict = "replaced" if replace else "different"
         if verdict in ("inserted", "replaced"):
-            self.patched -= {name for name, value in news.items() if value != self.values.get(name)}
+            self.patched -= undone
             self.values, self.is_deleted = self.values | news, False
             self.upserts.append(dict(self.values))
         return verdict

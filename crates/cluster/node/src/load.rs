@@ -57,7 +57,8 @@ struct Comparison {
     differences: Vec<String>,
     /// The attributes that a patch has decided, and for which the record has the value of some upsert.
     outdated: BTreeSet<String>,
-    /// The fields in which it would undo a patch, and may be outdated by a version that is hidden from the key.
+    /// The fields in which it would undo a patch, and may not: either the load doesn't replace, or the record may be
+    /// outdated by a version that is hidden from the key.
     doubtful: Vec<String>,
 }
 
@@ -68,8 +69,8 @@ pub enum Verdict {
     Replaced,
     Unchanged,
     /// It is skipped, and these of its fields differ from those with which its document was upserted. In a
-    /// load that writes such records, they are those in which it would undo a patch, if the key can't see whether
-    /// the record is outdated there.
+    /// load that writes such records, they are those in which it would undo a patch, if the load doesn't replace
+    /// or the key can't see whether the record is outdated there.
     Different(Vec<String>),
     Deleted,
     Purged,
@@ -420,8 +421,8 @@ impl<'a> Loader<'a> {
             return Err(outside("the last version of", &stored.id));
         }
         let differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored, &outdated));
-        let doubtful =
-            new.iter().filter(|&name| !shows_all && given.get(name) != stored.attributes.get(name));
+        let may_undo = load.replaces && shows_all;
+        let doubtful = new.iter().filter(|&name| !may_undo && given.get(name) != stored.attributes.get(name));
         let doubtful = doubtful.map(|name| format!("attributes.{name}")).collect();
         Ok(Comparison { stored, differences, outdated, doubtful })
     }
