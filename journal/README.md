@@ -82,6 +82,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Changes of voters that a force has undone](lost-changes-of-voters.md): Raft takes past sets of members for committed, so such a log is set aside.
 - [The migration to version 4](migration.md): a snapshot of the best log, which a crash only makes you run again.
 - [Commit notes](commit-notes.md): a majority of replicas note each commit, so that a salvage need not guess.
+- [Long runs of notes](long-runs-of-notes.md): a burst of writes passed the memory limit, so each run waits for its turn.
 - [Salvage of parts from before the notes](salvage-of-earlier-parts.md): an old resend undid later writes, and a second purge was missed.
 - [Conditional writes](conditional-writes.md): hashes of ids that judge every check before a commit.
 - [Loading without overwriting](loads.md): the server compares, skips and replaces, so that no client has to.
@@ -120,6 +121,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Walking the runbook](runbook.md): what happened when each procedure was tried.
 - [An import only inserts](import-only-inserts.md): repeated ids, the progress file, and the cost of reading twice.
 - [The node embeds what a load writes](embedding-in-the-load.md): refusals, pauses and headers, and a trial against Ollama.
+- [Overlooked addresses](overlooked-addresses.md): every address that is written in a header is in its attribute.
 - [Encodings](encodings.md): the library guesses, and only one guess is believed.
 - [Kinds of columns](kinds-of-columns.md): most values decide, and the rest stop the import.
 - [Forms of tables](forms-of-tables.md): the header shows a table's marks.

@@ -19,6 +19,9 @@ Timed on an AMD EPYC (Zen 5) with 32 logical cores, the work is about 70 minutes
 | Lints and the earlier program beside the build. Clippy has its own folder, so that it doesn't wait for cargo's lock. | Their whole time |
 | Level 1 for the crates that don't work on each document, at which crates share their copies of generic functions | 76 minutes of CPU became 58, once each |
 
+From a fresh clone `.ci/run` then took 10.5 minutes, with 163 minutes of CPU, although simulations ran beside it at a low priority. The build was 243 s of that, the other tests 233, and the timed ones 155.
+It has not been run on two cores. If those are as quick as these, that much CPU takes over 80 minutes.
+
 No test changed its limits. Those that race a real clock run after all others, four of each language at a time. With fewer than eight cores the stages run in turn.
 One test did depend on running alone. It shuts a file system down and mounts it again, and a mount namespace that another process made in between kept the dead one alive. It now mounts a copy.
 
