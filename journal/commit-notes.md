@@ -80,6 +80,7 @@ since nothing says that the first try was noted.
 - A write paid for a stalled relay twice, once in each call. The router now tries a relay second for two seconds after another route has overtaken it.
 - The notes of a large write went through relays, beside its open direct connections.
 - A restored write's number is its archive's, and says nothing of when it was committed here. The queue now records that position.
+- A lost write whose part and note were on different disks could hide the acknowledged version before it: see [purges of kept data](purges-of-kept-data.md#what-went-wrong).
 - We expected `replication` to shrink. The unclaimed parts, their handover and the gates for old peers went, but notes and [purges of kept data](purges-of-kept-data.md) added more: 7,822 lines became about 8,300.
   The salvage is as long as before, though it no longer guesses.
 

@@ -35,6 +35,18 @@ Now the node's replicas hold back their reports of a purge until it has reached 
 In 5 of the first 300 seeds of `lost-log`, a salvage withheld an acknowledged document that had been written again after a purge. The slowest replica had the part but not its note.
 A part without a note may be an old write that was sent again, so that node erased it, and the salvage preferred the copy with more erased. It now reads the fuller copy, and lets the histories say which purges count.
 
+One seed in several thousand more (71038124, at commit 057c969a) had no fuller copy. A document was purged and written again. A further write to it was committed, never acknowledged, and lost with the log.
+Its note was on one disk and its part on another, whose node erased it because of the old purge. The salvage put the two together, took the erased change for the sign of a purge, and withheld the acknowledged version before it.
+
+| option | verdict |
+|---|---|
+| Spare a part that was made after the purge, even without its note | It may be a resend of the purged content. Not built. |
+| Let no erased change replace a version in another history | It misses a lost write at the end of the only history. Not built. |
+| Leave out every erased change that no known purge explains | With stale disks, the erasure may be the only sign of a purge. Not built. |
+| Leave it out if the id has been purged, all those purges came before the write, and no disk has the part beside its note | Chosen. The old purges then explain the erasure. The salvage names the write and the id as missing, as it does for a part that no disk has. |
+
+An acknowledged write has its part beside its note on a majority, so it is never left out. A later commit changed the seed's draws, so two tests in `kept.rs` stage the case and its opposite instead.
+
 ## What is not reached
 
 Data of a collection that the log doesn't have, kept data without a uid, and a replica that is damaged or still trying to match the log. The node then stays in `erasing`.

@@ -11,12 +11,15 @@ use tideline_model::{Change, DocId, Document, ErrorCode, Result, Snapshot};
 use tideline_state::ChainLink;
 
 use super::checkpoint::{Checkpoint, Rank};
+use super::is_erased;
 
 /// A write that a commit note confirms, and that no checkpoint holds.
 pub(super) struct NotedWrite {
     pub after: ChainLink,
     pub changes: Vec<Change>,
     pub rank: Rank,
+    /// Whether one disk has both the part and the note. A majority have, if the write was acknowledged.
+    pub is_beside_note: bool,
 }
 
 pub(super) type NotedWrites = BTreeMap<ChainLink, NotedWrite>;
@@ -35,6 +38,8 @@ pub(super) struct History<'a> {
     pub base: Option<(&'a Checkpoint, View)>,
     /// The last of the writes between those two that no disk has, if there are any.
     pub gap: Option<Snapshot>,
+    /// The changes that are left out because their content was erased only as a precaution.
+    pub blanks: Vec<(Snapshot, &'a DocId)>,
     pub last: ChainLink,
     noted: BTreeSet<ChainLink>,
     /// The noted changes to each id, oldest first.
@@ -68,7 +73,25 @@ impl<'a> History<'a> {
         let before_gap = checkpoints.iter().filter(|it| gap > Some(it.last().number));
         let base = exact.or(before_gap.max_by_key(|it| it.last().number));
         let base = base.map(|it| (it, it.view.earlier(first.number.min(it.view.snapshot()))));
-        Self { base, gap, last, noted: writes.iter().map(|&(link, _)| link).collect(), changes, rank }
+        let noted = writes.iter().map(|&(link, _)| link).collect();
+        Self { base, gap, blanks: Vec::new(), last, noted, changes, rank }
+    }
+
+    /// A node that keeps a part without its note erases every id that was ever purged, since the part may be a resend.
+    /// If a note on another disk puts the write after all those purges, the erasure is no sign of a further one. The
+    /// change is then merely missing, and must not hide the version before it.
+    fn leave_out_blanks(&mut self, id: &'a DocId, purges: &BTreeSet<ChainLink>, noted: &NotedWrites) {
+        if !purges.iter().all(|&purge| self.has(purge)) {
+            return;
+        }
+        let is_blank = |(link, change): &mut (ChainLink, &Change)| {
+            is_erased(change)
+                && !noted[link].is_beside_note
+                && purges.iter().all(|it| it.number < link.number)
+        };
+        if let Some(changes) = self.changes.get_mut(id) {
+            self.blanks.extend(changes.extract_if(.., is_blank).map(|(link, _)| (link.number, id)));
+        }
     }
 
     fn has(&self, link: ChainLink) -> bool {
@@ -115,6 +138,9 @@ impl<'a> Histories<'a> {
         let unsaved =
             changes.filter(|(it, _)| matches!(it, Change::Purge(_))).map(|(it, link)| (it.id(), link));
         saved.chain(unsaved).for_each(|(id, link)| _ = purges.entry(id).or_default().insert(link));
+        for history in &mut all {
+            purges.iter().for_each(|(id, purges)| history.leave_out_blanks(id, purges, noted));
+        }
         Self { all, purges }
     }
 

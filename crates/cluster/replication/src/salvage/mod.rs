@@ -67,6 +67,8 @@ pub struct Salvage {
     uids: BTreeMap<CollectionId, BTreeSet<CollectionUid>>,
     /// The cluster that the folders name, and the first of them that did.
     cluster: Option<(ClusterId, String)>,
+    /// The parts that some folder has together with their notes.
+    noted_in_place: BTreeSet<Digest>,
     /// What could not be read or doesn't fit the rest, and so is missing from the result.
     pub damage: Vec<String>,
 }
@@ -121,6 +123,7 @@ impl Salvage {
         }
         let (records, damaged) = records_on(&*disk)?;
         self.damage.extend(damaged.iter().map(|path| format!("{name}: {path} is torn or damaged")));
+        let noted = BTreeSet::from_iter(records.iter().filter_map(|record| Some(record.note?.part)));
         for record in records {
             let rank = Rank {
                 is_in_use: !record.is_kept(),
@@ -128,7 +131,10 @@ impl Salvage {
             };
             match record.note.ok_or_else(|| record.read(&*disk).and_then(|part| part.decode())) {
                 Ok(note) => found.push((record.shard(), Some(note.uid), rank, Item::Note(note))),
-                Err(Ok(part)) => found.push((record.shard(), part.uid, rank, Item::Part(record))),
+                Err(Ok(part)) => {
+                    self.noted_in_place.extend(noted.get(&part.first_name));
+                    found.push((record.shard(), part.uid, rank, Item::Part(record)));
+                }
                 Err(Err(error)) => self.damage.push(format!("{name}: {error}")),
             }
         }
@@ -183,13 +189,19 @@ impl Salvage {
         let mut evidence = Evidence::read(own, &mut damage);
         let strangers = evidence.take_strangers();
         damage.extend(strangers.iter().map(|it| format!("{} may be of another collection", it.path)));
-        let noted = evidence.noted_writes(&mut damage);
+        let noted = evidence.noted_writes(&self.noted_in_place, &mut damage);
         let histories = Histories::new(&evidence.checkpoints, &noted);
         let gaps = histories.all.iter().filter_map(|history| history.gap);
         damage.extend(
             gaps.map(|number| {
                 format!("write {number} is on none of these disks, and earlier ones may not be")
             }),
+        );
+        let blanks = BTreeSet::from_iter(histories.all.iter().flat_map(|history| &history.blanks));
+        damage.extend(
+            blanks
+                .iter()
+                .map(|(number, id)| format!("none of these disks has what write {number} made of {id}")),
         );
         let place = format!("shard {shard} of collection {}", collection.id);
         self.damage.extend(damage.into_iter().map(|what| format!("{place}: {what}")));
@@ -245,7 +257,7 @@ impl Evidence {
     }
 
     /// The writes that notes confirm and no checkpoint holds. A part of a restore has several.
-    fn noted_writes(&self, damage: &mut Vec<String>) -> NotedWrites {
+    fn noted_writes(&self, noted_in_place: &BTreeSet<Digest>, damage: &mut Vec<String>) -> NotedWrites {
         // Of two copies of a part, the fuller comes last, and so is read. A node that lacks a part's note can't tell
         // that it came after a purge, and erases more than it need. The histories know which purges count.
         let mut parts = Vec::from_iter(&self.parts);
@@ -260,17 +272,23 @@ impl Evidence {
             if writes.contains_key(&note.write) {
                 continue;
             }
-            let mut after = note.after;
+            let (mut after, is_beside_note) = (note.after, noted_in_place.contains(&note.part));
             for share in parts.get(&note.part).into_iter().flat_map(|part| &part.shares) {
                 let link = extended(after, share.restores.unwrap_or(note.write).number, &share.changes);
                 if !self.has_saved(link) {
-                    writes.insert(link, NotedWrite { after, changes: share.changes.clone(), rank });
+                    writes.insert(
+                        link,
+                        NotedWrite { after, changes: share.changes.clone(), rank, is_beside_note },
+                    );
                 }
                 after = link;
             }
             if after != note.write {
                 damage.push(format!("the part of write {} is on none of these disks", note.write.number));
-                writes.insert(note.write, NotedWrite { after: note.after, changes: Vec::new(), rank });
+                writes.insert(
+                    note.write,
+                    NotedWrite { after: note.after, changes: Vec::new(), rank, is_beside_note },
+                );
             }
         }
         writes

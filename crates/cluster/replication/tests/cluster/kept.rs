@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tideline_model::{Change, DocId, NodeId, Version, VersionRange, Write};
-use tideline_replication::{Doubt, Settings};
+use tideline_replication::{Doubt, IdempotencyKey, Settings};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_state::{Backlog, Command};
+use tideline_transport::Service;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER, until};
 use crate::salvage::{acknowledged, disks, doubts, salvage, upsert, write};
-use crate::unexplained::{contents, go_on_with_log, restart_with_log};
+use crate::unexplained::{contents, force, go_on_with_log, restart_with_log};
 
 const SECRET: &str = "unmentionable";
 
@@ -121,6 +122,61 @@ async fn a_purge_from_before_the_loss_spares_what_was_written_after_it() {
         await_erasure(&cluster).await;
         assert_eq!(salvage(&disks(&cluster)).0[&"a".into()].text, "redacted");
     }
+}
+
+/// The document `a` has been purged, and written again as `redacted`.
+async fn with_a_redacted_document() -> Cluster {
+    let mut cluster = Cluster::with(settings(), 3).await;
+    write(&mut cluster, [upsert("a", SECRET), Change::Purge("a".into()), upsert("a", "redacted")]).await;
+    await_erasure(&cluster).await;
+    cluster.await_collection_of_parts().await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_write_that_is_erased_for_lack_of_its_note_hides_no_acknowledged_version() {
+    let mut cluster = with_a_redacted_document().await;
+    let old_log = cluster.node(VOTER).disk.copy();
+    // Nodes 1 and 2 get only the part, and node 3 only the note.
+    cluster.lose_stores_for([3]);
+    cluster.lose_notes_for([1, 2]);
+    cluster.hold(3, [1, 2], Service::Replication);
+    let (coordinator, unanswered) = (cluster.node(SPARE).replication.clone(), upsert("a", "unanswered"));
+    let key = IdempotencyKey::for_request("key", Default::default());
+    coordinator.write_if("cases", Write { changes: vec![unanswered] }, Some(key), None).await.unwrap_err();
+    cluster.lose_stores_for([]);
+    coordinator.first_answer("cases", key).await.unwrap().unwrap_err();
+    let number = cluster.collection("cases").last_write;
+    restart_with_log(&cluster, old_log).await;
+    cluster.lose_notes_for([]);
+    cluster.release(3, [1, 2], Service::Replication);
+    force(&cluster).await;
+    assert!(!disks(&cluster).iter().any(|disk| has(disk, "unanswered")));
+    // The lost write is at first the end of the only history, and then a branch.
+    for neighbour in neighbours().take(2) {
+        let (documents, damage) = salvage(&disks(&cluster));
+        assert_eq!(documents, acknowledged(&cluster));
+        let missing = format!("what write {number} made of a");
+        assert!(matches!(&damage[..], [only] if only.ends_with(&missing)), "{damage:?}");
+        write(&mut cluster, [upsert(neighbour.as_str(), "")]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_write_that_is_erased_beside_its_note_shows_a_purge_that_the_disks_lack() {
+    let cluster = with_a_redacted_document().await;
+    let (old_log, stale) = (cluster.node(VOTER).disk.copy(), cluster.node(1).disk.copy());
+    let coordinator = || cluster.node(SPARE).replication.clone();
+    coordinator().write("cases", Write { changes: vec![upsert("a", "lost")] }, None).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    go_on_with_log(&cluster, old_log).await;
+    coordinator().write("cases", Write { changes: vec![Change::Purge("a".into())] }, None).await.unwrap();
+    await_erasure(&cluster).await;
+    let kept = cluster.node(2).disk.copy();
+    for (path, _) in kept.files().into_iter().filter(|(path, _)| !path.ends_with(".kept")) {
+        kept.remove(&path).unwrap();
+    }
+    assert_eq!(salvage(&[stale, kept]), ([].into(), vec![]));
 }
 
 #[tokio::test(start_paused = true)]
