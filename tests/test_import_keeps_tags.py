@@ -146,7 +146,6 @@ def test_an_overlay_that_restores_a_mark_is_written_or_named(empty):
     assert upload(empty, {"id": "a", "privileged": True}, replace=True) != "unchanged"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
 def test_a_load_does_not_show_which_attributes_were_patched_in_a_hidden_version(cluster, empty):
     unmarked = json.dumps({"not": {"eq": {"privileged": True}}})
     key = cluster.run("key", "create", empty.name, "--role=write", "--filter", unmarked).strip()

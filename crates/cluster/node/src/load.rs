@@ -411,7 +411,10 @@ impl<'a> Loader<'a> {
         let was_upserted = |name: &String| {
             version.history().skip(hidden).any(|(upserted, _)| upserted.get(name) == given.get(name))
         };
-        let decided = version.decided_by_patches().into_iter().filter(|name| load.owns(record, name));
+        // Which attributes were patched while it was hidden is a secret too, so any of them may have been.
+        let decided =
+            if shows_all { version.decided_by_patches() } else { self.schema().attributes.keys().collect() };
+        let decided = decided.into_iter().filter(|name| load.owns(record, name));
         let (outdated, new): (BTreeSet<_>, BTreeSet<_>) = decided.cloned().partition(was_upserted);
         let as_upserted = shows_upserted.then(|| load.differences(record, &version.upserted, &outdated));
 
