@@ -154,3 +154,20 @@ fn two_emptied_voters_beside_a_new_learner_serve_once_their_logs_are_back() {
 fn the_last_two_nodes_restart_right_after_a_voter_is_removed() {
     run(11_370_497, Scenario::Shrinking).unwrap();
 }
+
+/// See `journal/commit-that-no-log-holds.md`.
+#[test]
+fn a_new_leader_passes_on_no_commit_that_every_log_has_lost() {
+    for seed in [91_000_377, 91_001_430] {
+        run(seed, Scenario::LostLog).unwrap();
+    }
+}
+
+/// A known issue: see the README. The panic aborts, so the run has a process of its own.
+#[test]
+#[should_panic(expected = "a request from before the rollback was taken")]
+fn a_request_that_outlives_a_rollback_of_all_logs_does_no_harm() {
+    let mut simulation = std::process::Command::new(env!("CARGO_BIN_EXE_tideline-sim"));
+    let run = simulation.args(["91001062", "--scenario", "lost-log"]).output().unwrap();
+    assert!(run.status.success(), "a request from before the rollback was taken");
+}

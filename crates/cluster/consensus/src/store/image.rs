@@ -146,6 +146,11 @@ impl Image {
         }
     }
 
+    /// Whether the log has this entry, or has purged entries as far as it.
+    pub fn holds(&self, id: LogId) -> bool {
+        Some(id) <= self.purged || self.entries.get(self.before(id.index)).is_some_and(|it| it.log_id == id)
+    }
+
     /// How many entries come before `index`.
     fn before(&self, index: u64) -> usize {
         self.entries.partition_point(|entry| entry.log_id.index < index)

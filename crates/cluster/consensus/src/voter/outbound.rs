@@ -144,9 +144,12 @@ impl RaftNetworkV2<Types> for Peer {
 
     async fn append_entries(
         &mut self,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // A new leader repeats the last commit that it heard of. After a rollback or a force, that entry may be in
+        // no log. A follower would take it to be in its own, and count entries as applied that it never had.
+        request.leader_commit.take_if(|commit| !self.voter.store.read(|image| image.holds(*commit)));
         let began = Instant::now();
         let bytes: usize = request.entries.iter().map(rough_bytes).sum();
         let timeout = self.append_timeout + Duration::from_secs((bytes / SLOWEST_BYTES_PER_SECOND) as u64);
