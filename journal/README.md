@@ -80,7 +80,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Setup ids](setup-ids.md): a random text beside the configuration lets a node refuse both folders of another cluster.
 - [A lone voter and a foreign seed](lone-voter-and-a-foreign-seed.md): the only voter doesn't count its own answer against a seed that contradicts it.
 - [Changes of voters that a force has undone](lost-changes-of-voters.md): Raft takes past sets of members for committed, so such a log is set aside.
-- [A commit that no log holds](commit-that-no-log-holds.md): a new leader passed on a commit of a lost history, and what is left of that.
+- [A commit that no log holds](commit-that-no-log-holds.md): a new leader passed on a commit of a lost history, and why requests name their receiver's process.
 - [The migration to version 4](migration.md): a snapshot of the best log, which a crash only makes you run again.
 - [Commit notes](commit-notes.md): a majority of replicas note each commit, so that a salvage need not guess.
 - [Long runs of notes](long-runs-of-notes.md): a burst of writes passed the memory limit, so each run waits for its turn.

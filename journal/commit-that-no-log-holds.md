@@ -23,10 +23,13 @@ A real connection doesn't carry a message across a restart. But a voter that lag
 | Restart Raft at a fence, if it has heard of a commit that it lacks | Every lagging voter would then begin another recovery, which deposes the leader. |
 | **The leader leaves out a commit that it doesn't hold** | Chosen. It changes no message of an unbroken history. A follower's own stale note does no harm, since the new leader's first request replaces it. |
 
-## What is left
+## A request that outlives the rollback
 
 That cured two of the three seeds. In 91001062 the rollback also undid the record of which terms had been used, so the new history used them again. Requests that the old leader had sent
 before the stop then reached the restarted nodes, with votes that looked current, and one named a commit of the lost history. Nothing in such a request shows that it is stale.
 
-Only the simulation has shown this, since its network delivers a message after both its sender and its receiver have been restarted. The scenario stays as it is. The cure to try is that each
-request names the start of the process that it is meant for, as `LeadOnce` does, so that a later process refuses it.
+Only the simulation has shown this, since its network delivers a message after both its sender and its receiver have been restarted. The scenario stays as it is. From version 5, each request
+names the process that it is meant for, as `LeadOnce` does. Another process takes no entries, commit or snapshot from it, and answers with its own name. A sender that is still alive then asks again at once.
+
+At first votes were bound too, and each of openraft's clients learnt the name for itself. That added three round trips to an election, and replacing a slow leader took 531 ms, which failed
+`busy_voters_replace_a_slow_leader_at_their_first_try`. A stale request for a vote is only an election, which Raft allows at any time. So votes pass unbound, and their replies tell the winner the names.

@@ -163,9 +163,8 @@ fn a_new_leader_passes_on_no_commit_that_every_log_has_lost() {
     }
 }
 
-/// A known issue: see the README. The panic aborts, so the run has a process of its own.
+/// A panic in openraft aborts, so the run has a process of its own.
 #[test]
-#[should_panic(expected = "a request from before the rollback was taken")]
 fn a_request_that_outlives_a_rollback_of_all_logs_does_no_harm() {
     let mut simulation = std::process::Command::new(env!("CARGO_BIN_EXE_tideline-sim"));
     let run = simulation.args(["91001062", "--scenario", "lost-log"]).output().unwrap();

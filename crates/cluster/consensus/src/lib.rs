@@ -319,6 +319,9 @@ impl Log {
                 }
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
+                LogRequest::RaftFor(process, request) => {
+                    Some(encode(&self.voter.get()?.handle_for(process, request).await?))
+                }
             }
         };
         timeout(HANDLING_LIMIT, reply).await.ok()?

@@ -43,6 +43,9 @@ pub enum LogRequest {
     Recover(RecoveryRequest),
     /// A node that is not running Raft, or can't take part just now, doesn't reply.
     Raft(RaftRequest),
+    /// Like `Raft`, but only the process that it names takes entries or commits from it. If all logs have gone back,
+    /// terms are used again, and nothing else would show that a request is older. The reply is a [`BoundReply`].
+    RaftFor(Option<ProcessId>, RaftRequest),
     /// Like `Lead`, but for a voter that takes the request on to the leader.
     Relay {
         #[serde(rename = "errand")]
@@ -73,6 +76,9 @@ pub struct Binding {
     /// The ticket of the request's first command.
     pub ticket: Ticket,
 }
+
+/// The receiver's process, and its encoded reply to a [`RaftRequest`] unless that was for another process.
+pub type BoundReply = (ProcessId, Option<Bytes>);
 
 /// Asks a voter that has reached `position` for a page of a collection's idempotency keys.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -173,7 +179,7 @@ impl RecoveryReply {
 }
 
 /// What voters ask of each other: Raft's own messages, and a few that replace a late leader sooner.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum RaftRequest {
     /// The reply is [`Appended`].
     Append(AppendEntriesRequest<Types>),
@@ -208,7 +214,7 @@ pub struct Suspicion {
 }
 
 /// A piece of the file that holds a Raft snapshot.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Chunk {
     pub vote: Vote,
     pub offset: usize,

@@ -5,13 +5,24 @@ use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 use tideline_transport::encode;
 
 use super::{Voter, metrics};
-use crate::message::{Appended, Chunk, RaftRequest};
+use crate::liveness::ProcessId;
+use crate::message::{Appended, BoundReply, Chunk, RaftRequest};
 use crate::recovery::Tip;
 use crate::state_machine::Raft;
 use crate::store::open_raft_snapshot;
 use crate::types::Types;
 
 impl Voter {
+    /// Answers a request, unless it would change the log and is meant for another process. Raft allows an election
+    /// at any time, so those requests always pass, and their replies tell the winner which processes to name.
+    pub async fn handle_for(&self, process: Option<ProcessId>, request: RaftRequest) -> Option<BoundReply> {
+        let changes_log = matches!(request, RaftRequest::Append(_) | RaftRequest::Snapshot(_));
+        if changes_log && process != Some(self.process) {
+            return Some((self.process, None));
+        }
+        Some((self.process, Some(self.handle(request).await?)))
+    }
+
     /// Answers a request. It gives no reply if Raft is not running, if the disk is failing, or if the request
     /// is for a vote that this node's recovery target forbids.
     pub async fn handle(&self, request: RaftRequest) -> Option<Bytes> {

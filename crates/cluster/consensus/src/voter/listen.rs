@@ -22,17 +22,17 @@ const PAUSE: Duration = Duration::from_millis(50);
 impl Voter {
     /// Remembers the sender of a request that would not be sent to a node which is alone or new.
     pub fn note_caller(&self, from: NodeId, request: &LogRequest) {
+        let is_raft = matches!(request, LogRequest::Raft(_) | LogRequest::RaftFor(..));
         let is_known = match request {
-            LogRequest::Raft(_) => true,
             LogRequest::Follow(follow) => follow.position > Snapshot(0) && self.is_new(),
             LogRequest::Meet(_) => self.is_new(),
-            _ => false,
+            _ => is_raft,
         };
         if is_known {
             self.state.lock().caller = Some(from);
         }
         // Raft would mix the caller's entries with those that this node has committed alone.
-        if matches!(request, LogRequest::Raft(_)) && self.has_always_voted_alone() {
+        if is_raft && self.has_always_voted_alone() {
             _ = self.context.tail.witness.misplaced.set(format!(
                 "an operator: it has gone on alone, but node {from} takes it for one of several voters. \
                  See \"A log that has gone back\" in the runbook"

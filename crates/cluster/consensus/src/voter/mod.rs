@@ -17,7 +17,7 @@ mod recover;
 mod roll_call;
 mod timing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,6 +103,8 @@ struct State {
     nominated: Option<(Leader, u32)>,
     append_pause: Option<challenge::AppendPause>,
     slow_leader: Option<timing::SlowLeader>,
+    /// The other members' processes, as their last replies named them.
+    processes: BTreeMap<NodeId, ProcessId>,
     /// Which requests this process has let into the log, and which it has turned away.
     admissions: TicketTable,
 }

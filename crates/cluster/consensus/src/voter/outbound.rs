@@ -14,11 +14,12 @@ use openraft::raft::{
 };
 use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Version};
+use tideline_transport::{NoReply, decode};
 use tokio::time::{Instant, timeout_at};
 
 use super::Voter;
-use crate::message::{Appended, Chunk, LogRequest, RaftRequest};
+use crate::message::{Appended, BoundReply, Chunk, LogRequest, RaftRequest};
 use crate::routes::DETOUR;
 use crate::store::rough_bytes;
 use crate::types::{RaftSnapshot, Types, Vote};
@@ -71,12 +72,34 @@ fn unreachable(why: &str) -> Unreachable<Types> {
 impl Peer {
     async fn ask<T: DeserializeOwned>(&mut self, request: RaftRequest, timeout: Duration) -> Reply<T> {
         let via = self.choose_route().unwrap_or(self.node);
-        let reply = self.voter.context.ask_via(via, self.node, LogRequest::Raft(request), timeout).await;
+        let reply = match self.voter.context.tail.cluster_state().version() >= Version::V5 {
+            true => self.ask_process(via, request, timeout).await,
+            false => self.voter.context.ask_via(via, self.node, LogRequest::Raft(request), timeout).await,
+        };
         if reply.is_err() {
             self.failures += 1;
             self.failed_at = Instant::now();
         }
         reply.map_err(|_| unreachable("no reply"))
+    }
+
+    /// Sends a request to the node's present process. That can take two calls, if it has restarted.
+    async fn ask_process<T: DeserializeOwned>(
+        &self,
+        via: NodeId,
+        request: RaftRequest,
+        timeout: Duration,
+    ) -> Result<T, NoReply> {
+        let Self { voter, node, .. } = self;
+        for request in [request.clone(), request] {
+            let request = LogRequest::RaftFor(voter.state.lock().processes.get(node).copied(), request);
+            let (process, reply): BoundReply = voter.context.ask_via(via, *node, request, timeout).await?;
+            voter.state.lock().processes.insert(*node, process);
+            if let Some(reply) = reply {
+                return decode(&reply).ok_or(NoReply::Lost);
+            }
+        }
+        Err(NoReply::Lost)
     }
 
     /// Returns the relay for the next call, or `None` to call directly. A relay that works is kept for a

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, Env, MemoryDisk};
@@ -106,6 +106,22 @@ async fn a_candidate_that_is_ahead_of_its_log_but_below_its_target_gets_no_vote(
         let reply: VoteResponse<Types> = decode(&voter.handle(request(candidacy(7))).await.unwrap()).unwrap();
         assert!(reply.vote_granted);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_another_process_changes_nothing() {
+    let (voter, _) = forgetful_voter().await;
+    let vote = || voter.store.read(|image| image.vote);
+    let (before, leader) = (vote(), Vote::new_committed(2, NodeId(3)));
+    let heartbeat =
+        AppendEntriesRequest { vote: leader, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+    let request = RaftRequest::Append(heartbeat);
+    for process in [None, Some(ProcessId(!voter.process.0))] {
+        assert_eq!(voter.handle_for(process, request.clone()).await, Some((voter.process, None)));
+        assert_eq!(vote(), before);
+    }
+    assert!(voter.handle_for(Some(voter.process), request).await.unwrap().1.is_some());
+    assert_eq!(vote(), Some(leader));
 }
 
 #[tokio::test(start_paused = true)]
