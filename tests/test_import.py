@@ -53,7 +53,7 @@ def test_every_form_gives_what_the_api_gives(cluster, empty, form, width):
     )
     totals = {"records": 250, "documents": 250, "inserted": 250}
     totals |= dict.fromkeys("overwritten skipped unchanged removed different replaced rejected".split(), 0)
-    totals |= {"without_text": 0}
+    totals |= {"overruled": 0, "without_text": 0}
     assert summary == totals | {"snapshot": empty.describe()["snapshot"]}
     imported = contents(empty)
     other = cluster.client().create_collection(f"{empty.name}-api", **SCHEMA)

@@ -137,13 +137,19 @@ def test_a_bring_back_undoes_no_patch_unless_it_replaces(cluster, empty):
     assert empty.document("a").attributes == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
-def test_an_overlay_that_restores_a_mark_is_written_or_named(empty):
+def test_an_overlay_that_restores_a_mark_is_written_or_named(cluster, empty):
     empty.upload([{"id": "a", "text": "memo"}])
     mark_all(empty)
     empty.upload([{"id": "a", "text": "corrected"}], replace=True)
     empty.write(patch=[{"id": "a", "set": {"privileged": False}}])
     assert upload(empty, {"id": "a", "privileged": True}, replace=True) != "unchanged"
+    done = empty.upload([{"id": "a", "text": "third", "privileged": True}], replace=True)
+    assert (done.replaced, done.overruled) == (1, {"a": ["attributes.privileged"]})
+    Path("in.csv").write_text("id,text,privileged\na,third,true\n")
+    flags = ["--replace", "--json", "--rejects=named.jsonl"]
+    summary = json.loads(cluster.run("import", empty.name, "in.csv", *flags))
+    assert (summary["unchanged"], summary["overruled"]) == (0, 1)
+    assert "a keeps a patch's value for attributes.privileged" in Path("named.jsonl").read_text()
 
 
 def test_a_load_does_not_show_which_attributes_were_patched_in_a_hidden_version(cluster, empty):
@@ -172,7 +178,8 @@ class Model:
         elif not self.is_there():
             verdict = "removed" if self.is_deleted and not bring_back else "inserted"
         elif all(self.upserts[-1].get(name) == value for name, value in news.items()):
-            verdict = "unchanged"
+            is_overruled = replace and any(self.values.get(name) != value for name, value in record.items())
+            verdict = "overruled" if is_overruled else "unchanged"
         else:
             verdict = "replaced" if replace else "different"
         if verdict in ("inserted", "replaced"):
@@ -200,7 +207,9 @@ def upload(collection, record, **flags):
         done = collection.upload(table, **flags)
     except tideline.NotAllUploaded:
         return "different"
-    return next(it for it in ("inserted", "replaced", "unchanged", "removed") if getattr(done, it))
+    return next(
+        it for it in ("inserted", "replaced", "unchanged", "removed", "overruled") if getattr(done, it)
+    )
 
 
 @pytest.mark.parametrize("seed", range(4))

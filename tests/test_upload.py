@@ -46,7 +46,7 @@ def test_replacing_with_the_same_frame_keeps_the_marks_in_its_empty_column(empty
     frame = pd.DataFrame({"id": ["a", "b"], "text": "memo", "privileged": float("nan")})
     empty.upload(frame)
     tagged = mark_all(empty)
-    assert empty.upload(frame, replace=True).unchanged == 2 and marked(empty) == tagged
+    assert set(empty.upload(frame, replace=True).overruled) == marked(empty) == tagged
     for text in "corrected", "memo":
         assert empty.upload(frame.assign(text=text), replace=True).replaced == 2
         assert marked(empty) == tagged and texts(empty) == dict.fromkeys("ab", text)

@@ -32,18 +32,23 @@ class Upload:
         #: What became of the last record of each id, and at which snapshot.
         self._outcomes: dict[str, tuple[str, int]] = {}
         self._different: dict[str, list[str]] = {}
+        self._overruled: dict[str, list[str]] = {}
         self._unembedded: dict[str, str] = {}
         self._blank: set[str] = set()
 
     def send(self, batch: list[Body]) -> None:
         for body in batch:
             self._different.pop(body["id"], None)
+            self._overruled.pop(body["id"], None)
             self._unembedded.pop(body["id"], None)
             (self._blank.discard if str(body.get("text", "")).strip() else self._blank.add)(body["id"])
         rewritten = self._rewrite_own(batch)
         rest = [body for body in batch if body["id"] not in rewritten]
         while rest:
             answer = self._change("load", {"documents": rest, **self._options})
+            overruled = {it["id"]: it["fields"] for it in answer["overruled"]}
+            self._overruled |= overruled
+            self._note(overruled, "overruled", answer["snapshot"])
             for outcome in PLAIN_OUTCOMES:
                 self._note(answer[outcome], outcome, answer["snapshot"])
             self._different |= {it["id"]: it["fields"] for it in answer["different"]}
@@ -58,7 +63,9 @@ class Upload:
         uploaded.inserted, uploaded.replaced = counts["inserted"], counts["replaced"]
         uploaded.unchanged, uploaded.removed = counts["unchanged"], counts["deleted"] + counts["purged"]
         uploaded.different, uploaded.unembedded = self._different, self._unembedded
-        uploaded.without_text = len(self._blank)
+        uploaded.overruled, uploaded.without_text = self._overruled, len(self._blank)
+        if self._overruled:
+            log.warning("patches overruled values of %d records: see `overruled`", len(self._overruled))
         if uploaded.unchanged or uploaded.removed:
             told = "upload skipped %d records that were already there, and %d that had been deleted or purged"
             log.warning(told, uploaded.unchanged, uploaded.removed)

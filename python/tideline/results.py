@@ -52,6 +52,8 @@ class Uploaded(int):
     removed: int
     #: Skipped, with the fields in which each differs from its document as that was upserted.
     different: dict[str, list[str]]
+    #: With `replace`, the fields of each record that have kept a patch's value. A patch can change them.
+    overruled: dict[str, list[str]]
     #: Left out, with the reason why the model has no vector for each.
     unembedded: dict[str, str]
     without_text: int

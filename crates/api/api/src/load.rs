@@ -56,6 +56,9 @@ pub struct LoadResponse {
     pub unchanged: Vec<DocId>,
     /// Skipped, because the document exists, although it was upserted with other values.
     pub different: Vec<Difference>,
+    /// With `replace`, the fields that keep a patch's value against the record's. If other fields were
+    /// written, the id is also in `inserted` or `replaced`.
+    pub overruled: Vec<Difference>,
     /// Skipped, because the document has been deleted.
     #[schema(value_type = Vec<String>)]
     pub deleted: Vec<DocId>,
@@ -77,7 +80,7 @@ pub struct Unembedded {
     pub reason: String,
 }
 
-/// A record that differs from its document as that was upserted.
+/// A record that differs from its document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Difference {
     #[schema(value_type = String)]

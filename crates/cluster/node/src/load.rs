@@ -7,6 +7,7 @@
 //!
 //! A record is older than the patches that came after it was first loaded. So where a patch has decided an attribute, a
 //! value with which any version of the document was upserted is *outdated*: it is neither compared nor written.
+//! Nothing tells that from an overlay which is meant to restore the value, so a load that replaces names such fields.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -62,12 +63,23 @@ struct Comparison {
     doubtful: Vec<String>,
 }
 
+/// What a plan does with one record.
+struct Judgement {
+    verdict: Verdict,
+    /// What is to be written.
+    document: Option<Document>,
+    /// The outdated fields in which the document still differs from the record after a load that replaces.
+    overruled: Vec<String>,
+}
+
 /// What a load does with one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Inserted,
     Replaced,
     Unchanged,
+    /// It is skipped by a load that replaces, because its document differs from it only in outdated fields.
+    Overruled,
     /// It is skipped, and these of its fields differ from those with which its document was upserted. In a
     /// load that writes such records, they are those in which it would undo a patch, if the load doesn't replace
     /// or the key can't see whether the record is outdated there.
@@ -85,6 +97,8 @@ pub enum Verdict {
 pub struct Loaded {
     pub snapshot: Snapshot,
     pub verdicts: Vec<(DocId, Verdict)>,
+    /// The fields that have kept a patch's value against their record's, whether or not the rest was written.
+    pub overruled: Vec<(DocId, Vec<String>)>,
 }
 
 /// Carries out one load.
@@ -116,6 +130,7 @@ pub struct LoadPlan {
     verdicts: Vec<(DocId, Result<Verdict>)>,
     /// The documents to write, by the places of their records.
     documents: BTreeMap<usize, Document>,
+    overruled: BTreeMap<usize, Vec<String>>,
     memory: Vec<Charge>,
 }
 
@@ -210,6 +225,7 @@ impl LoadPlan {
         self.documents.retain(|&place, document| {
             let Some(verdict) = revise(document) else { return true };
             self.verdicts[place].1 = Ok(verdict);
+            self.overruled.remove(&place);
             false
         });
     }
@@ -231,8 +247,10 @@ impl LoadPlan {
 
     /// The answer to a dry run.
     pub fn into_answer(self) -> Result<Loaded> {
+        let overruled = self.overruled.into_iter().map(|(place, it)| (self.verdicts[place].0.clone(), it));
+        let overruled = overruled.collect();
         let verdicts = self.verdicts.into_iter().map(|(id, verdict)| Ok((id, verdict?)));
-        Ok(Loaded { snapshot: self.snapshot, verdicts: verdicts.collect::<Result<_>>()? })
+        Ok(Loaded { snapshot: self.snapshot, verdicts: verdicts.collect::<Result<_>>()?, overruled })
     }
 
     /// Corrects the verdicts by what a write has really done. That may be the write of an earlier try.
@@ -324,7 +342,8 @@ impl<'a> Loader<'a> {
         let access_filter = self.target.access_filter.map(|it| it.validate(schema)).transpose()?;
         let ids = Vec::from_iter(self.load.records.iter().map(|record| record.document.id.clone()));
         let verdicts = ids.iter().map(|id| (id.clone(), Ok(Verdict::Pending))).collect();
-        let mut plan = LoadPlan { snapshot, verdicts, documents: BTreeMap::new(), memory: Vec::new() };
+        let (documents, overruled, memory) = Default::default();
+        let mut plan = LoadPlan { snapshot, verdicts, documents, overruled, memory };
         let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?;
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {
@@ -332,7 +351,8 @@ impl<'a> Loader<'a> {
             for (place, last) in page {
                 tokio::task::coop::consume_budget().await;
                 let judged = self.judge(&self.load.records[place], last, access_filter.as_ref(), pace).await;
-                plan.verdicts[place].1 = judged.map(|(verdict, document)| {
+                plan.verdicts[place].1 = judged.map(|Judgement { verdict, document, overruled }| {
+                    plan.overruled.extend((!overruled.is_empty()).then_some((place, overruled)));
                     bytes += document.as_ref().map_or(0, Document::total_bytes);
                     plan.documents.extend(document.map(|document| (place, document)));
                     verdict
@@ -345,30 +365,30 @@ impl<'a> Loader<'a> {
         Ok(plan)
     }
 
-    /// Returns the record's verdict, and the document to write for it if there is one.
     async fn judge(
         &self,
         record: &Record,
         last: LastVersion,
         access_filter: Option<&ValidatedAccessFilter<'_>>,
         pace: &mut Pacer,
-    ) -> Result<(Verdict, Option<Document>)> {
+    ) -> Result<Judgement> {
+        let plain = |verdict, document| Judgement { verdict, document, overruled: Vec::new() };
         let (id, schema) = (&record.document.id, &self.collection.schema);
-        let (verdict, document) = match last {
+        let judgement = match last {
             LastVersion::Purged(scope)
                 if !shows_purged(access_filter, schema, id, scope.clone(), pace).await? =>
             {
                 return Err(outside("the last version of", id));
             }
-            LastVersion::Purged(_) if !self.load.brings_back_purged => (Verdict::Purged, None),
+            LastVersion::Purged(_) if !self.load.brings_back_purged => plain(Verdict::Purged, None),
             LastVersion::Missing | LastVersion::Purged(_) => {
-                (Verdict::Inserted, Some(record.document.clone()))
+                plain(Verdict::Inserted, Some(record.document.clone()))
             }
             LastVersion::Kept(version) => self.judge_beside(record, *version, access_filter, pace).await?,
         };
-        match &document {
+        match &judgement.document {
             Some(new) if !allows(access_filter, new, pace).await? => Err(outside("the new version of", id)),
-            _ => Ok((verdict, document)),
+            _ => Ok(judgement),
         }
     }
 
@@ -378,11 +398,14 @@ impl<'a> Loader<'a> {
         version: KeptVersion,
         access_filter: Option<&ValidatedAccessFilter<'_>>,
         pace: &mut Pacer,
-    ) -> Result<(Verdict, Option<Document>)> {
+    ) -> Result<Judgement> {
         let (load, is_deleted) = (&self.load, version.is_deleted);
         let Comparison { stored, differences, outdated, doubtful } =
             self.compare(record, version, access_filter, pace).await?;
         let is_same = differences.is_empty();
+        let differs = |name: &&String| record.document.attributes.get(*name) != stored.attributes.get(*name);
+        let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
+        let mut overruled = Vec::from_iter(overruled.map(|name| format!("attributes.{name}")));
         let verdict = match is_deleted {
             true if !load.brings_back_deleted => Verdict::Deleted,
             false if !is_same && !load.replaces => Verdict::Different(differences),
@@ -390,10 +413,13 @@ impl<'a> Loader<'a> {
             true => Verdict::Inserted,
             false if !is_same => Verdict::Replaced,
             false if load.replaces && self.embeds() && lacks_vector(&stored) => Verdict::Replaced,
+            false if !overruled.is_empty() => Verdict::Overruled,
             false => Verdict::Unchanged,
         };
         let is_written = matches!(verdict, Verdict::Inserted | Verdict::Replaced);
-        Ok((verdict, is_written.then(|| load.merged(record, stored, &outdated, self.schema()))))
+        overruled.retain(|_| is_written || verdict == Verdict::Overruled);
+        let document = is_written.then(|| load.merged(record, stored, &outdated, self.schema()));
+        Ok(Judgement { verdict, document, overruled })
     }
 
     /// A key must not be able to test guesses at what a document held while it was hidden, so no such values are compared.

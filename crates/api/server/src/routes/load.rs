@@ -90,14 +90,16 @@ async fn carry_out(
     }
 }
 
-fn response(Loaded { snapshot, verdicts }: Loaded) -> LoadResponse {
-    let mut response = LoadResponse { snapshot, ..LoadResponse::default() };
+fn response(Loaded { snapshot, verdicts, overruled }: Loaded) -> LoadResponse {
+    let overruled = overruled.into_iter().map(|(id, fields)| Difference { id, fields }).collect();
+    let mut response = LoadResponse { snapshot, overruled, ..LoadResponse::default() };
     for (id, verdict) in verdicts {
         match verdict {
             Verdict::Inserted => response.inserted.push(id),
             Verdict::Replaced => response.replaced.push(id),
             Verdict::Unchanged => response.unchanged.push(id),
             Verdict::Different(fields) => response.different.push(Difference { id, fields }),
+            Verdict::Overruled => {}
             Verdict::Deleted => response.deleted.push(id),
             Verdict::Purged => response.purged.push(id),
             Verdict::Pending => response.pending.push(id),

@@ -182,7 +182,10 @@ async fn a_load_that_replaces_keeps_all_that_the_input_says_nothing_about() {
     );
     assert_eq!(fetch(&serve, "b").await["attributes"], expected["attributes"]);
     commit(&serve, "write", json!({"patch": [{"id": "a", "set": {"custodian": "fastow"}}]})).await;
-    assert_eq!(load(&serve, replace(&["purged"])).await, json!({"inserted": ["c"], "unchanged": ["a", "b"]}));
+    assert_eq!(
+        load(&serve, replace(&["purged"])).await,
+        json!({"inserted": ["c"], "unchanged": ["b"], "overruled": [{"id": "a", "fields": ["attributes.custodian"]}]})
+    );
     expected["attributes"]["custodian"] = json!("fastow");
     assert_eq!(fetch(&serve, "a").await, expected);
     assert_eq!(

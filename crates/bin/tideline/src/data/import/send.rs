@@ -134,7 +134,8 @@ impl<'a> Sender<'a> {
         totals.overwritten += answer.replaced.len() as u64;
         totals.unchanged += answer.unchanged.len() as u64;
         totals.removed += (answer.deleted.len() + answer.purged.len()) as u64;
-        self.has_named_a_record |= !answer.different.is_empty() || !answer.unembedded.is_empty();
+        self.has_named_a_record |=
+            !(answer.different.is_empty() && answer.overruled.is_empty() && answer.unembedded.is_empty());
         let named = |id: &DocId, reason| {
             let place =
                 places.get(id).with_context(|| format!("the node names {id}, which it was not sent"))?;
@@ -143,6 +144,11 @@ impl<'a> Sender<'a> {
         for it in answer.different {
             let reason = format!("{} is in the collection, and differs in {}", it.id, it.fields.join(", "));
             totals.add_different(&named(&it.id, reason)?)?;
+        }
+        let written: BTreeSet<_> = answer.inserted.iter().chain(&answer.replaced).collect();
+        for it in answer.overruled {
+            let reason = format!("{} keeps a patch's value for {}", it.id, it.fields.join(", "));
+            totals.add_overruled(&named(&it.id, reason)?, written.contains(&it.id))?;
         }
         for it in answer.unembedded {
             totals.reject_unembedded(&named(&it.id, format!("{} gets no vector: {}", it.id, it.reason))?)?;

@@ -20,11 +20,15 @@ pub struct Totals {
     pub unchanged: u64,
     pub removed: u64,
     pub different: u64,
+    /// Skipped by `--replace`, because patches have decided all the fields in which they differ.
+    overruled: u64,
     /// Followed by a later record with the same id.
     pub repeated: u64,
     pub rejected: u64,
     /// How many of the rejected were found only while writing, and have no file of rejects to go to.
     left_out: u64,
+    /// How many records, written or not, have a field that lost to a patch.
+    lost_to_patches: u64,
     pub without_text: u64,
     /// A snapshot that holds all that was written or found.
     pub snapshot: Option<Snapshot>,
@@ -55,6 +59,12 @@ impl Totals {
 
     pub fn add_different(&mut self, record: &BadRecord) -> Result<()> {
         self.different += 1;
+        self.name(record)
+    }
+
+    pub fn add_overruled(&mut self, record: &BadRecord, is_written: bool) -> Result<()> {
+        self.overruled += u64::from(!is_written);
+        self.lost_to_patches += 1;
         self.name(record)
     }
 
@@ -94,6 +104,7 @@ impl Totals {
             "unchanged": self.unchanged,
             "removed": self.removed,
             "different": self.different,
+            "overruled": self.overruled,
             "replaced": self.repeated,
             "rejected": self.rejected,
             "without_text": self.without_text,
@@ -109,6 +120,7 @@ impl Totals {
             (self.unchanged, "skipped as already there".to_owned()),
             (self.removed, "skipped as deleted or purged (see --bring-back)".to_owned()),
             (self.different, "skipped as different from what is there".to_owned()),
+            (self.overruled, "skipped in favour of patches".to_owned()),
             (self.repeated, "replaced by a later record with the same id".to_owned()),
             (self.rejected, format!("set aside {}", self.place())),
         ];
@@ -122,9 +134,17 @@ impl Totals {
             1 => " 1 record has no text.".to_owned(),
             count => format!(" {count} records have no text."),
         };
+        let remarks = match self.lost_to_patches {
+            0 => blank,
+            count => format!(
+                "{blank} Patches overruled values of {}, named {}; `tideline patch` can restore those.",
+                counted(count, "record"),
+                self.place()
+            ),
+        };
         match self.snapshot {
-            Some(snapshot) => format!("Imported {all}.{blank} Snapshot {snapshot} shows the documents"),
-            None => format!("Read {all}.{blank} Nothing was written"),
+            Some(snapshot) => format!("Imported {all}.{remarks} Snapshot {snapshot} shows the documents"),
+            None => format!("Read {all}.{remarks} Nothing was written"),
         }
     }
 }
