@@ -57,6 +57,7 @@ pub struct RequestContext {
     /// The request's CPU time on this node, and the part of that which the scheduler has yet to charge.
     local_cpu_ns: AtomicU64,
     uncharged_ns: AtomicU64,
+    disk_reads: AtomicU64,
 }
 
 impl RequestContext {
@@ -76,6 +77,7 @@ impl RequestContext {
             local_cpu_ns: AtomicU64::new(0),
             nanoseconds: Default::default(),
             uncharged_ns: AtomicU64::new(0),
+            disk_reads: AtomicU64::new(0),
         })
     }
 
@@ -87,6 +89,10 @@ impl RequestContext {
     /// Makes this the current context of `work`.
     pub fn scope<F: Future>(self: Arc<Self>, work: F) -> impl Future<Output = F::Output> {
         CURRENT.scope(self, work)
+    }
+
+    pub(crate) fn sync_scope<T>(self: Arc<Self>, work: impl FnOnce() -> T) -> T {
+        CURRENT.sync_scope(self, work)
     }
 
     /// Sets the deadline. A request that makes several searches sets it anew for each.
@@ -115,6 +121,15 @@ impl RequestContext {
 
     pub(crate) fn take_uncharged(&self) -> Duration {
         Duration::from_nanos(self.uncharged_ns.swap(0, Relaxed))
+    }
+
+    pub fn add_disk_reads(&self, count: u64) {
+        self.disk_reads.fetch_add(count, Relaxed);
+    }
+
+    /// How many of the request's reads have missed the page cache.
+    pub fn disk_reads(&self) -> u64 {
+        self.disk_reads.load(Relaxed)
     }
 
     pub fn time_in(&self, phase: Phase) -> Duration {

@@ -21,15 +21,15 @@ pub(crate) const MAX_LEAD: Duration = Duration::from_millis(10);
 /// A user's short and long requests queue apart. Otherwise the short ones would wait for the whole of an
 /// older long one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Length {
+pub enum Length {
     Short,
-    /// The request has already had more CPU time than [`MAX_LEAD`].
+    /// The request has already had more CPU time than `MAX_LEAD`.
     Long,
 }
 
 /// An item's place in the order of age. It also names the item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Place {
+pub struct Place {
     pub since: Instant,
     number: u64,
     is_long: bool,
@@ -43,7 +43,7 @@ struct Cost {
 
 type Items<T> = BTreeMap<Place, (Account, T)>;
 
-pub(crate) struct FairQueue<T> {
+pub struct FairQueue<T> {
     keys: Level<Level<Level<Items<T>>>>,
     pushed: u64,
     len: usize,
@@ -58,6 +58,10 @@ impl<T> Default for FairQueue<T> {
 impl<T> FairQueue<T> {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
     }
 
     pub fn push(&mut self, account: Account, length: Length, since: Instant, item: T) -> Place {

@@ -9,6 +9,7 @@ mod admission;
 mod context;
 mod fair_queue;
 mod lane;
+mod parking;
 mod phase;
 mod priority;
 mod scheduler;
@@ -16,8 +17,9 @@ mod turn;
 
 pub use admission::{Admission, Demand, Permit};
 pub use context::{Account, RequestContext, charged, inherit, timed};
+pub use fair_queue::{FairQueue, Length};
 pub use lane::Lane;
 pub use phase::Phase;
 pub use priority::{give_way, lower_thread_priority};
-pub use scheduler::{Scheduler, call_on_idle_threads};
+pub use scheduler::{Scheduler, call_on_idle_threads, hand_over_core};
 pub use turn::Turn;

@@ -29,6 +29,8 @@ pub enum Phase {
     CatchUp,
     /// Waiting for a turn of a scheduler.
     Queue,
+    /// Waiting for reads of the disk. Those that overlap each count.
+    Disk,
     /// In turns of a scheduler. A turn that is shared counts in part.
     Work,
     /// The CPU time that was charged for the request, on all nodes together.
@@ -37,7 +39,7 @@ pub enum Phase {
 
 impl Phase {
     /// Every phase with its name, in the order of the variants.
-    pub const ALL: [(Phase, &str); 17] = [
+    pub const ALL: [(Phase, &str); 18] = [
         (Phase::Admission, "admission"),
         (Phase::Body, "body"),
         (Phase::Embed, "embed"),
@@ -53,6 +55,7 @@ impl Phase {
         (Phase::Network, "network"),
         (Phase::CatchUp, "catch_up"),
         (Phase::Queue, "queue"),
+        (Phase::Disk, "disk"),
         (Phase::Work, "work"),
         (Phase::Cpu, "cpu"),
     ];

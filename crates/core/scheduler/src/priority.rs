@@ -26,7 +26,11 @@ thread_local! {
 /// searches not to notice, and enough that they can't starve it. Only Linux has a priority for each thread.
 pub fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(10);
+    {
+        // A thread inherits the niceness of the one that started it, so this counts from the main thread's.
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+        _ = getpriority_process(Some(getpid())).and_then(|usual| setpriority_process(None, usual + 10));
+    }
     LAST_CHECK.set(Some((Instant::now(), thread_cpu())));
 }
 

@@ -1,5 +1,6 @@
 //! A node's threads for CPU work. They take turns from a [`FairQueue`], and charge each turn to it.
 
+use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -16,14 +17,23 @@ use crate::turn::{EndedTurn, Turn, Work};
 use crate::{Phase, RequestContext, charged};
 
 /// If turns wait and no thread of the short lane has begun one for this long, a standby thread runs them.
-/// A turn that should be short can take longer, as when it reads from a slow disk or sorts 10,000 hits.
+/// A turn that should be short can take longer, as when it sorts 10,000 hits.
 const STANDBY_DELAY: Duration = Duration::from_millis(20);
 /// A simulated thread that wakes lets a millisecond pass after this many turns, however cheap they
 /// are, so that messages can reach a search while it scans.
 const PAUSED_TURNS: u32 = 3;
+const SHORT_THREADS: &str = "turns";
+const LONG_THREADS: &str = "long-turns";
 const IDLE_HOOK_EVERY: Duration = Duration::from_secs(4);
+/// For each core, so many threads may have handed it over. Any further one keeps its core while it waits.
+const WAITING_THREADS_PER_CORE: usize = 16;
 
 static IDLE_HOOK: OnceLock<fn()> = OnceLock::new();
+
+thread_local! {
+    /// The pool of which this thread holds a core.
+    static OWN_POOL: RefCell<Option<Arc<Pool>>> = const { RefCell::new(None) };
+}
 
 /// Clones share the same threads, which end when the last clone is dropped.
 #[derive(Clone)]
@@ -33,10 +43,15 @@ struct Lanes([Arc<Pool>; 2]);
 
 /// A set of threads and their queue.
 struct Pool {
+    name: &'static str,
+    /// How many threads should be active.
+    cores: usize,
     state: Mutex<State>,
     has_work: Condvar,
     /// Wakes the standby thread, when there are more turns than idle threads.
     has_excess_work: Condvar,
+    /// Wakes a spare thread, to take over a core.
+    has_free_core: Condvar,
     /// What each turn is taken to cost, if the threads are only tasks on a simulated clock.
     simulated_cost: Option<Duration>,
     /// This field and the next change only under the lock, but can be read without it.
@@ -49,6 +64,11 @@ struct State {
     queue: FairQueue<Task>,
     /// Counts the turns that threads other than the standby thread have begun.
     turns_begun: u64,
+    /// The threads that run turns or wait for one. For the rest of its turn, a thread that has come back from
+    /// the disk is one too many.
+    active_threads: usize,
+    /// The threads that have handed over their core.
+    waiting_threads: usize,
     is_closed: bool,
 }
 
@@ -62,22 +82,20 @@ struct Task {
 impl Scheduler {
     /// Starts the threads for so many cores.
     pub fn new(threads: usize) -> Self {
-        let short = Pool::new(threads, None);
-        short.start_threads(threads, "turns", Pool::run_thread);
-        short.start_threads(1, "standby-turns", Pool::run_standby_thread);
-        let long_threads = threads + Lane::SPARE_LONG_THREADS;
-        let long = Pool::new(long_threads, None);
-        long.start_threads(long_threads, "long-turns", |pool| {
-            lower_thread_priority();
-            pool.run_thread();
-        });
+        let short = Pool::new(SHORT_THREADS, threads, None);
+        let long = Pool::new(LONG_THREADS, threads + Lane::SPARE_LONG_THREADS, None);
+        let start =
+            |pool: &Arc<Pool>| (0..pool.cores).all(|_| pool.start_thread(pool.name, Pool::run_thread));
+        let have_started =
+            start(&short) && start(&long) && short.start_thread("standby-turns", Pool::run_standby_thread);
+        assert!(have_started, "a node can start its threads");
         Self(Arc::new(Lanes([short, long])))
     }
 
     /// A scheduler for simulations. It has the same policy but no real threads, so it behaves the same on
     /// every run. Each turn takes `turn_cost` of simulated time.
     pub fn simulated(threads: usize, turn_cost: Duration) -> Self {
-        Self(Arc::new(Lanes([(); 2].map(|()| Pool::new(threads, Some(turn_cost))))))
+        Self(Arc::new(Lanes([(); 2].map(|()| Pool::new(SHORT_THREADS, threads, Some(turn_cost))))))
     }
 
     /// Queues one turn for a request. `work` runs even if the request has ended, so it should check that first.
@@ -215,12 +233,12 @@ impl Task {
     fn run(self, state: &mut MutexGuard<'_, State>) {
         let Self { context, lane, work, .. } = self;
         if lane != Lane::Long {
-            ARE_TURNS_WAITING.store(state.queue.len() > 0, Relaxed);
+            ARE_TURNS_WAITING.store(!state.queue.is_empty(), Relaxed);
         }
         let ended = MutexGuard::unlocked(state, || {
-            let mut turn = Turn::real(context);
+            let mut turn = Turn::real(context.clone());
             // The program ends at a panic. Where one unwinds instead, it must not cost a thread.
-            _ = catch_unwind(AssertUnwindSafe(|| work(&mut turn)));
+            _ = catch_unwind(AssertUnwindSafe(|| context.sync_scope(|| work(&mut turn))));
             turn.end()
         });
         state.settle(ended);
@@ -232,10 +250,13 @@ fn length_of(context: &RequestContext) -> Length {
 }
 
 impl Pool {
-    fn new(threads: usize, simulated_cost: Option<Duration>) -> Arc<Self> {
+    fn new(name: &'static str, threads: usize, simulated_cost: Option<Duration>) -> Arc<Self> {
         assert!(threads > 0, "work needs a thread");
         Arc::new(Self {
-            state: Mutex::default(),
+            name,
+            cores: threads,
+            state: Mutex::new(State { active_threads: threads, ..State::default() }),
+            has_free_core: Condvar::new(),
             has_work: Condvar::new(),
             has_excess_work: Condvar::new(),
             simulated_cost,
@@ -253,18 +274,50 @@ impl Pool {
         task.inspect(|task| task.context.add(Phase::Queue, waited))
     }
 
-    fn start_threads(self: &Arc<Self>, count: usize, name: &str, run: fn(&Self)) {
-        for _ in 0..count {
-            let pool = self.clone();
-            let thread = std::thread::Builder::new().name(name.into());
-            thread.spawn(move || run(&pool)).expect("a node can start its threads");
-        }
+    /// Returns whether the system allowed another thread.
+    fn start_thread(self: &Arc<Self>, name: &str, run: fn(Arc<Self>)) -> bool {
+        let pool = self.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || run(pool)).is_ok()
     }
 
-    fn run_thread(&self) {
+    /// Has another thread take the place of this one. Returns whether that was possible.
+    fn leave_core(self: &Arc<Self>) -> bool {
+        let mut state = self.state.lock();
+        if state.waiting_threads >= self.cores * WAITING_THREADS_PER_CORE {
+            return false;
+        }
+        if state.active_threads > self.cores {
+            state.active_threads -= 1;
+        } else if !self.has_free_core.notify_one() && !self.start_thread(self.name, Self::run_thread) {
+            return false;
+        }
+        state.waiting_threads += 1;
+        true
+    }
+
+    /// Makes this thread a spare one. Returns whether it was given a core again, and has to go on.
+    fn wait_as_spare(&self, state: &mut MutexGuard<'_, State>) -> bool {
+        state.active_threads -= 1;
+        // This thread may have been woken for a turn, or have queued a continuation.
+        if !state.queue.is_empty() {
+            self.has_work.notify_one();
+        }
+        // This condition variable never wakes a thread without cause, or reports a timeout to one that it chose.
+        !self.has_free_core.wait_for(state, IDLE_HOOK_EVERY).timed_out()
+    }
+
+    fn run_thread(self: Arc<Self>) {
+        if self.name == LONG_THREADS {
+            lower_thread_priority();
+        }
+        OWN_POOL.set(Some(self.clone()));
         let mut state = self.state.lock();
         loop {
-            if let Some(task) = self.next_task(&mut state) {
+            if state.active_threads > self.cores {
+                if !self.wait_as_spare(&mut state) {
+                    return;
+                }
+            } else if let Some(task) = self.next_task(&mut state) {
                 state.turns_begun += 1;
                 task.run(&mut state);
             } else if state.is_closed {
@@ -281,10 +334,10 @@ impl Pool {
     }
 
     /// Runs turns only while all the other threads are stuck in theirs.
-    fn run_standby_thread(&self) {
+    fn run_standby_thread(self: Arc<Self>) {
         let mut state = self.state.lock();
         while !state.is_closed {
-            if state.queue.len() == 0 {
+            if state.queue.is_empty() {
                 self.has_excess_work.wait(&mut state);
             }
             let turns_begun = state.turns_begun;
@@ -296,7 +349,7 @@ impl Pool {
                 task.run(&mut state);
             }
             // The last turn may have queued its continuation, which wakes no thread by itself.
-            if state.queue.len() > 0 {
+            if !state.queue.is_empty() {
                 self.has_work.notify_one();
             }
         }
@@ -321,6 +374,25 @@ impl Pool {
         }
         self.idle_threads.fetch_add(1, Relaxed);
     }
+}
+
+/// Runs `wait`, which blocks on the disk. If this is a thread of a scheduler, another one runs turns in its place.
+///
+/// This is for reads that are found deep in a stack. Those that can be named ahead [park](Scheduler::park) instead,
+/// which needs no thread, and lets them share one wait.
+pub fn hand_over_core<T>(wait: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let pool = OWN_POOL.take();
+    let left = pool.as_ref().filter(|pool| pool.leave_core());
+    let result = wait();
+    if let Some(pool) = left {
+        let mut state = pool.state.lock();
+        state.waiting_threads -= 1;
+        state.active_threads += 1;
+    }
+    OWN_POOL.set(pool);
+    RequestContext::current().add(Phase::Disk, began.elapsed());
+    result
 }
 
 /// Makes the threads of all schedulers call `hook` every few seconds while they are idle. Only the first call
