@@ -5,6 +5,8 @@ use std::io;
 use bytes::Bytes;
 use tideline_model::{Error, ErrorCode};
 
+use crate::reading::OpenFile;
+
 /// A folder of append-only files, with paths like `shards/3/manifest`. Subfolders are created as they are needed.
 ///
 /// After a power loss, a file keeps the bytes before its last `sync`. It may keep any prefix of the rest, with
@@ -27,6 +29,12 @@ pub trait Disk: Send + Sync {
     /// Like `map`, for a file that is read in small pieces in no order. Touching a page does not read its neighbours.
     fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
         self.map(path)
+    }
+
+    /// Opens a file that no longer changes, to read pieces of it in any order. See [`OpenFile`] and
+    /// [`read_many`](crate::read_many).
+    fn open(&self, path: &str) -> io::Result<OpenFile> {
+        self.map(path).map(OpenFile::in_memory)
     }
 
     /// Copies `length` bytes from `offset`, or fewer if the file ends first.

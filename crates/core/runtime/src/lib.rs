@@ -11,6 +11,7 @@ mod maps;
 mod memory;
 mod memory_disk;
 mod pages;
+mod reading;
 mod real_disk;
 mod recent_searches;
 
@@ -31,6 +32,7 @@ pub use maps::{Maps, SMALL_FILE_BYTES};
 pub use memory::{Memory, Purpose, available_memory_bytes};
 pub use memory_disk::{DiskFault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
+pub use reading::{DiskReads, OpenFile, SimulatedCache, read_many};
 pub use real_disk::RealDisk;
 pub use recent_searches::{RecentSearches, SearchSummary};
 pub use tideline_scheduler::give_way;

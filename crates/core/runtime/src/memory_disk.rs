@@ -2,7 +2,7 @@
 //! exactly what the contract of [`Disk`] allows a real disk to drop.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,6 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
 
 use crate::disk::{Disk, File, folder_of};
+use crate::pages::AlignedBuffer;
+use crate::reading::{Kind, OpenFile, SimulatedCache, SimulatedFile};
 
 /// A device writes this many bytes whole or not at all.
 const SECTOR_BYTES: usize = 512;
@@ -48,6 +50,7 @@ struct State {
     /// names that change together.
     unsynced: Vec<Vec<(String, Option<Inode>)>>,
     fault: DiskFault,
+    cache: Arc<Mutex<SimulatedCache>>,
     capacity_bytes: Option<u64>,
     /// The most that the files have held since the capacity was set.
     peak_bytes: u64,
@@ -73,6 +76,15 @@ struct Content {
 }
 
 impl Content {
+    /// The `length` bytes from `offset`, or fewer if the file ends first.
+    fn read(&self, offset: usize, length: usize) -> io::Result<&[u8]> {
+        if self.unreadable.is_some_and(|at| at.checked_sub(offset).is_some_and(|at| at < length)) {
+            return Err(Errno::IO.into());
+        }
+        let rest = self.bytes.get(offset..).unwrap_or_default();
+        Ok(&rest[..length.min(rest.len())])
+    }
+
     /// What a power loss leaves. The length and each unsynced sector reach the device in any order, and a
     /// sector that didn't reads as zeros.
     fn after_power_loss(&self, rng: &mut ChaCha8Rng) -> Vec<u8> {
@@ -97,6 +109,11 @@ impl Content {
 impl MemoryDisk {
     pub fn set_fault(&self, fault: DiskFault) {
         self.0.lock().fault = fault;
+    }
+
+    /// Sets how often open files miss the page cache, and how long they then take. It affects those that are open.
+    pub fn set_cache(&self, cache: SimulatedCache) {
+        *self.0.lock().cache.lock() = cache;
     }
 
     /// Limits the total size of the files, so that an append fails where it would pass the limit. Copies of
@@ -181,6 +198,19 @@ impl MemoryDisk {
 
     fn inode(&self, path: &str) -> io::Result<Inode> {
         self.0.lock().files.get(path).cloned().ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    /// Finds a file and copies it, which takes what a map of it would take.
+    fn copy_file(&self, path: &str) -> io::Result<(Inode, Bytes)> {
+        self.take_descriptor()?;
+        if self.0.lock().fault == DiskFault::NoMaps {
+            return Err(Errno::NOMEM.into());
+        }
+        let inode = self.inode(path)?;
+        let content = inode.lock();
+        let mut copy = AlignedBuffer::new(content.bytes.len());
+        copy.as_mut().copy_from_slice(&content.bytes);
+        Ok((inode.clone(), copy.freeze()))
     }
 
     /// Returns how many of the `wanted` bytes of an append fit in the disk's capacity.
@@ -279,29 +309,21 @@ impl Disk for MemoryDisk {
     }
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
-        self.take_descriptor()?;
-        if self.0.lock().fault == DiskFault::NoMaps {
-            return Err(Errno::NOMEM.into());
-        }
-        let inode = self.inode(path)?;
+        let (inode, copy) = self.copy_file(path)?;
         assert!(inode.lock().unreadable.is_none(), "SIGBUS in the map of {path}");
-        let bytes = &inode.lock().bytes;
-        let mut padded = vec![0; bytes.len() + 64];
-        let start = padded.as_ptr().align_offset(64);
-        padded[start..][..bytes.len()].copy_from_slice(bytes);
-        Ok(Bytes::from_owner(padded).slice(start..start + bytes.len()))
+        Ok(copy)
+    }
+
+    fn open(&self, path: &str) -> io::Result<OpenFile> {
+        let (inode, copy) = self.copy_file(path)?;
+        let device = move |offset, out: &mut [u8]| inode.lock().read(offset, out.len())?.read_exact(out);
+        let file = SimulatedFile::new(copy, Box::new(device), self.0.lock().cache.clone());
+        Ok(OpenFile(Kind::Simulated(Arc::new(file))))
     }
 
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
         self.take_descriptor()?;
-        let inode = self.inode(path)?;
-        let content = inode.lock();
-        if content.unreadable.is_some_and(|at| at.checked_sub(offset as usize).is_some_and(|at| at < length))
-        {
-            return Err(Errno::IO.into());
-        }
-        let rest = content.bytes.get(offset as usize..).unwrap_or_default();
-        Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
+        self.inode(path)?.lock().read(offset as usize, length).map(Bytes::copy_from_slice)
     }
 
     fn read_uncached(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {

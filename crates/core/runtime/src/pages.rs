@@ -1,7 +1,11 @@
 //! Hints to the operating system about pages of memory. It may ignore them, which changes nothing but speed.
 
+use std::io;
+use std::ops::Range;
+
 use bytes::Bytes;
 use memmap2::MmapMut;
+use rustix::io::Errno;
 use rustix::mm::{Advice, madvise};
 
 use crate::bulk::DeferredUnmap;
@@ -11,7 +15,43 @@ const MIN_HUGE_BYTES: usize = 4 << 20;
 
 /// Asks the kernel to start reading the mapped pages that hold `bytes`, and returns without waiting.
 pub fn read_ahead(bytes: &[u8]) {
-    advise(bytes, Advice::WillNeed);
+    _ = advise(bytes, Advice::WillNeed);
+}
+
+/// Waits until the mapped pages that hold `bytes` have been read. A page that the device can't read is then an
+/// error, where touching it would kill the process. Only Linux 5.14 and later can do that.
+pub(crate) fn populate(bytes: &[u8]) -> io::Result<&[u8]> {
+    #[cfg(target_os = "linux")]
+    match advise(bytes, Advice::LinuxPopulateRead) {
+        Ok(()) | Err(Errno::INVAL) => {}
+        Err(Errno::FAULT) => return Err(Errno::IO.into()),
+        Err(error) => return Err(error.into()),
+    }
+    Ok(bytes)
+}
+
+/// Zeroed bytes from the allocator that are aligned to a cache line.
+pub(crate) struct AlignedBuffer {
+    padded: Vec<u8>,
+    range: Range<usize>,
+}
+
+impl AlignedBuffer {
+    pub fn new(length: usize) -> Self {
+        let padded = vec![0; length + LINE_BYTES];
+        let start = padded.as_ptr().align_offset(LINE_BYTES);
+        Self { padded, range: start..start + length }
+    }
+
+    pub fn freeze(self) -> Bytes {
+        Bytes::from_owner(self.padded).slice(self.range)
+    }
+}
+
+impl AsMut<[u8]> for AlignedBuffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.padded[self.range.clone()]
+    }
 }
 
 /// Allocates `length` bytes that are aligned to a cache line, and has `fill` write them.
@@ -20,10 +60,8 @@ pub fn read_ahead(bytes: &[u8]) {
 /// pages would outlive it, and the next small allocation in its place would take a whole huge page.
 pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<(), E>) -> Result<Bytes, E> {
     if length < MIN_HUGE_BYTES {
-        let mut buffer = vec![0; length + LINE_BYTES];
-        let start = buffer.as_ptr().align_offset(LINE_BYTES);
-        fill(&mut buffer[start..start + length])?;
-        return Ok(Bytes::from_owner(buffer).slice(start..start + length));
+        let mut buffer = AlignedBuffer::new(length);
+        return fill(buffer.as_mut()).map(|()| buffer.freeze());
     }
     let mut map = MmapMut::map_anon(length).expect("there is memory");
     prefer_huge_pages(&map);
@@ -35,15 +73,15 @@ pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<()
 pub fn prefer_huge_pages<T>(buffer: &[T]) {
     if size_of_val(buffer) >= MIN_HUGE_BYTES {
         #[cfg(target_os = "linux")]
-        advise(buffer, Advice::LinuxHugepage);
+        let _ = advise(buffer, Advice::LinuxHugepage);
     }
 }
 
 #[allow(unsafe_code)]
-fn advise<T>(memory: &[T], advice: Advice) {
+fn advise<T>(memory: &[T], advice: Advice) -> Result<(), Errno> {
     let lead = memory.as_ptr().addr() % rustix::param::page_size();
     let page = memory.as_ptr().wrapping_byte_sub(lead).cast_mut().cast();
-    // SAFETY: this is called only with `WillNeed` and `LinuxHugepage`. Neither changes a byte or a mapping,
-    // whatever the range.
-    _ = unsafe { madvise(page, lead + size_of_val(memory), advice) };
+    // SAFETY: this is called only with advice to read pages or to make them huge. That changes no byte and no
+    // mapping, whatever the range.
+    unsafe { madvise(page, lead + size_of_val(memory), advice) }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use memmap2::{Advice, Mmap};
@@ -13,6 +14,7 @@ use crate::bulk::DeferredUnmap;
 use crate::disk::{Disk, File, folder_of};
 use crate::maps::{Access, CountedMap, Maps};
 use crate::pages::aligned_bytes;
+use crate::reading::{Kind, OpenFile, RealFile};
 
 /// A folder of the machine's file system, locked against other processes.
 pub struct RealDisk {
@@ -60,22 +62,29 @@ fn sync_tree(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
-/// Maps the file, or reads it to the heap if it is too small to deserve one of the scarce maps. See [`crate::maps`].
+/// Maps the file, unless it is too small to deserve one of the scarce maps. See [`crate::maps`].
 #[allow(unsafe_code)]
-fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
-    let mut file = fs::File::open(path)?;
-    let length = file.metadata()?.len();
-    match Maps::now().access_for(length) {
-        Access::Read => return aligned_bytes(length as usize, |bytes| file.read_exact(bytes)),
+fn map_if_large(file: &fs::File, advice: Option<Advice>) -> io::Result<Option<Bytes>> {
+    match Maps::now().access_for(file.metadata()?.len()) {
+        Access::Read => return Ok(None),
         Access::Refuse => {
             return Err(io::Error::new(ErrorKind::OutOfMemory, "no memory map is left of vm.max_map_count"));
         }
         Access::Map => {}
     }
     // SAFETY: the folder is locked against other nodes, and this one never rewrites or cuts a file that it maps.
-    let map = unsafe { Mmap::map(&file) }?;
+    let map = unsafe { Mmap::map(file) }?;
     advice.map_or(Ok(()), |advice| map.advise(advice))?;
-    Ok(Bytes::from_owner(DeferredUnmap(Some(CountedMap::new(map)))))
+    Ok(Some(Bytes::from_owner(DeferredUnmap(Some(CountedMap::new(map))))))
+}
+
+fn read_whole(mut file: fs::File) -> io::Result<Bytes> {
+    aligned_bytes(file.metadata()?.len() as usize, |bytes| file.read_exact(bytes))
+}
+
+fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
+    let file = fs::File::open(path)?;
+    map_if_large(&file, advice)?.map_or_else(|| read_whole(file), Ok)
 }
 
 /// Reads past the page cache. Direct IO only moves whole sectors to aligned memory, so this reads a little
@@ -127,6 +136,14 @@ impl Disk for RealDisk {
 
     fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
         map_or_read(&self.root.join(path), Some(Advice::Random))
+    }
+
+    fn open(&self, path: &str) -> io::Result<OpenFile> {
+        let file = fs::File::open(self.root.join(path))?;
+        match map_if_large(&file, Some(Advice::Random))? {
+            Some(map) => Ok(OpenFile(Kind::Real(Arc::new(RealFile::new(file, map))))),
+            None => read_whole(file).map(OpenFile::in_memory),
+        }
     }
 
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {

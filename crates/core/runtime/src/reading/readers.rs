@@ -1,0 +1,168 @@
+//! The threads that wait for the disk, and the queue by which users share it.
+//!
+//! A batch is cut into pieces, and a thread sends all the reads of one piece to the device together. Few reads
+//! are in flight at once, so that a backlog stays in this queue, which is fair, and not in the device's.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tideline_scheduler::{FairQueue, Length, RequestContext};
+
+use super::ring::Ring;
+use super::{DiskReads, RealFile};
+use crate::pages::AlignedBuffer;
+
+pub const READS_PER_PIECE: usize = 16;
+/// This keeps a device with a latency of 1 ms at 64,000 reads a second. On one that does only 3,000, a newcomer
+/// waits 21 ms behind a user who has filled the queue.
+const MOST_READS_IN_FLIGHT: usize = 64;
+/// A long read counts as one more for every so many bytes.
+const BYTES_PER_READ: u64 = 64 << 10;
+/// What a user is charged for a read. It is about what a slow device takes.
+const READ_TIME: Duration = Duration::from_micros(250);
+/// A request that has made more reads queues apart from its user's other requests.
+const MOST_READS_OF_A_SHORT_REQUEST: u64 = 256;
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(10);
+
+static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
+static HAS_WORK: Condvar = Condvar::new();
+
+type Request = (Arc<RealFile>, Range<u64>);
+
+#[derive(Default)]
+struct State {
+    queue: FairQueue<Piece>,
+    reads_in_flight: usize,
+    threads: usize,
+}
+
+struct Piece {
+    context: Arc<RequestContext>,
+    length: Length,
+    requests: Vec<Request>,
+    reply: oneshot::Sender<Vec<io::Result<Bytes>>>,
+}
+
+/// A read that has its memory.
+pub struct Read {
+    pub file: Arc<RealFile>,
+    pub range: Range<usize>,
+    pub buffer: AlignedBuffer,
+    pub is_done: bool,
+}
+
+/// Reads ranges that are within their files and not empty.
+pub async fn read(context: &Arc<RequestContext>, requests: Vec<Request>) -> Vec<io::Result<Bytes>> {
+    let mut results = Vec::with_capacity(requests.len());
+    for reply in enqueue(context, requests) {
+        results.extend(reply.await.expect("a piece is dropped only if nobody waits for it"));
+    }
+    results
+}
+
+fn enqueue(
+    context: &Arc<RequestContext>,
+    requests: Vec<Request>,
+) -> Vec<oneshot::Receiver<Vec<io::Result<Bytes>>>> {
+    let is_short = context.disk_reads() + weight(&requests) as u64 <= MOST_READS_OF_A_SHORT_REQUEST;
+    let length = if is_short { Length::Short } else { Length::Long };
+    let mut replies = Vec::new();
+    let mut rest = requests.into_iter();
+    while rest.len() > 0 {
+        let mut requests = Vec::new();
+        while weight(&requests) < READS_PER_PIECE && rest.len() > 0 {
+            requests.extend(rest.next());
+        }
+        let (reply, receiver) = oneshot::channel();
+        let piece = Piece { context: context.clone(), length, requests, reply };
+        STATE.lock().queue.push(context.account, length, context.arrived, piece);
+        replies.push(receiver);
+    }
+    if !replies.is_empty() {
+        call_a_thread(&mut STATE.lock());
+    }
+    replies
+}
+
+fn weight(requests: &[Request]) -> usize {
+    requests.iter().map(|(_, range)| 1 + ((range.end - range.start) / BYTES_PER_READ) as usize).sum()
+}
+
+impl State {
+    fn has_work(&self) -> bool {
+        !self.queue.is_empty() && self.reads_in_flight < MOST_READS_IN_FLIGHT
+    }
+}
+
+/// Wakes or starts one thread if a piece could begin. That thread calls the next.
+fn call_a_thread(state: &mut MutexGuard<'_, State>) {
+    if !state.has_work() || HAS_WORK.notify_one() || state.threads >= MOST_READS_IN_FLIGHT {
+        return;
+    }
+    let started = std::thread::Builder::new().name("disk-reads".into()).spawn(run_thread);
+    if started.is_ok() {
+        state.threads += 1;
+    } else if state.threads == 0 {
+        // The system refuses threads, so the caller has to be one.
+        state.threads += 1;
+        work(state, &mut None);
+        state.threads -= 1;
+    }
+}
+
+fn run_thread() {
+    let mut ring = Ring::new();
+    let mut state = STATE.lock();
+    loop {
+        work(&mut state, &mut ring);
+        if HAS_WORK.wait_for(&mut state, IDLE_THREAD_LIFE).timed_out() && !state.has_work() {
+            state.threads -= 1;
+            return;
+        }
+    }
+}
+
+fn work(state: &mut MutexGuard<'_, State>, ring: &mut Option<Ring>) {
+    while state.has_work() {
+        let Piece { context, length, requests, reply } = state.queue.pop().expect("there is work");
+        if reply.is_canceled() {
+            continue;
+        }
+        let weight = weight(&requests);
+        state.queue.charge(context.account, length, READ_TIME * weight as u32);
+        state.reads_in_flight += weight;
+        call_a_thread(state);
+        MutexGuard::unlocked(state, || {
+            requests.iter().for_each(|(_, range)| DiskReads::note(&context, range));
+            _ = reply.send(read_together(requests, ring.as_mut()));
+        });
+        state.reads_in_flight -= weight;
+    }
+}
+
+/// Has all the reads in flight at once. Whatever the ring has not read whole is read by an ordinary call, which
+/// also finds the error, if there is one.
+pub(super) fn read_together(requests: Vec<Request>, ring: Option<&mut Ring>) -> Vec<io::Result<Bytes>> {
+    let with_memory = |(file, range): Request| {
+        let range = range.start as usize..range.end as usize;
+        Read { file, buffer: AlignedBuffer::new(range.len()), range, is_done: false }
+    };
+    let mut reads: Vec<Read> = requests.into_iter().map(with_memory).collect();
+    if let Some(ring) = ring {
+        ring.read(&mut reads);
+    }
+    reads.iter().filter(|read| !read.is_done).for_each(|read| read.file.begin_read(read.range.clone()));
+    let finish = |Read { file, range, mut buffer, is_done }| {
+        match is_done {
+            true => file.note_read(range),
+            false => file.finish_read(range.start, buffer.as_mut())?,
+        }
+        Ok(buffer.freeze())
+    };
+    reads.into_iter().map(finish).collect()
+}

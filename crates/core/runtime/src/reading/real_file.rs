@@ -1,0 +1,105 @@
+//! An open file of the machine. Cached bytes come from a map, and all others from system calls.
+
+use std::fs;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use rustix::process::{Resource, getrlimit};
+use tideline_scheduler::{RequestContext, hand_over_core};
+
+use super::DiskReads;
+use super::residency::Residency;
+use crate::pages::{populate, read_ahead};
+
+/// Open files may keep one in this many of the process's descriptors. Clients and peers need the others.
+const DESCRIPTORS_DIVISOR: u64 = 8;
+/// A smaller file keeps no descriptor, since there can be very many of them, and they get few of the reads.
+const LEAST_BYTES_FOR_A_DESCRIPTOR: usize = 4 << 20;
+/// From this size on, a system call copies cached bytes for less than mapping their pages would cost.
+const LONG_READ_BYTES: usize = 64 << 10;
+
+static DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
+
+pub struct RealFile {
+    /// The whole file, without read-ahead.
+    map: Bytes,
+    residency: Residency,
+    /// Without one, pages are read into the map, which costs more.
+    descriptor: Option<fs::File>,
+}
+
+impl RealFile {
+    pub fn new(file: fs::File, map: Bytes) -> Self {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_DIVISOR;
+        let take_one = |taken| (taken < limit).then_some(taken + 1);
+        let may_keep = map.len() >= LEAST_BYTES_FOR_A_DESCRIPTOR
+            && DESCRIPTORS.fetch_update(Relaxed, Relaxed, take_one).is_ok();
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        Self { residency: Residency::new(map.len()), map, descriptor: may_keep.then_some(file) }
+    }
+
+    #[inline]
+    pub(super) fn map(&self) -> &[u8] {
+        &self.map
+    }
+
+    pub(super) fn descriptor(&self) -> Option<&fs::File> {
+        self.descriptor.as_ref()
+    }
+
+    #[inline]
+    pub(super) fn is_cached(&self, range: Range<usize>) -> bool {
+        self.residency.holds(&self.map, range)
+    }
+
+    pub(super) fn read_into(&self, offset: usize, out: &mut [u8]) -> io::Result<()> {
+        let range = offset..offset + out.len();
+        if !range.is_empty() && !self.is_cached(range.clone()) {
+            DiskReads::note(&RequestContext::current(), &(range.start as u64..range.end as u64));
+            self.begin_read_into_map(range);
+            return hand_over_core(|| self.finish_read(offset, out));
+        }
+        if range.len() >= LONG_READ_BYTES {
+            return self.finish_read(offset, out);
+        }
+        out.copy_from_slice(&self.map[range]);
+        Ok(())
+    }
+
+    /// Sends the device a request for the range, and does not wait for it.
+    pub(super) fn begin_read(&self, range: Range<usize>) {
+        read_ahead(&self.map[range]);
+    }
+
+    /// A map without read-ahead would otherwise ask the device for one page after another.
+    fn begin_read_into_map(&self, range: Range<usize>) {
+        if self.descriptor.is_none() {
+            self.begin_read(range);
+        }
+    }
+
+    /// Waits for the bytes on this thread.
+    pub(super) fn finish_read(&self, offset: usize, out: &mut [u8]) -> io::Result<()> {
+        let range = offset..offset + out.len();
+        match &self.descriptor {
+            Some(file) => file.read_exact_at(out, offset as u64)?,
+            None => out.copy_from_slice(populate(&self.map[range.clone()])?),
+        }
+        self.note_read(range);
+        Ok(())
+    }
+
+    pub(super) fn note_read(&self, range: Range<usize>) {
+        self.residency.note_read(range);
+    }
+}
+
+impl Drop for RealFile {
+    fn drop(&mut self) {
+        DESCRIPTORS.fetch_sub(self.descriptor.is_some().into(), Relaxed);
+    }
+}

@@ -1,0 +1,60 @@
+//! Sends a piece's reads to the kernel with one system call, where io_uring exists and is allowed.
+
+use super::readers::Read;
+
+#[cfg(target_os = "linux")]
+pub struct Ring(io_uring::IoUring);
+
+#[cfg(target_os = "linux")]
+impl Ring {
+    /// Returns `None` if the kernel has no io_uring or forbids it, as it does in many containers.
+    pub fn new() -> Option<Self> {
+        let ring = io_uring::IoUring::new(super::readers::READS_PER_PIECE as u32).ok()?;
+        // A filter may allow the call that makes a ring, and forbid the one that uses it.
+        ring.submit().is_ok().then_some(Self(ring))
+    }
+
+    /// Waits for the reads whose files have a descriptor, and marks those that got all their bytes as done.
+    #[allow(unsafe_code)]
+    pub fn read(&mut self, reads: &mut [Read]) {
+        use std::os::fd::AsRawFd;
+
+        let mut in_flight = 0;
+        for (place, read) in reads.iter_mut().enumerate() {
+            let (Some(file), Ok(length)) = (read.file.descriptor(), read.range.len().try_into()) else {
+                continue;
+            };
+            let file = io_uring::types::Fd(file.as_raw_fd());
+            let entry = io_uring::opcode::Read::new(file, read.buffer.as_mut().as_mut_ptr(), length);
+            let entry = entry.offset(read.range.start as u64).build().user_data(place as u64);
+            // SAFETY: the buffer has `length` bytes. It and the descriptor outlive the read, because this
+            // function neither returns nor panics before every read has completed.
+            in_flight += usize::from(unsafe { self.0.submission().push(&entry) }.is_ok());
+        }
+        while in_flight > 0 {
+            // A signal or a shortage of memory can end the call early. The entries stay queued for the next.
+            if self.0.submit_and_wait(in_flight).is_err() {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+            for completion in self.0.completion() {
+                let read = &mut reads[completion.user_data() as usize];
+                read.is_done = usize::try_from(completion.result()) == Ok(read.range.len());
+                in_flight -= 1;
+            }
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub enum Ring {}
+
+#[cfg(not(target_os = "linux"))]
+impl Ring {
+    pub fn new() -> Option<Self> {
+        None
+    }
+
+    pub fn read(&mut self, _: &mut [Read]) {
+        match *self {}
+    }
+}

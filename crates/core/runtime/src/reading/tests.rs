@@ -1,0 +1,100 @@
+use std::fs;
+
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+use super::ring::Ring;
+use super::*;
+use crate::{Disk, MemoryDisk, RealDisk};
+
+/// One is read to the heap, one is only mapped, and one also keeps a descriptor.
+const SIZES: [usize; 3] = [10_000, 1_000_001, 5_000_003];
+
+/// A file of random bytes that has been opened and is not cached, where the file system allows that.
+fn cold_file(size: usize) -> (TempDir, OpenFile, Vec<u8>) {
+    let root = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(root.path().into()).unwrap();
+    let mut content = vec![0; size];
+    ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut content);
+    disk.replace("file", &content).unwrap();
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(
+        fs::File::open(root.path().join("file")).unwrap(),
+        0,
+        None,
+        rustix::fs::Advice::DontNeed,
+    )
+    .unwrap();
+    let file = disk.open("file").unwrap();
+    (root, file, content)
+}
+
+fn some_ranges(size: usize, count: usize) -> Vec<Range<u64>> {
+    let (mut rng, size) = (ChaCha8Rng::seed_from_u64(2), size as u64);
+    let random = std::iter::repeat_with(|| {
+        let start = rng.random_range(0..size);
+        start..size.min(start + rng.random_range(1..9000))
+    });
+    [0..1, size - 1..size, size / 2..size / 4 * 3].into_iter().chain(random).take(count).collect()
+}
+
+fn part<'a>(content: &'a [u8], range: &Range<u64>) -> &'a [u8] {
+    &content[range.start as usize..range.end as usize]
+}
+
+#[tokio::test]
+async fn a_batch_has_the_right_bytes_even_of_removed_files() {
+    let files = SIZES.map(cold_file).map(|(_removed, file, content)| (file, content));
+    let wanted =
+        files.iter().flat_map(|it| some_ranges(it.1.len(), 300).into_iter().map(move |range| (it, range)));
+    let reads = wanted.clone().map(|((file, _), range)| (file.clone(), range)).collect();
+    for (read, ((_, content), range)) in read_many(reads).await.into_iter().zip(wanted) {
+        let read = read.unwrap();
+        assert!(read == part(content, &range) && read.as_ptr().addr() % 64 == 0, "{range:?}");
+    }
+}
+
+#[test]
+fn what_has_been_read_is_then_lent() {
+    for (_root, file, content) in SIZES.map(cold_file) {
+        let ranges = some_ranges(content.len(), 100);
+        let (one_by_one, together) = ranges.split_at(50);
+        one_by_one.iter().for_each(|it| assert_eq!(file.read(it.clone()).unwrap(), part(&content, it)));
+        file.fetch(together);
+        ranges.iter().for_each(|it| assert_eq!(file.cached(it.clone()), Some(part(&content, it))));
+        let beyond = file.length() - 1..file.length() + 1;
+        assert!(file.cached(beyond.clone()).is_none() && file.read(beyond).is_err());
+    }
+}
+
+/// Touching the map where a file has been cut raises the same signal as a sector that can't be read.
+#[cfg(target_os = "linux")]
+#[test]
+fn bytes_that_the_device_cannot_give_are_an_error_with_and_without_io_uring() {
+    for mut ring in [Ring::new(), None] {
+        for (root, file, content) in SIZES[1..].iter().copied().map(cold_file) {
+            fs::File::options().write(true).open(root.path().join("file")).unwrap().set_len(1 << 19).unwrap();
+            let Kind::Real(real) = &file.0 else { panic!("a file of this size is mapped") };
+            let ranges = [5000..9000, 500_000..600_000, 900_000..900_100];
+            let reads = readers::read_together(ranges.map(|it| (real.clone(), it)).into(), ring.as_mut());
+            assert_eq!(reads[0].as_ref().unwrap(), &content[5000..9000]);
+            assert!(reads[1].is_err() && reads[2].is_err());
+            assert!(file.cached(900_000..900_100).is_none() && file.read(900_000..900_100).is_err());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_simulated_file_misses_now_and_then_and_shows_later_damage() {
+    let disk = MemoryDisk::default();
+    disk.replace("file", &[0; 100]).unwrap();
+    let file = disk.open("file").unwrap();
+    assert!((1..100).contains(&(0..100).filter_map(|_| file.cached(0..10)).count()));
+    disk.flip_bit("file", 0);
+    disk.set_unreadable("file", Some(50));
+    disk.remove("file").unwrap();
+    let reads = read_many(vec![(file.clone(), 0..2), (file, 40..60)]).await;
+    assert_eq!(**reads[0].as_ref().unwrap(), [1, 0]);
+    assert!(reads[1].is_err());
+}
