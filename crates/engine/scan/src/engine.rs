@@ -90,10 +90,12 @@ impl Engine {
         let (reply, answer) = oneshot::channel();
         let job =
             Job::new(Shards::new(views), query, advisor, self.settings, self.room.clone(), place, reply);
+        let _waits = job.parking.give_up_on_drop();
         if self.settings.threads > 0 && job.is_tiny() {
+            let turns = self.turns.clone();
             let whole = move || {
                 while job.take_turn() != Next::Turns(0) {}
-                job.finish();
+                if job.parking.has_new() { turns.submit(Arc::new(job)) } else { job.finish() }
             };
             self.scheduler().run_tiny(whole).await;
         } else {

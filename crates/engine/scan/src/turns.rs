@@ -31,7 +31,9 @@ impl Turns {
 
     fn work(self: Arc<Self>, job: Arc<Job>, turn: &mut Turn) {
         loop {
-            match guard(&job, || job.take_turn()) {
+            let next = guard(&job, || job.take_turn());
+            self.park(&job);
+            match next {
                 None | Some(Next::Turns(0)) => return release_job(job, turn),
                 Some(Next::SharedScan) => return self.join(job, turn),
                 Some(Next::Turns(at_once)) if turn.is_over() => {
@@ -40,6 +42,17 @@ impl Turns {
                 }
                 Some(Next::Turns(_)) => {}
             }
+        }
+    }
+
+    /// Hands the job's new waits to the scheduler. Each keeps a reference, and so keeps the job from finishing.
+    fn park(self: &Arc<Self>, job: &Arc<Job>) {
+        for wait in job.parking.take_new() {
+            let (turns, job) = (self.clone(), job.clone());
+            self.scheduler.park(job.context.clone(), job.lane(), job.runtime.clone(), wait, |then, turn| {
+                guard(&job, || job.resume(then));
+                turns.work(job, turn);
+            });
         }
     }
 
@@ -103,6 +116,7 @@ impl Turns {
                     if guard(job, || job.or_fail(query.deliver(output))) == Some(Some(true)) {
                         need_turns.push(job.clone());
                     }
+                    self.park(job);
                 }
             }
         }

@@ -4,7 +4,9 @@
 
 mod collector;
 mod confirming;
+mod exact;
 mod listing;
+mod parking;
 mod rescore;
 mod sorted;
 mod sweep;
@@ -32,6 +34,7 @@ use crate::shards::{Segments, Shards};
 use crate::top::{Found, Top};
 use collector::Collector;
 use confirming::Confirming;
+use parking::Parking;
 use rescore::RescoreQueue;
 use sorted::SortedTop;
 pub use sweep::sweep;
@@ -66,6 +69,7 @@ pub struct Job {
     pub runtime: Handle,
     pub rescore_queue: Mutex<RescoreQueue>,
     pub rotated: RotatedQueries,
+    pub parking: Parking,
     advisor: Arc<dyn Advisor>,
     /// The job's place among the engine's searches. The job holds it, and not the caller, since a job that
     /// was given up still waits in the queue.
@@ -103,6 +107,7 @@ impl Job {
             filtering: Filtering::new(shards.clone(), query.clone(), settings, room.clone()),
             rescore_queue: Mutex::new(RescoreQueue::new(query.limit)),
             rotated: RotatedQueries::default(),
+            parking: Parking::default(),
             top: Mutex::new(Top::new(query.limit)),
             sorted: Mutex::new(SortedTop::within(&room)),
             matches: shards.views.iter().map(|_| AtomicU64::new(0)).collect(),
@@ -151,7 +156,12 @@ impl Job {
 
     /// An error ends the job: its other threads stop, and it is the answer.
     pub fn or_fail<T>(&self, result: Result<T>) -> Option<T> {
-        result.map_err(|error| _ = self.failure.set(error)).ok()
+        result.map_err(|error| self.fail(error)).ok()
+    }
+
+    fn fail(&self, error: Error) {
+        _ = self.failure.set(error);
+        self.parking.give_up();
     }
 
     pub fn plan(&self) -> &Plan {
@@ -163,7 +173,7 @@ impl Job {
     }
 
     pub fn abandon(&self) {
-        _ = self.failure.set(Error::new(ErrorCode::Incomplete, "the scan panicked"));
+        self.fail(Error::new(ErrorCode::Incomplete, "the scan panicked"));
     }
 
     /// Sends the answer, once every turn has ended.
@@ -197,7 +207,7 @@ impl Job {
             return Err(failure.clone());
         }
         if self.reply.is_closed() || self.advisor.is_cancelled() {
-            return Err(Error::new(ErrorCode::Incomplete, "the search was cancelled"));
+            return Err(cancelled());
         }
         Ok(())
     }
@@ -379,4 +389,8 @@ impl Job {
         self.report_progress();
         Ok(())
     }
+}
+
+fn cancelled() -> Error {
+    Error::new(ErrorCode::Incomplete, "the search was cancelled")
 }
