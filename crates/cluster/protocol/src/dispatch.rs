@@ -3,8 +3,12 @@
 //! It sends one request to each node, probes the nodes that stay quiet, and moves shards to other replicas
 //! when a node refuses, loses a frame or goes silent. It can also ask a second replica while the first is still
 //! at work, and then listens to whichever sends data first.
+//!
+//! A scan may begin before its snapshot is known. Each shard that turns out to have scanned too old or too new a
+//! one is then asked again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +18,9 @@ use tideline_model::{
 };
 
 use crate::replicas::{Replicas, exhausted};
-use crate::{AttemptFault, AttemptId, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ShardRequest};
+use crate::{
+    AttemptFault, AttemptId, NodeRequest, Order, Pruning, Reply, Requester, RoundId, Scoring, ShardRequest,
+};
 
 /// How often both ends are told that time has passed. They count ticks and never read a clock, so a node that
 /// was itself paused doesn't wake up and blame its peers for the delay.
@@ -96,6 +102,10 @@ struct Assignment {
     asked: Option<(NodeId, u32)>,
     /// An attempt on another replica that races `asked`. The first data from either ends the race.
     backup: Option<(NodeId, u32)>,
+    /// The snapshot of the ending that an early request brought, until that has been judged.
+    early_snapshot: Option<Snapshot>,
+    /// It has answered and is asked again, so it is not late when the others are.
+    is_rescanned: bool,
 }
 
 /// An attempt that some shard has yet to answer.
@@ -139,6 +149,10 @@ pub struct Dispatch {
     faults: Vec<(NodeId, AttemptFault)>,
     /// How many shards were asked again because an attempt brought no answer.
     failovers: u32,
+    /// How many shards were asked again through no fault of their replicas.
+    rescans: u32,
+    /// The attempts with lower numbers were made before the snapshot was known.
+    early_attempts: u32,
 }
 
 impl Dispatch {
@@ -147,7 +161,14 @@ impl Dispatch {
         let assign = |ShardTarget { request, replicas }| {
             (
                 request.shard,
-                Assignment { request, replicas: Replicas::new(replicas), asked: None, backup: None },
+                Assignment {
+                    request,
+                    replicas: Replicas::new(replicas),
+                    asked: None,
+                    backup: None,
+                    early_snapshot: None,
+                    is_rescanned: false,
+                },
             )
         };
         let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
@@ -163,6 +184,8 @@ impl Dispatch {
                 pruning,
                 shard_requests: Vec::new(),
                 client: Requester::default(),
+                scoring: None,
+                is_early: false,
             },
             unasked: shards.keys().copied().collect(),
             shards,
@@ -173,7 +196,55 @@ impl Dispatch {
             orders: Vec::new(),
             faults: Vec::new(),
             failovers: 0,
+            rescans: 0,
+            early_attempts: 0,
         }
+    }
+
+    /// Says that the plan's snapshot may be too old. The round then can't end before [`Self::confirm`]. This is
+    /// only for scans, since no other reply names its snapshot.
+    pub fn begin_early(&mut self) {
+        assert_eq!(self.attempts_made, 0, "a round is early from its start");
+        self.ask.is_early = true;
+        self.early_attempts = u32::MAX;
+    }
+
+    /// Gives an early round its snapshot, and the last write to each shard up to that.
+    pub fn confirm(&mut self, snapshot: Snapshot, last_write_to: impl Fn(ShardId) -> Snapshot) {
+        assert!(std::mem::take(&mut self.ask.is_early), "only an early round is confirmed, and only once");
+        self.ask.snapshot = snapshot;
+        self.early_attempts = self.attempts_made;
+        let mut ended = Vec::new();
+        for (&shard, assignment) in &mut self.shards {
+            assignment.request.needs = last_write_to(shard);
+            ended.extend(assignment.early_snapshot.map(|_| shard));
+        }
+        ended.into_iter().for_each(|shard| self.judge_early_ending(shard));
+    }
+
+    /// Whether the round is still waiting for its snapshot.
+    pub fn is_early(&self) -> bool {
+        self.ask.is_early
+    }
+
+    /// The snapshots at which the shard may have been scanned. Nothing was written to it between them.
+    pub(crate) fn snapshots_of(&self, shard: ShardId) -> RangeInclusive<Snapshot> {
+        assert!(!self.is_early(), "nothing is proved before the snapshot is known");
+        let last = self.ask.snapshot;
+        if self.early_attempts == 0 {
+            last..=last
+        } else {
+            self.shards[&shard].request.needs.min(last)..=last
+        }
+    }
+
+    /// Sets how later requests are to be scored.
+    pub(crate) fn set_scoring(&mut self, scoring: Scoring) {
+        self.ask.scoring = Some(scoring);
+    }
+
+    pub(crate) fn rescans(&self) -> u32 {
+        self.rescans
     }
 
     pub fn round(&self) -> RoundId {
@@ -240,8 +311,11 @@ impl Dispatch {
     pub fn hedge(&mut self, hedge: Hedge) {
         let spared = self.shards.iter().filter(|(_, it)| it.replicas.untried_spare().is_some());
         let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
-        let unanswered = (hedge == Hedge::Unresponsive).then_some(PROBE_TICKS);
-        let is_late = |it: &Attempt| !it.is_backup && it.probed_ticks() >= unanswered;
+        let rescanned = BTreeSet::from_iter(spared.iter().copied().filter(|it| self.shards[it].is_rescanned));
+        let is_late = |it: &Attempt| {
+            let must_be_unresponsive = hedge == Hedge::Unresponsive || !it.open.is_disjoint(&rescanned);
+            !it.is_backup && it.probed_ticks() >= must_be_unresponsive.then_some(PROBE_TICKS)
+        };
         self.abandon(|it| is_late(it) && it.open.is_subset(&spared), &AttemptFault::Slow);
     }
 
@@ -301,6 +375,13 @@ impl Dispatch {
             |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.asked == Some((from, id.number)));
         match &reply {
             Reply::Progress(shard, _) | Reply::Hits(shard, ..) if is_latest(shard) => return Some(reply),
+            Reply::Ended(shard, _, ending) if is_latest(shard) && id.number < self.early_attempts => {
+                if self.close(id.number, *shard) {
+                    self.assignment(*shard).early_snapshot = Some(ending.basis.snapshot);
+                    self.judge_early_ending(*shard);
+                }
+                return Some(reply);
+            }
             Reply::Ended(shard, ..) | Reply::Answer(shard, _) if is_latest(shard) => {
                 self.close(id.number, *shard);
                 return Some(reply);
@@ -343,7 +424,7 @@ impl Dispatch {
     }
 
     pub(crate) fn is_answered(&self) -> bool {
-        self.attempts.is_empty() && self.unasked.is_empty()
+        self.attempts.is_empty() && self.unasked.is_empty() && !self.is_early()
     }
 
     /// Sends `cutoff` to every node that is scanning, and includes it in any later request.
@@ -359,6 +440,35 @@ impl Dispatch {
     pub(crate) fn repair(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
         self.ask.pruning = Pruning::Proven(proven);
         shards.iter().for_each(|&shard| self.strike_latest(shard, &AttemptFault::Lost));
+    }
+
+    /// Like [`Self::repair`], for shards whose guess was too far off. That is not held against their replicas.
+    pub(crate) fn rescan(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
+        self.ask.pruning = Pruning::Proven(proven);
+        shards.iter().for_each(|&shard| self.ask_again(shard));
+    }
+
+    /// Asks the shard again at once if the proof would reject its snapshot, so that this need not wait for the others.
+    fn judge_early_ending(&mut self, shard: ShardId) {
+        if !self.is_early()
+            && let Some(scanned) = self.assignment(shard).early_snapshot.take()
+            && !self.snapshots_of(shard).contains(&scanned)
+        {
+            self.ask_again(shard);
+        }
+    }
+
+    /// Queues a shard that has answered for a new attempt, on the same replica.
+    fn ask_again(&mut self, shard: ShardId) {
+        let assignment = self.assignment(shard);
+        assignment.asked.take().into_iter().for_each(|(node, _)| assignment.replicas.prefer(node));
+        assignment.is_rescanned = true;
+        self.unasked.insert(shard);
+        self.rescans += 1;
+    }
+
+    fn assignment(&mut self, shard: ShardId) -> &mut Assignment {
+        self.shards.get_mut(&shard).expect("only targets are asked")
     }
 
     /// Starts an attempt on `node`. `turns` says how often the node has already failed these shards, and

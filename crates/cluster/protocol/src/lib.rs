@@ -5,6 +5,9 @@
 //! winners' documents. A round needs one answer from each shard. It gets them by *attempts*, each of which is
 //! a request to one node for some of its shards.
 //!
+//! A text scan can do without the round for the statistics (`guess`), and can begin before its snapshot is
+//! known ([`Dispatch::begin_early`]).
+//!
 //! In a scan, the coordinator may send a *cutoff*, which advises the nodes that hits ranking after it are
 //! unlikely to be needed. Each shard ends with a *floor*, which promises that it has sent every hit up to that key.
 //!
@@ -20,8 +23,8 @@
 //! ```
 //!
 //! [`Dispatch`] gets every shard answered by one of its replicas. [`Gather`] and [`Ranker`] are the two kinds
-//! of round that are built on it. Only [`prove`], and the floor that [`NodeScan`] ends with, decide what is
-//! served. A mistake anywhere else can only cost time. `docs/explanation/safety/searches.md` has the argument.
+//! of round that are built on it. Only [`prove`], [`rescored`] and the floor that [`NodeScan`] ends with decide
+//! what is served. A mistake anywhere else can only cost time. `docs/explanation/safety/searches.md` has the argument.
 
 mod cutoff_estimator;
 mod dispatch;
@@ -29,6 +32,7 @@ mod facet;
 mod frame;
 mod fusion;
 mod gather;
+mod guess;
 mod key_set;
 mod node_scan;
 mod proof;
@@ -42,12 +46,13 @@ pub use facet::{FacetCount, TallySizes, add_page, first_page};
 pub use frame::Frame;
 pub use frame::batch::ReplyBatch;
 pub use frame::message::{
-    AttemptId, Ending, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress, ScoringBasis,
-    ShardRequest, Spent, Task,
+    AttemptId, Ending, Guess, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress, Scoring,
+    ScoringBasis, ShardRequest, Spent, Task,
 };
 pub use frame::multicast::Multicast;
 pub use fusion::fuse;
 pub use gather::Gather;
+pub use guess::{TermRepeats, highest_exact_score, rescored, score_of};
 pub use key_set::KeySet;
 pub use node_scan::NodeScan;
 pub use proof::{ProofFailure, ShardResult, prove};

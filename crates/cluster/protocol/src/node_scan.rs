@@ -97,7 +97,15 @@ impl NodeScan {
             floor = floor.into_iter().chain(self.cutoff().cloned()).min();
         }
         hits.truncate(hits.partition_point(|hit| is_within(hit, floor.as_ref())));
-        let ending = Ending { attempt: self.attempt, basis, share, floor, hits: hits.len() as u32, count };
+        let ending = Ending {
+            attempt: self.attempt,
+            basis,
+            share,
+            floor,
+            hits: hits.len() as u32,
+            count,
+            guess: None,
+        };
         let mut hits = hits.into_iter();
         let mut replies = Vec::new();
         // A repair is sent as one frame, however large, so that it can't fail again because of a lost or late page.

@@ -6,8 +6,9 @@
 //! and these statistics.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use tideline_model::{RankKey, ShardId, Snapshot, Statistics};
+use tideline_model::{Digest, RankKey, ShardId, Snapshot, Statistics};
 
 use crate::{AttemptId, Ending, KeySet, ScoringBasis};
 
@@ -35,23 +36,27 @@ pub enum ProofFailure {
 /// Returns the best `k` hits of the whole corpus, best first, or the reason why they are not certain.
 /// `results` must have an entry for every shard of the collection. A hit is given by its place among
 /// those of all shards in turn, so that the caller need not copy it.
+///
+/// `snapshots_of` gives the snapshots at which a shard is known to be just as it is at the search's own.
 pub fn prove(
     k: usize,
-    snapshot: Snapshot,
+    snapshots_of: impl Fn(ShardId) -> RangeInclusive<Snapshot>,
     sums: &Statistics,
     results: &BTreeMap<ShardId, ShardResult>,
 ) -> Result<Vec<usize>, ProofFailure> {
-    let basis = ScoringBasis::new(snapshot, sums);
-    let sound = results.values().filter(|result| result.ending_on(basis).is_some());
-    let keys = Vec::from_iter(sound.flat_map(|result| result.hits.keys()));
+    let digest = ScoringBasis::new(Snapshot::default(), sums).digest;
+    let endings =
+        Vec::from_iter(results.iter().map(|(&shard, it)| it.ending_on(snapshots_of(shard), digest)));
+    let sound = results.values().zip(&endings).filter(|(_, ending)| ending.is_some());
+    let keys = Vec::from_iter(sound.flat_map(|(result, _)| result.hits.keys()));
     let mut top = RankKey::order(&keys, |key| key);
     top.truncate(k);
     let kth = top.last().map(|&place| keys[place]).filter(|_| top.len() == k);
 
     let mut shares = Statistics::default();
     let mut shards = Vec::new();
-    for (&shard, result) in results {
-        match result.ending_on(basis) {
+    for ((&shard, result), ending) in results.iter().zip(endings) {
+        match ending {
             Some(ending) if !result.lacks_hits() && clears(kth, ending) => shares.add(&ending.share),
             _ => shards.push(shard),
         }
@@ -69,9 +74,11 @@ fn clears(kth: Option<&RankKey>, ending: &Ending) -> bool {
 }
 
 impl ShardResult {
-    /// Returns the shard's ending, provided that it belongs to this attempt and that every frame had this basis.
-    fn ending_on(&self, basis: ScoringBasis) -> Option<&Ending> {
-        let is_on_basis = self.bases.iter().eq([&basis]);
+    /// Returns the shard's ending, provided that it belongs to this attempt and that all frames had one
+    /// basis, of such a snapshot and this digest.
+    fn ending_on(&self, snapshots: RangeInclusive<Snapshot>, digest: Digest) -> Option<&Ending> {
+        let is_right = |basis: &ScoringBasis| snapshots.contains(&basis.snapshot) && basis.digest == digest;
+        let is_on_basis = self.bases.len() == 1 && self.bases.iter().all(is_right);
         self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && is_on_basis)
     }
 

@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    CutoffChange, NodeId, Profile, RankKey, RankingKind, Result, Score, ShardId, Snapshot, Statistics,
+    CutoffChange, NodeId, Profile, RankKey, RankingKind, Result, Score, ShardId, Statistics,
 };
 
 use crate::cutoff_estimator::CutoffEstimator;
 use crate::{
-    AttemptId, Dispatch, Ending, ProofFailure, Pruning, Reply, Round, RoundPlan, ScoringBasis, ShardResult,
-    prove,
+    AttemptId, Dispatch, Ending, ProofFailure, Pruning, Reply, Round, RoundPlan, Scoring, ScoringBasis,
+    ShardResult, TermRepeats, prove, rescored,
 };
 
 /// If an ending arrives before some of its hits, those are waited for this long before the shard is asked again.
@@ -21,7 +21,7 @@ const OVERTAKEN_TICKS: u32 = 2;
 pub struct RankingGoal {
     pub k: u32,
     /// The corpus statistics that the shards are told to score with. It is `None` if a single node scans
-    /// every shard and sums them itself.
+    /// every shard and sums them itself, or if the nodes [guess](Ranker::guessing) them.
     pub sums: Option<Statistics>,
     pub side: RankingKind,
 }
@@ -40,7 +40,8 @@ pub enum Ranked {
 pub struct Ranker {
     dispatch: Dispatch,
     goal: RankingGoal,
-    snapshot: Snapshot,
+    /// Present while the results are in guessed scores.
+    guessing: Option<TermRepeats>,
     results: BTreeMap<ShardId, ShardResult>,
     cutoff_estimator: CutoffEstimator,
     risen_to: Option<Score>,
@@ -55,7 +56,7 @@ impl Ranker {
         let shards = plan.targets.len() as u32;
         Self {
             cutoff_estimator: CutoffEstimator::new(shards),
-            snapshot: plan.snapshot,
+            guessing: None,
             results: plan.targets.iter().map(|it| (it.request.shard, ShardResult::default())).collect(),
             dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards }),
             goal,
@@ -64,6 +65,24 @@ impl Ranker {
             hits_received: 0,
             repairs: 0,
         }
+    }
+
+    /// Has each node score a text ranking with its own guess at the statistics.
+    pub fn guessing(mut self, repeats: TermRepeats) -> Self {
+        assert!(self.goal.sums.is_none(), "known statistics are not guessed");
+        self.dispatch.set_scoring(Scoring::Guessed(self.dispatch.shard_count()));
+        Self { guessing: Some(repeats), ..self }
+    }
+
+    /// Gives guessed results their exact scores, and has any later request use `sums`. Returns whether there were any.
+    fn stop_guessing(&mut self, sums: &Statistics) -> bool {
+        let Some(text) = self.guessing.take().map(|repeats| repeats.query()) else { return false };
+        for result in self.results.values_mut() {
+            rescored(result, &text, sums).into_iter().for_each(|exact| *result = exact);
+        }
+        self.dispatch.set_scoring(Scoring::Exact(sums.clone().into()));
+        self.goal.sums = Some(sums.clone());
+        true
     }
 
     /// Adds hits to a shard's result. Whatever an earlier attempt had sent is dropped first.
@@ -82,6 +101,11 @@ impl Ranker {
         self.hits_received += hits.len() as u64;
         result.hits.add(hits);
         result
+    }
+
+    /// How many shards scanned again because of a late write or a poor guess.
+    pub fn rescans(&self) -> u32 {
+        self.dispatch.rescans()
     }
 
     fn endings(&self) -> impl Iterator<Item = Option<&Ending>> {
@@ -113,12 +137,18 @@ impl Ranker {
         }
         let k = self.goal.k as usize;
         let sums = self.sums();
-        match prove(k, self.snapshot, &sums, &self.results) {
+        let was_guessed = self.stop_guessing(&sums);
+        match prove(k, |shard| self.dispatch.snapshots_of(shard), &sums, &self.results) {
             Ok(places) => {
                 let hits = self.take_hits(&places);
                 self.risen_to = hits.last().filter(|_| hits.len() == k).map(|kth| kth.score);
                 let count = self.endings().map(|ending| ending?.count).sum();
                 Some(Ranked::Proven { hits, count, sums })
+            }
+            Err(ProofFailure::Shards { shards, cutoff }) if was_guessed => {
+                self.waited_ticks = 0;
+                self.dispatch.rescan(&shards, cutoff);
+                None
             }
             Err(ProofFailure::Shards { shards, cutoff }) if self.goal.sums.is_some() => {
                 self.repairs += shards.len() as u32;

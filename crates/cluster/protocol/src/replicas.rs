@@ -80,6 +80,11 @@ impl Replicas {
         self.0.get(1).filter(|_| is_untried).map(|replica| replica.node)
     }
 
+    /// Puts `node` before the others that have used up as many turns.
+    pub fn prefer(&mut self, node: NodeId) {
+        self.0.sort_by_key(|replica| replica.node != node);
+    }
+
     pub fn strike(&mut self, node: NodeId, fault: &AttemptFault) {
         if let Some(replica) = self.0.iter_mut().find(|replica| replica.node == node) {
             replica.strikes += fault.strikes();

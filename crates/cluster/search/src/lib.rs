@@ -11,6 +11,7 @@ mod choice;
 mod coordinator;
 mod counters;
 mod fetch;
+mod guessing;
 mod health;
 mod hidden;
 mod large_frames;

@@ -17,8 +17,8 @@ use tideline_model::{
     TallyQuery, TextQuery, run_steps,
 };
 use tideline_protocol::{
-    AttemptId, Frame, NodeRequest, NodeScan, Order, Reply, RunningTask, ScoringBasis, ShardRequest, TICK,
-    Task, TaskTable,
+    AttemptId, Frame, Guess, NodeRequest, NodeScan, Order, Reply, RunningTask, Scoring, ScoringBasis,
+    ShardRequest, TICK, Task, TaskTable,
 };
 use tideline_replication::Replication;
 use tideline_runtime::Env;
@@ -37,7 +37,7 @@ use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
 use crate::shelves::Shelves;
 use crate::turns::in_turns;
-use crate::{Settings, fetch, hidden, last_versions, past, report, tally};
+use crate::{Settings, fetch, guessing, hidden, last_versions, past, report, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -149,9 +149,12 @@ impl Worker {
         self: &Arc<Self>,
         coordinator: Origin,
         attempt: AttemptId,
-        ask: NodeRequest,
+        mut ask: NodeRequest,
         (task, room): (Result<(Task, Held)>, Room),
     ) -> JobHandle {
+        if ask.is_early {
+            guessing::move_to_latest_writes(&mut ask, &self.log.cluster_state());
+        }
         self.has_work.notify_one();
         let k = if let Ok((Task::Scan(query) | Task::ScanWhole(query), _)) = &task { query.limit } else { 0 };
         let scan = NodeScan::new(attempt, &ask, k);
@@ -455,6 +458,13 @@ impl LeafTask {
 
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
         query.limit = self.channel.scan.lock().limit();
+        match &self.ask.scoring {
+            &Some(Scoring::Guessed(shards)) => {
+                query.statistics = Guess::statistics_from(members.iter().map(|it| &it.share), shards);
+            }
+            Some(Scoring::Exact(sums)) => query.statistics.clone_from(sums),
+            None => {}
+        }
         query.statistics.related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         match self.scan_together(&members, &query).await {
             Ok(()) => {}
@@ -477,7 +487,9 @@ impl LeafTask {
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let rows = views.iter().map(View::rows).sum::<u64>();
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
-        let reports = self.ask.is_watched || rows >= settings.reporting_rows;
+        // Each node makes its own guess, so no other could use a cutoff from these scores.
+        let is_guessed = matches!(self.ask.scoring, Some(Scoring::Guessed(_)));
+        let reports = !is_guessed && (self.ask.is_watched || rows >= settings.reporting_rows);
         let advisor = Arc::new(ScanAdvisor {
             channel: self.channel.clone(),
             reports,
@@ -486,6 +498,15 @@ impl LeafTask {
         });
         let results =
             engine.clone().within(self.room.clone()).search_together(views, query.clone(), advisor).await?;
+        let (results, guesses) = match query.ranking.text().filter(|_| is_guessed) {
+            Some(text) => {
+                let is_quick = members.iter().all(|member| is_quick(&member.view, text));
+                let views = members.iter().map(|member| member.view.clone()).collect();
+                guessing::with_guesses(&self.worker.env, views, results, query, is_quick).await?
+            }
+            None => (results, Vec::new()),
+        };
+        let mut guesses = guesses.into_iter();
         self.report_times();
         let mut replies = Vec::with_capacity(members.len());
         let mut basis = None::<ScoringBasis>;
@@ -501,6 +522,7 @@ impl LeafTask {
                 share.clone(),
                 settings.page_hits,
             ));
+            guesses.next().into_iter().for_each(|guess| guess.attach_to(&mut replies));
             basis = Some(own);
         }
         self.channel.send_all(replies, settings.page_hits);

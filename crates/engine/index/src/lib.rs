@@ -47,6 +47,7 @@ mod shard;
 mod sorted;
 mod sweep;
 mod tally;
+mod term_counts;
 mod text_cost;
 mod values;
 mod view;

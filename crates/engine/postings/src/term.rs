@@ -127,6 +127,29 @@ impl<'a> Term<'a> {
         Ok(held.count() as u32)
     }
 
+    /// Visits each of some ascending ordinals that holds the term, with its place among them and the term's
+    /// frequency in it.
+    pub fn frequencies(
+        &self,
+        ordinals: impl Iterator<Item = u32>,
+        mut visit: impl FnMut(usize, u32),
+    ) -> Result<()> {
+        let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(()) };
+        let mut index = 0;
+        for (place, ordinal) in ordinals.enumerate() {
+            index = block.list.find_block(ordinal, index);
+            if index == block.list.blocks() {
+                break;
+            }
+            block.load(index);
+            let rank = block.rank(ordinal);
+            if block.ordinals().get(rank) == Some(&ordinal) {
+                visit(place, block.postings().1[rank]);
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn list(&self) -> Result<Option<List<'a>>> {
         self.entry.as_ref().map(|entry| self.postings.list_of(entry)).transpose()
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{RankKey, ShardId, Statistics};
 
-use crate::{AttemptId, Ending, Frame, Reply, ScoringBasis};
+use crate::{AttemptId, Ending, Frame, Guess, Reply, ScoringBasis};
 
 /// Fewer replies than this are sent as separate frames, since batching them would save next to nothing.
 const LEAST_BATCHED: usize = 8;
@@ -20,6 +20,9 @@ pub enum ReplyBatch {
         basis: ScoringBasis,
         floor: Option<RankKey>,
         shards: Vec<ShardEnding>,
+        /// The guess of all of them, with the counts of each in turn.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        guess: Option<Box<Guess>>,
     },
     Answers(Vec<(ShardId, Bytes)>),
 }
@@ -69,8 +72,13 @@ impl ReplyBatch {
             ReplyBatch::Answers(answers) => {
                 answers.into_iter().for_each(|(shard, answer)| take(Reply::Answer(shard, answer)));
             }
-            ReplyBatch::Endings { basis, floor, shards } => {
+            ReplyBatch::Endings { basis, floor, shards, guess } => {
+                let mut counts = guess.iter().flat_map(|guess| &guess.counts).copied();
                 for (shard, hits, count, documents, tokens, related, holding) in shards {
+                    let guess = guess.as_ref().map(|all| {
+                        let counts = counts.by_ref().take(all.counts_of(hits.len())).collect();
+                        Box::new(Guess { statistics: all.statistics.clone(), counts })
+                    });
                     let share = Statistics { documents, tokens, holding, related };
                     let ending = Ending {
                         attempt,
@@ -79,6 +87,7 @@ impl ReplyBatch {
                         floor: floor.clone(),
                         hits: hits.len() as u32,
                         count,
+                        guess,
                     };
                     take(Reply::Ended(shard, hits, ending));
                 }
@@ -89,8 +98,10 @@ impl ReplyBatch {
     /// Returns an empty batch that `reply` fits, or `None` if it must travel alone.
     fn empty_for(attempt: AttemptId, reply: &Reply) -> Option<Self> {
         let batch = match reply {
-            Reply::Ended(.., Ending { basis, floor, .. }) => {
-                ReplyBatch::Endings { basis: *basis, floor: floor.clone(), shards: Vec::new() }
+            Reply::Ended(.., Ending { basis, floor, guess, .. }) => {
+                let empty = |own: &Guess| Guess { statistics: own.statistics.clone(), counts: Vec::new() };
+                let guess = guess.as_deref().map(empty).map(Box::new);
+                ReplyBatch::Endings { basis: *basis, floor: floor.clone(), shards: Vec::new(), guess }
             }
             _ => ReplyBatch::Answers(Vec::new()),
         };
@@ -101,11 +112,13 @@ impl ReplyBatch {
     fn fits(&self, attempt: AttemptId, reply: &Reply) -> bool {
         match (self, reply) {
             (ReplyBatch::Answers(_), Reply::Answer(..)) => true,
-            (ReplyBatch::Endings { basis, floor, .. }, Reply::Ended(_, hits, ending)) => {
+            (ReplyBatch::Endings { basis, floor, guess, .. }, Reply::Ended(_, hits, ending)) => {
                 ending.attempt == attempt
                     && ending.basis == *basis
                     && ending.floor == *floor
                     && ending.hits as usize == hits.len()
+                    && ending.guess.as_ref().map(|own| (&own.statistics, own.counts.len()))
+                        == guess.as_ref().map(|all| (&all.statistics, all.counts_of(hits.len())))
             }
             _ => false,
         }
@@ -114,7 +127,9 @@ impl ReplyBatch {
     fn push(&mut self, reply: Reply) {
         match (self, reply) {
             (ReplyBatch::Answers(answers), Reply::Answer(shard, answer)) => answers.push((shard, answer)),
-            (ReplyBatch::Endings { shards, .. }, Reply::Ended(shard, hits, Ending { share, count, .. })) => {
+            (ReplyBatch::Endings { shards, guess: all, .. }, Reply::Ended(shard, hits, ending)) => {
+                let Ending { share, count, guess, .. } = ending;
+                all.iter_mut().zip(guess).for_each(|(all, own)| all.counts.extend(own.counts));
                 let Statistics { documents, tokens, holding, related } = share;
                 shards.push((shard, hits, count, documents, tokens, related, holding));
             }
@@ -144,6 +159,11 @@ mod tests {
             floor: (kind != 2).then(|| key(0)),
             hits: u32::from(hits) + u32::from(kind == 3),
             count: Some(4),
+            guess: (kind >= 18).then(|| {
+                let statistics = Statistics { documents: (kind == 18).into(), ..Statistics::default() };
+                let counts = vec![shard; usize::from(hits) + usize::from(kind == 19)];
+                Box::new(Guess { statistics, counts })
+            }),
         };
         match kind {
             4 => Reply::Hits(ShardId(shard), vec![key(1)], ending.basis),

@@ -57,6 +57,22 @@ pub struct NodeRequest {
     #[serde(rename = "parts")]
     pub shard_requests: Vec<ShardRequest>,
     pub client: Requester,
+    /// Replaces the statistics in the task of a text scan. It needs version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scoring: Option<Scoring>,
+    /// The coordinator has yet to learn its snapshot, which is `snapshot` or a later one. So the node scans
+    /// the latest writes to these shards that it knows of, and says in its basis which snapshot that was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_early: bool,
+}
+
+/// The statistics of a text scan that had no round of statistics before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scoring {
+    /// The node guesses them from its own shards, given that the collection has this many. Each ending has a [`Guess`].
+    Guessed(u32),
+    /// The true ones, for shards whose guess was too far off.
+    Exact(Box<Statistics>),
 }
 
 /// Whose request an attempt serves, and how urgent it is. This affects only scheduling.
@@ -231,6 +247,47 @@ pub struct Ending {
     pub hits: u32,
     /// The number of matching documents, if it was asked for.
     pub count: Option<u64>,
+    /// Present if the hits, the floor and the basis are those of guessed statistics. The share is true regardless.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guess: Option<Box<Guess>>,
+}
+
+/// What the coordinator needs in order to give a shard's hits their exact scores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Guess {
+    pub statistics: Statistics,
+    /// For each hit up to the floor, best first: its length, and then how often it holds each of the query's terms.
+    pub counts: Vec<u32>,
+}
+
+impl Guess {
+    /// Guesses the statistics of a collection of so many `shards` from some of their shares. Ids are hashed to
+    /// shards, so those are a random sample.
+    pub fn statistics_from<'a>(
+        shares: impl ExactSizeIterator<Item = &'a Statistics>,
+        shards: u32,
+    ) -> Statistics {
+        let sampled = shares.len().max(1) as u64;
+        let mut sums = Statistics::default();
+        shares.for_each(|share| sums.add(share));
+        for sum in [&mut sums.documents, &mut sums.tokens].into_iter().chain(&mut sums.holding) {
+            *sum = sum.saturating_mul(shards.into()) / sampled;
+        }
+        sums
+    }
+
+    /// How many counts so many hits have.
+    pub(crate) fn counts_of(&self, hits: usize) -> usize {
+        hits * (1 + self.statistics.holding.len())
+    }
+
+    /// Puts the guess into the ending among a shard's last replies. The counts of hits that a cutoff has kept
+    /// out of those are dropped.
+    pub fn attach_to(mut self, replies: &mut [Reply]) {
+        let Some(Reply::Ended(.., ending)) = replies.last_mut() else { unreachable!("the ending is last") };
+        self.counts.truncate(self.counts_of(ending.hits as usize));
+        ending.guess = Some(Box::new(self));
+    }
 }
 
 impl ScoringBasis {

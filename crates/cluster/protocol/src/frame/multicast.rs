@@ -65,6 +65,8 @@ mod tests {
                 is_watched: false,
                 shard_requests,
                 client: Default::default(),
+                scoring: None,
+                is_early: false,
             })
         };
         let attempt = |round, number| AttemptId { round: RoundId { boot_id: 0, number: round }, number };

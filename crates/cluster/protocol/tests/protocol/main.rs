@@ -4,5 +4,6 @@
 mod endings;
 mod hostile;
 mod model_check;
+mod one_round;
 mod stories;
 mod world;

@@ -29,6 +29,22 @@ pub fn one_shard_request(pruning: Pruning) -> NodeRequest {
         is_watched: false,
         shard_requests: vec![ShardRequest::default()],
         client: Default::default(),
+        scoring: None,
+        is_early: false,
+    }
+}
+
+pub fn plan(round: RoundId, snapshot: Snapshot, targets: Vec<ShardTarget>) -> RoundPlan {
+    let (lineage, task) = Default::default();
+    RoundPlan {
+        scope: None,
+        round,
+        lineage,
+        is_watched: false,
+        collection: CollectionId(1),
+        snapshot,
+        task,
+        targets,
     }
 }
 
@@ -141,18 +157,7 @@ impl World {
                 .collect(),
         };
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
-        let collection = CollectionId(1);
-        let task = Default::default();
-        let plan = RoundPlan {
-            scope: None,
-            round,
-            lineage: Default::default(),
-            is_watched: false,
-            collection,
-            snapshot: SNAPSHOT,
-            task,
-            targets,
-        };
+        let plan = plan(round, SNAPSHOT, targets);
         let ranker =
             Ranker::new(plan, RankingGoal { k: corpus.k, sums: sums.clone(), side: RankingKind::Text });
         let task_tables = (0..corpus.nodes).map(|node| (NodeId(node), TaskTable::new(64))).collect();
