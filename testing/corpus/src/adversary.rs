@@ -142,7 +142,8 @@ impl Adversary {
             k = k.min(rrf.window);
         }
         let mut flag = || self.rng.percent(10);
-        let include = Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag() };
+        let include =
+            Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag(), passage: false };
         let filter = self.rng.percent(50).then(|| self.filter());
         let after = self.rng.percent(15).then(|| self.key_among(&[]));
         let scope = self.scope();
@@ -240,7 +241,13 @@ impl Adversary {
                 attributes.extend(self.value(name).map(|value| (name.to_owned(), value)));
             }
         }
-        Document { id, text: self.text(), vector: self.rng.percent(85).then(|| self.vector()), attributes }
+        Document {
+            id,
+            text: self.text(),
+            vector: self.rng.percent(85).then(|| self.vector()),
+            attributes,
+            passages: Vec::new(),
+        }
     }
 
     fn query(&mut self) -> Query {

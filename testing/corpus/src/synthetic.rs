@@ -209,7 +209,7 @@ impl Corpus {
         let (attributes, topic) = self.attributes_and_topic(number, &mut rng);
         let text = self.text(topic, &mut rng);
         let vector = self.vector(Role::Document, topic, &mut rng);
-        Document { id: Self::id(number), text, vector, attributes }
+        Document { id: Self::id(number), text, vector, attributes, passages: Vec::new() }
     }
 
     /// For a document that is a copy, `rng` becomes that of its family.

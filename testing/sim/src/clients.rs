@@ -298,7 +298,7 @@ impl Clients {
 }
 
 fn everything() -> Search {
-    let include = Include { text: true, attributes: true, vector: true, highlights: false };
+    let include = Include { text: true, attributes: true, vector: true, highlights: false, passage: false };
     Search { include, count: true, ..Search::top(Search::MAX_K, Ranking::Listing) }
 }
 

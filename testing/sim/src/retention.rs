@@ -225,7 +225,13 @@ impl RetentionClient {
         let upsert = |number| {
             let text = "bid ".repeat(self.rng.below(3) as usize) + &"rig ".repeat(self.rng.below(3) as usize);
             let attributes = [("note".to_owned(), Value::Keyword(note(number)))].into();
-            Change::Upsert(Document { id: memo(number), text, vector: None, attributes })
+            Change::Upsert(Document {
+                id: memo(number),
+                text,
+                vector: None,
+                attributes,
+                passages: Vec::new(),
+            })
         };
         Write { changes: numbers.into_iter().map(upsert).collect() }
     }

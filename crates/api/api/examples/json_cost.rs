@@ -25,7 +25,9 @@ fn main() {
         score: Score::new(1.0 / (rank + 3) as f32),
         id: format!("DOC-{rank:09}").into(),
     };
-    let hits = (0..HITS).map(|rank| Hit { key: key(rank), document: None, highlights: Vec::new() }).collect();
+    let hits = (0..HITS)
+        .map(|rank| Hit { key: key(rank), document: None, highlights: Vec::new(), passage: None })
+        .collect();
     let answer = Answer { hits, ..Answer::default() };
     let write = || SearchResponse::write(answer.clone(), Default::default(), Include::default(), false);
     time(&format!("copy and write {HITS} hits"), write);

@@ -17,7 +17,12 @@ fn main() {
         let vector = (dimensions > 0).then(|| Vector::Numbers(vec![0.1; dimensions]));
         let request = SearchRequest { text: Some("price fixing".into()), vector, ..SearchRequest::default() };
         let key_of = |rank| RankKey { score: Score::ZERO, id: format!("ABC-{rank:09}").into() };
-        let hits = (0..k).map(|rank| Hit { key: key_of(rank), document: None, highlights: Vec::new() });
+        let hits = (0..k).map(|rank| Hit {
+            key: key_of(rank),
+            document: None,
+            highlights: Vec::new(),
+            passage: None,
+        });
         let answer = Answer { hits: hits.collect(), ..Answer::default() };
         let issue = || {
             let receipt = Receipt::new("cases", &request.essentials(), &answer, SystemTime::now());

@@ -182,9 +182,15 @@ impl From<HitBody> for Hit {
             text: text.unwrap_or_default(),
             vector: vector.map(Vec::from),
             attributes: converted(attributes.unwrap_or_default()),
+            passages: Vec::new(),
         });
         let highlights = highlights.into_iter().flatten().map(|span| span.start..span.end).collect();
-        Self { key: RankKey { score: score_bits.0, id }, document: document.map(Box::new), highlights }
+        Self {
+            key: RankKey { score: score_bits.0, id },
+            document: document.map(Box::new),
+            highlights,
+            passage: None,
+        }
     }
 }
 
@@ -200,6 +206,7 @@ mod tests {
             key: RankKey { score: Score::new(score), id: id.into() },
             document: None,
             highlights: Vec::new(),
+            passage: None,
         });
         for include in [Include::default(), Include { text: true, ..Include::default() }] {
             for hits in [&hits[..], &[]] {

@@ -89,7 +89,7 @@ impl WriteRequest {
 
 impl DocumentBody {
     pub fn new(document: Document, form: fn(Vec<f32>) -> Vector) -> Self {
-        let Document { id, text, vector, attributes } = document;
+        let Document { id, text, vector, attributes, .. } = document;
         Self { id, text: Some(text), vector: vector.map(form), attributes: UniqueMap(converted(attributes)) }
     }
 }
@@ -97,6 +97,12 @@ impl DocumentBody {
 impl From<DocumentBody> for Document {
     fn from(DocumentBody { id, text, vector, attributes }: DocumentBody) -> Self {
         let attributes = converted(attributes.0);
-        Self { id, text: text.unwrap_or_default(), vector: vector.map(Vec::from), attributes }
+        Self {
+            id,
+            text: text.unwrap_or_default(),
+            vector: vector.map(Vec::from),
+            attributes,
+            passages: Vec::new(),
+        }
     }
 }

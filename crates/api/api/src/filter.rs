@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{AccessFilter, Error, Filter, Like, Match, Related, Result, Syntax, Value};
+use tideline_model::{
+    AccessFilter, Error, Filter, Like, Match, Related, Result, Score, Syntax, Value, Written,
+};
 use utoipa::ToSchema;
 
-use crate::Attribute;
 use crate::json::{UniqueMap, object};
+use crate::{Attribute, Vector};
 
 /// Chooses the documents that a search may return.
 ///
 /// `eq`, `in`, `range` and `like` each name one attribute, or `_id` for the id. A document that
 /// lacks the attribute doesn't pass them. A list of keywords passes if any of its keywords does.
+/// `eq`, `in` and `range` can also name `_written`, the number of the write that upserted the document.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 #[schema(no_recursion)]
@@ -36,8 +39,36 @@ pub enum FilterBody {
     #[schema(value_type = BTreeMap<String, String>)]
     Like(UniqueMap<String>),
     Related(RelatedBody),
+    Similar(SimilarBody),
 }
 object!(FilterBody);
+
+/// Passes the documents whose vector score is at least `gte`. One without a vector doesn't pass.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct SimilarBody {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vector>,
+    /// An alternative to `vector`: a sentence that the collection's model turns into a vector. The
+    /// receipt records that vector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sentence: Option<String>,
+    /// It is rounded to f32, as scores are. So a hit's own `score` passes that hit.
+    pub gte: f64,
+}
+object!(SimilarBody);
+
+impl SimilarBody {
+    fn into_filter(self) -> Result<Filter> {
+        match (self.vector, self.sentence) {
+            _ if !(self.gte as f32).is_finite() => Err(Error::invalid("gte: it must be a finite f32")),
+            (Some(vector), None) => Ok(Filter::similar(vector.into(), Score::new(self.gte as f32))),
+            (Some(_), Some(_)) => Err(Error::invalid("sentence: give it or `vector`, not both")),
+            (None, Some(_)) => Err(Error::invalid("sentence: only a vector can stand here")),
+            (None, None) => Err(Error::invalid("vector: give it or a `sentence`")),
+        }
+    }
+}
 
 /// Passes the documents that pass `to`, and all documents that have the same value of `by` as one
 /// of those. Other filters beside this one don't restrict `to`.
@@ -114,7 +145,12 @@ impl FilterBody {
             Self::Match(_) => true,
             Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_match),
             Self::Not(inner) | Self::Related(RelatedBody { to: inner, .. }) => inner.has_match(),
-            Self::Eq(_) | Self::In(_) | Self::Range(_) | Self::Exists(_) | Self::Like(_) => false,
+            Self::Eq(_)
+            | Self::In(_)
+            | Self::Range(_)
+            | Self::Exists(_)
+            | Self::Like(_)
+            | Self::Similar(_) => false,
         }
     }
 
@@ -124,7 +160,12 @@ impl FilterBody {
             Self::Like(UniqueMap(patterns)) => patterns.values().any(|pattern| Like::has_lookalikes(pattern)),
             Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_lookalikes),
             Self::Not(inner) | Self::Related(RelatedBody { to: inner, .. }) => inner.has_lookalikes(),
-            Self::Eq(_) | Self::In(_) | Self::Range(_) | Self::Exists(_) | Self::Match(_) => false,
+            Self::Eq(_)
+            | Self::In(_)
+            | Self::Range(_)
+            | Self::Exists(_)
+            | Self::Match(_)
+            | Self::Similar(_) => false,
         }
     }
 
@@ -157,9 +198,13 @@ impl FilterBody {
                 **to = Self::And(vec![asked, forced.clone()]);
                 Ok(())
             }
-            Self::Eq(_) | Self::In(_) | Self::Range(_) | Self::Match(_) | Self::Exists(_) | Self::Like(_) => {
-                Ok(())
-            }
+            Self::Eq(_)
+            | Self::In(_)
+            | Self::Range(_)
+            | Self::Match(_)
+            | Self::Exists(_)
+            | Self::Like(_)
+            | Self::Similar(_) => Ok(()),
         }
     }
 
@@ -186,6 +231,9 @@ impl FilterBody {
             }
             Self::Related(RelatedBody { by, to }) => {
                 Filter::related(by, to.into_filter(&format!("{path}.related.to"), syntax)?)
+            }
+            Self::Similar(similar) => {
+                similar.into_filter().map_err(|error| Error::invalid(format!("{path}.similar.{error}")))?
             }
             Self::Exists(attribute) => Filter::Exists(attribute),
             Self::Like(entry) => {
@@ -228,6 +276,17 @@ impl From<&Filter> for FilterBody {
             }
             Filter::Related(related) => {
                 Self::Related(RelatedBody { by: related.by.clone(), to: Box::new((&related.to).into()) })
+            }
+            Filter::Similar(similar) => Self::Similar(SimilarBody {
+                vector: Some(Vector::Packed(similar.vector.clone())),
+                sentence: None,
+                gte: similar.least.value().into(),
+            }),
+            &Filter::Written(Written::Between { min, max }) => {
+                Self::from(&Filter::Range { attribute: Written::NAME.to_owned(), min, max })
+            }
+            Filter::Written(Written::Among(numbers)) => {
+                Self::In(entry(Written::NAME, numbers.iter().copied().map(Attribute::Integer).collect()))
             }
             Filter::Exists(attribute) => Self::Exists(attribute.clone()),
             Filter::Like { attribute, pattern } => {

@@ -45,7 +45,7 @@ pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSe
 pub use document::{DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
 pub use error::{ErrorBody, ErrorDetail};
-pub use filter::{Bounds, FilterBody, RelatedBody};
+pub use filter::{Bounds, FilterBody, RelatedBody, SimilarBody};
 pub use findings::{
     CountsBody, Explanation, Findings, GroupBody, ReadingBody, TermBody, TermFigures, TokenBody,
 };

@@ -267,6 +267,7 @@ impl SearchRequest {
             attributes: wants(Included::Attributes),
             vector: wants(Included::Vector),
             highlights: wants(Included::Highlights),
+            passage: false,
         };
         let text = self.text.as_deref().map(TextQuery::new);
         let query = sorted(query(text, self.vector.map(Vec::from), self.fusion)?, self.sort)?;
@@ -282,6 +283,7 @@ impl SearchRequest {
             count: self.count,
             facets: converted(self.facets.0),
             include,
+            collapse: None,
         };
         Ok((search, SearchOptions { timeout, profile: self.profile, request_id: self.request_id }))
     }

@@ -118,13 +118,16 @@ pub(crate) fn check_content(
     search: &Search,
     rule: TokenRule,
 ) -> Result<()> {
-    let include = Include { text: true, attributes: true, vector: true, highlights: true };
+    let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: false };
     let highlights = match saved.highlights {
         Some(_) => highlights(&document.text, search, rule, &|| false)?,
         None => Vec::new(),
     };
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
-    let truth = HitBody::new(Hit { key, document: Some(document.clone().into()), highlights }, include);
+    let truth = HitBody::new(
+        Hit { key, document: Some(document.clone().into()), highlights, passage: None },
+        include,
+    );
     let (saved_json, truth) = (serde_json::to_value(saved)?, serde_json::to_value(truth)?);
     for (field, value) in saved_json.as_object().context("a hit is an object")? {
         let is_content = ["text", "attributes", "vector", "highlights"].contains(&field.as_str());

@@ -11,7 +11,7 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::{Confirmation, HitBody, KeyUse, Receipt, Seal, SignerList};
-use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
+use tideline_model::{Change, DocId, Scope, Search, Snapshot, StatedStatistics, Statistics};
 use tideline_reference::{
     Analyzed, HitCollector, HitFamilies, RelatedCollector, ReportCounter, StatisticsCollector,
 };
@@ -166,13 +166,13 @@ impl SnapshotReader<'_> {
         let rule = self.manifest.schema().token_rule;
         for reading in 0..self.readings {
             let mut replay = Replay::new(self.scope.as_ref());
-            let sort = |change: Change| {
+            let sort = |written: Snapshot, change: Change| {
                 if change.id().shard(self.readings).0 != reading {
                     return;
                 }
                 match replay.take(change) {
                     Some(ReplayedVersion::Present(document)) => {
-                        visit(&Analyzed::new(document, rule));
+                        visit(&Analyzed { written, ..Analyzed::new(document, rule) });
                         counts.present += 1;
                     }
                     Some(ReplayedVersion::Purged) => counts.purged += 1,
@@ -185,9 +185,9 @@ impl SnapshotReader<'_> {
         Ok(counts)
     }
 
-    /// Verifies the whole archive, and calls `visit` with each change up to the receipt's snapshot,
-    /// newest first.
-    async fn read_changes(&self, mut visit: impl FnMut(Change)) -> Result<()> {
+    /// Verifies the whole archive, and calls `visit` with each change up to the receipt's snapshot
+    /// and the number of its write, newest first.
+    async fn read_changes(&self, mut visit: impl FnMut(Snapshot, Change)) -> Result<()> {
         let mut runs = pin!(self.archive.runs(self.manifest, (0..self.manifest.runs.len()).rev()));
         let mut purges = HashSet::<DocId>::new();
         let mut chain = None;
@@ -196,7 +196,7 @@ impl SnapshotReader<'_> {
                 write.changes.iter().try_for_each(|change| explain(change, &mut purges))?;
                 if head.number <= self.receipt.snapshot {
                     chain.get_or_insert(head.chain);
-                    write.changes.into_iter().for_each(&mut visit);
+                    write.changes.into_iter().for_each(|change| visit(head.number, change));
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeBounds;
 
-use tideline_model::{Document, Filter, Value, analyzer};
+use tideline_model::{Document, Filter, Value, Written, analyzer};
 
 use crate::Analyzed;
 use crate::expression::holds;
@@ -33,6 +33,13 @@ pub fn passes(filter: &Filter, document: &Analyzed) -> bool {
             let shared = related.values.as_ref().expect("`Relatives` has collected them");
             passes(&related.to, document) || values(&related.by).any(|value| shared.contains(&value.key()))
         }
+        Filter::Similar(similar) => {
+            document.document.vector_score(&similar.vector).is_some_and(|score| score >= similar.least)
+        }
+        Filter::Written(Written::Between { min, max }) => {
+            (*min..=*max).contains(&(document.written.0 as i64))
+        }
+        Filter::Written(Written::Among(numbers)) => numbers.contains(&(document.written.0 as i64)),
         Filter::Match(expression) => holds(expression, &document.tokens, document),
     }
 }

@@ -36,8 +36,9 @@ impl History {
                 Change::Patch(patch) => _ = patches.insert(number, patch.edit.clone()),
                 Change::ErasedPatch { .. } => {}
                 _ => {
-                    _ = versions
-                        .insert(number, change.document().cloned().map(|it| Analyzed::new(it, self.rule)))
+                    let analyzed =
+                        |document| Analyzed { written: number, ..Analyzed::new(document, self.rule) };
+                    versions.insert(number, change.document().cloned().map(analyzed));
                 }
             }
             // This write may have changed the version that a later patch starts from, so every

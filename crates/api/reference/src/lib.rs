@@ -18,12 +18,13 @@ mod expression;
 mod facets;
 mod filter;
 mod history;
+mod page;
 mod related;
 mod report;
 mod sort;
 
 use std::borrow::Borrow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 pub use filter::passes;
 pub use history::History;
@@ -31,12 +32,16 @@ pub use related::RelatedCollector;
 pub use report::{HitFamilies, ReportCounter, report};
 use tideline_model::score::{self, Bm25};
 use tideline_model::{
-    Details, DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Sort, Statistics, TextQuery,
-    TokenRule,
+    Details, DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Snapshot, Statistics, TextQuery,
+    TokenRule, Value,
 };
 
 use crate::facets::Facets;
+use crate::page::Page;
 use crate::sort::SortPosition;
+
+/// A hit, and its value of the attribute that the search collapses by.
+type Grouped = (RankKey, Option<Value>);
 
 /// A document together with the tokens of its text, so that the text is analyzed only once.
 #[derive(Clone, Debug)]
@@ -45,11 +50,13 @@ pub struct Analyzed {
     pub tokens: Vec<String>,
     /// The rule of its collection, which its `text` attributes are analyzed by too.
     pub rule: TokenRule,
+    /// The number of the write that upserted it. It is 0 unless the caller sets it.
+    pub written: Snapshot,
 }
 
 impl Analyzed {
     pub fn new(document: Document, rule: TokenRule) -> Self {
-        Self { tokens: rule.tokens(&document.text), document, rule }
+        Self { tokens: rule.tokens(&document.text), document, rule, written: Snapshot::default() }
     }
 
     /// Whether the document is in the scope. A search with a scope ignores all other documents in
@@ -133,27 +140,29 @@ pub struct HitCollector<'a> {
     bm25: Bm25,
     matches: u64,
     facets: Facets<'a>,
-    best: TopK<RankKey>,
+    best: Page<RankKey>,
     /// Used instead of `best` when the search has a sort.
-    sorted: TopK<SortPosition>,
+    sorted: Page<SortPosition>,
     /// The two rankings that reciprocal rank fusion combines.
-    by_text: TopK<RankKey>,
-    by_vector: TopK<RankKey>,
+    by_text: Page<Grouped>,
+    by_vector: Page<Grouped>,
 }
 
 impl<'a> HitCollector<'a> {
     /// `corpus` holds the statistics of the whole snapshot, from a [`StatisticsCollector`].
     pub fn new(search: &'a Search, corpus: &Statistics) -> Self {
         let window = if let Query::Rrf(rrf) = &search.query { rrf.window } else { 0 };
+        let sorted_after = (search.query.sort().zip(search.after.as_ref()))
+            .map(|(sort, after)| SortPosition::new(sort, search.after_sort.clone(), after.id.clone()));
         Self {
             search,
             bm25: Bm25::new(search.query.text().unwrap_or(&TextQuery::default()), corpus),
             matches: 0,
             facets: Facets::new(&search.facets),
-            best: TopK::new(search.k),
-            sorted: TopK::new(search.k),
-            by_text: TopK::new(window),
-            by_vector: TopK::new(window),
+            best: Page::new(search.k, search.after.clone()),
+            sorted: Page::new(search.k, sorted_after),
+            by_text: Page::new(window, None),
+            by_vector: Page::new(window, None),
         }
     }
 
@@ -162,17 +171,26 @@ impl<'a> HitCollector<'a> {
             return;
         }
         let key = |score| RankKey { score, id: document.document.id.clone() };
+        let group = self.search.collapse.as_ref().and_then(|by| document.document.attributes.get(by));
         match &self.search.query {
-            Query::Ranked(Ranking::Sorted(sort)) => self.add_sorted(sort, &document.document),
             Query::Ranked(ranking) => {
-                if let Some(score) = self.score(ranking, document) {
-                    self.facets.add(&document.document);
-                    self.add_match(key(score));
+                let Some(score) = self.score(ranking, document) else { return };
+                self.matches += 1;
+                self.facets.add(&document.document);
+                match ranking {
+                    Ranking::Sorted(sort) => {
+                        self.sorted.add(SortPosition::of(sort, &document.document), group)
+                    }
+                    _ => self.best.add(key(score), group),
                 }
             }
             Query::Rrf(rrf) => {
-                self.by_text.extend(self.text_score(&rrf.text, document).map(key));
-                self.by_vector.extend(vector_score(&rrf.vector, document).map(key));
+                if let Some(score) = self.text_score(&rrf.text, document) {
+                    self.by_text.add((key(score), group.cloned()), None);
+                }
+                if let Some(score) = document.document.vector_score(&rrf.vector) {
+                    self.by_vector.add((key(score), group.cloned()), None);
+                }
             }
         }
     }
@@ -182,43 +200,27 @@ impl<'a> HitCollector<'a> {
     pub fn merge(&mut self, other: Self) {
         self.matches += other.matches;
         self.facets.merge(other.facets);
-        self.best.extend(other.best.keys);
-        self.sorted.extend(other.sorted.keys);
-        self.by_text.extend(other.by_text.keys);
-        self.by_vector.extend(other.by_vector.keys);
+        self.best.merge(other.best);
+        self.sorted.merge(other.sorted);
+        self.by_text.merge(other.by_text);
+        self.by_vector.merge(other.by_vector);
     }
 
     pub fn finish(mut self) -> Expected {
         if let Query::Rrf(rrf) = &self.search.query {
-            let by_text = self.by_text.ranks();
-            let by_vector = self.by_vector.ranks();
-            for id in by_text.keys().chain(by_vector.keys()).collect::<BTreeSet<_>>() {
-                let score = score::rrf(rrf.constant, by_text.get(id).copied(), by_vector.get(id).copied());
-                self.add_match(RankKey { score, id: id.clone() });
+            let sides = [self.by_text, self.by_vector].map(ranks);
+            for (id, (_, group)) in sides.iter().flatten().collect::<BTreeMap<_, _>>() {
+                let [by_text, by_vector] = sides.each_ref().map(|side| side.get(id).map(|&(rank, _)| rank));
+                let score = score::rrf(rrf.constant, by_text, by_vector);
+                self.matches += 1;
+                self.best.add(RankKey { score, id: id.clone() }, group.as_ref());
             }
         }
-        let sorts = self.sorted.keys.iter().map(SortPosition::returned).collect();
-        let sorted = self.sorted.keys.into_iter().map(|place| RankKey { score: Score::ZERO, id: place.id });
-        let hits = self.best.keys.into_iter().chain(sorted).collect();
+        let sorted = self.sorted.finish();
+        let sorts = sorted.iter().map(SortPosition::returned).collect();
+        let sorted = sorted.into_iter().map(|place| RankKey { score: Score::ZERO, id: place.id });
+        let hits = self.best.finish().into_iter().chain(sorted).collect();
         Expected { hits, count: self.matches, details: Details { sorts, facets: self.facets.finish() } }
-    }
-
-    fn add_sorted(&mut self, sort: &Sort, document: &Document) {
-        self.matches += 1;
-        self.facets.add(document);
-        let Search { after, after_sort, .. } = self.search;
-        let after = after.as_ref().map(|after| SortPosition::new(sort, after_sort.clone(), after.id.clone()));
-        let place = SortPosition::of(sort, document);
-        if after.is_none_or(|after| place > after) {
-            self.sorted.extend([place]);
-        }
-    }
-
-    fn add_match(&mut self, key: RankKey) {
-        self.matches += 1;
-        if self.search.after.as_ref().is_none_or(|after| key > *after) {
-            self.best.extend([key]);
-        }
     }
 
     /// The document's score, or `None` if it does not match.
@@ -226,9 +228,9 @@ impl<'a> HitCollector<'a> {
         match ranking {
             Ranking::Listing | Ranking::Sorted(_) => Some(Score::ZERO),
             Ranking::Text(text) => self.text_score(text, document),
-            Ranking::Vector(vector) => vector_score(vector, document),
+            Ranking::Vector(vector) => document.document.vector_score(vector),
             Ranking::Sum { text, vector, weights } => {
-                match (self.text_score(text, document), vector_score(vector, document)) {
+                match (self.text_score(text, document), document.document.vector_score(vector)) {
                     (None, None) => None,
                     (text, vector) => {
                         Some(score::sum(*weights, text.unwrap_or(Score::ZERO), vector.unwrap_or(Score::ZERO)))
@@ -246,34 +248,7 @@ impl<'a> HitCollector<'a> {
     }
 }
 
-fn vector_score(query: &[f32], document: &Analyzed) -> Option<Score> {
-    document.document.vector.as_ref().map(|vector| score::vector(query, vector))
-}
-
-/// Keeps the smallest `limit` keys of all that it is given.
-#[derive(Clone, Debug)]
-struct TopK<K> {
-    limit: usize,
-    keys: BTreeSet<K>,
-}
-
-impl<K: Ord> TopK<K> {
-    fn new(limit: u32) -> Self {
-        Self { limit: limit as usize, keys: BTreeSet::new() }
-    }
-
-    fn extend(&mut self, keys: impl IntoIterator<Item = K>) {
-        for key in keys {
-            self.keys.insert(key);
-            if self.keys.len() > self.limit {
-                self.keys.pop_last();
-            }
-        }
-    }
-}
-
-impl TopK<RankKey> {
-    fn ranks(&self) -> BTreeMap<DocId, u32> {
-        self.keys.iter().map(|key| key.id.clone()).zip(1..).collect()
-    }
+/// The rank of each document in one side of a fusion, from 1, and its group.
+fn ranks(side: Page<Grouped>) -> BTreeMap<DocId, (u32, Option<Value>)> {
+    side.finish().into_iter().zip(1..).map(|((key, group), rank)| (key.id, (rank, group))).collect()
 }

@@ -115,7 +115,10 @@ impl Node {
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;
         if cluster_state.collection(&spec.name).is_err() {
-            spec.schema.attributes.keys().try_for_each(|name| Schema::check_new_name(name))?;
+            for name in spec.schema.attributes.keys() {
+                Schema::check_new_name(name)?;
+                Schema::default().check_unreserved(name)?;
+            }
             // Every node keeps every collection in its cluster state. So if this node has no memory for
             // another one, the other nodes probably have none either.
             let shards = u64::from(spec.shards.unwrap_or(1).min(Collection::MAX_SHARDS));
@@ -165,6 +168,7 @@ impl Node {
         let collection = self.collection(name).await?;
         // The rules would refuse a bad request too, but only after up to 64 MiB of names had been written to the log.
         collection.schema.with_attributes(&attributes)?;
+        attributes.keys().try_for_each(|name| collection.schema.check_unreserved(name))?;
         self.commit(Command::AddAttributes { collection: collection.id, attributes }).await?;
         self.log.cluster_state().collection_by_id(collection.id).cloned()
     }

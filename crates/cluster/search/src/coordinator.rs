@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use tideline_model::{
     AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, Held, NodeId, Query, RankKey, Ranking,
     Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery,
-    Value,
+    Value, Version,
 };
 use tideline_protocol::{
     Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
@@ -115,6 +115,7 @@ impl<'a> Coordinator<'a> {
 
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
         let mut search = self.collection.schema.validate_search(search)?;
+        self.require_version_5(search.feature_of_version_5()).await?;
         self.scope.clone_from(&search.scope);
         let _related = self.collect_related(search.filter.as_mut()).await?;
         let (chain, Winners { keys, count, statistics }, facets) =
@@ -140,6 +141,12 @@ impl<'a> Coordinator<'a> {
             statistics,
             ..Answer::default()
         })
+    }
+
+    /// Fails if the request has such a feature, and a node of the cluster doesn't support it.
+    pub async fn require_version_5(&self, feature: Option<&str>) -> Result<()> {
+        let Some(feature) = feature else { return Ok(()) };
+        Box::pin(self.searcher.log.require_version(Version::V5, feature)).await
     }
 
     pub async fn winners(&self, search: &Search) -> Result<Winners> {

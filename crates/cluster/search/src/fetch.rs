@@ -91,7 +91,7 @@ fn text_of(hit: &Hit) -> &str {
 
 impl Coordinator<'_> {
     pub async fn document(&self, id: DocId) -> Result<(Snapshot, Option<Document>)> {
-        let whole = Include { text: true, attributes: true, vector: true, highlights: false };
+        let whole = Include { text: true, attributes: true, vector: true, highlights: false, passage: false };
         let mut documents =
             self.fetch([&id].into_iter(), whole, &mut self.searcher.content_memory.reserve()).await?;
         Ok((self.snapshot, documents.remove(&id)))
@@ -110,7 +110,7 @@ impl Coordinator<'_> {
 
     /// The winners, with what the search includes.
     pub async fn hits(&self, keys: Vec<RankKey>, search: Search) -> Result<Vec<Hit>> {
-        let hit = |key, document| Hit { key, document, highlights: Vec::new() };
+        let hit = |key, document| Hit { key, document, highlights: Vec::new(), passage: None };
         if search.include == Include::default() {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
@@ -180,6 +180,7 @@ pub(crate) fn page(
             text: if include.text || include.highlights { document.text } else { String::new() },
             vector: document.vector.filter(|_| include.vector),
             attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
+            passages: Vec::new(),
         });
         size += document.as_ref().map_or(1, Document::total_bytes);
         page.push(document);

@@ -1,11 +1,14 @@
 //! Documents, the writes that change them, and the digests of both.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocId, Edit, ErasedScope, Patch, Salt, Scope, Snapshot, Value};
+use crate::{
+    BestPassage, Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Score, Snapshot, Value, score,
+};
 
 /// One version of a document: its id, and the text, vector and attributes by which it is found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -17,6 +20,9 @@ pub struct Document {
     /// validated.
     #[serde(with = "tideline_codec::floats::optional")]
     pub vector: Option<Vec<f32>>,
+    /// A document has these or a `vector`, but not both. They need version 5 of the cluster.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub passages: Vec<Passage>,
     pub attributes: BTreeMap<String, Value>,
 }
 
@@ -94,9 +100,27 @@ pub enum Presence {
 }
 
 impl Document {
-    /// The size of the text and the vector, which are usually nearly all of a document.
+    /// Its vector, or those of its passages in their order.
+    pub fn vectors(&self) -> impl Iterator<Item = &[f32]> + Clone {
+        self.vector.as_deref().into_iter().chain(self.passages.iter().map(|passage| &passage.vector[..]))
+    }
+
+    /// The largest score of its vectors, or `None` if it has none.
+    pub fn vector_score(&self, query: &[f32]) -> Option<Score> {
+        self.vectors().map(|vector| score::vector(query, vector)).max()
+    }
+
+    /// The first of its passages that has the largest score.
+    pub fn best_passage(&self, query: &[f32]) -> Option<BestPassage> {
+        let numbered = (0..).zip(&self.passages);
+        let (index, best) =
+            numbered.min_by_key(|(_, passage)| Reverse(score::vector(query, &passage.vector)))?;
+        Some(BestPassage { index, start: best.start, end: best.end, text: self.text[best.span()].to_owned() })
+    }
+
+    /// The size of the text and the vectors, which are usually nearly all of a document.
     pub fn content_bytes(&self) -> usize {
-        self.text.len() + self.vector.as_deref().map_or(0, size_of_val)
+        self.text.len() + self.vectors().map(size_of_val).sum::<usize>() + size_of_val(&self.passages[..])
     }
 
     /// The size of the whole document, its id and attributes included.
@@ -120,11 +144,17 @@ impl Document {
     /// The digest of everything but the id. An erased version keeps only this and its id, which is
     /// enough to compute [`Self::digest`] and so to prove which document it was.
     pub fn content_digest(&self) -> Digest {
-        let vector: Vec<[u8; 4]> =
-            self.vector.as_deref().unwrap_or_default().iter().map(|x| x.to_le_bytes()).collect();
+        let mut vectors = Vec::with_capacity(self.vectors().map(<[f32]>::len).sum());
+        self.vectors().for_each(|vector| vectors.extend(vector.iter().map(|x| x.to_le_bytes())));
+        let spans =
+            Vec::from_iter(self.passages.iter().flat_map(|it| [it.start, it.end].map(u32::to_le_bytes)));
+        // Attributes come in pairs, so only a document with passages has an odd number of fields.
+        let spans = Some(spans.as_flattened()).filter(|spans| !spans.is_empty());
         let attributes: Vec<_> = self.attributes.iter().map(|(name, value)| (name, value.tagged())).collect();
         let attributes = attributes.iter().flat_map(|(name, value)| [name.as_bytes(), value]);
-        Digest::of_fields([self.text.as_bytes(), vector.as_flattened()].into_iter().chain(attributes))
+        Digest::of_fields(
+            [self.text.as_bytes(), vectors.as_flattened()].into_iter().chain(attributes).chain(spans),
+        )
     }
 }
 

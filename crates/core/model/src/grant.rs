@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Document, Error, ErrorCode, Filter, Like, Pacer, Report, Result, Schema, Scope, Search, Subject,
-    Value,
+    Value, Written,
 };
 
 /// The least effort of testing a document against one clause, in the units of [`Pacer::spend`].
@@ -89,9 +89,9 @@ pub struct AccessFilter(Filter);
 
 impl AccessFilter {
     pub fn new(filter: Filter) -> Result<Self> {
-        if needs_index(&filter) {
+        if filter.clauses().any(needs_index) {
             return Err(Error::invalid(
-                "filter: a key's filter may test attributes only, not `match` or `related`",
+                "filter: a key's filter may test attributes only, not `match`, `related`, `similar` or `_written`",
             ));
         }
         if depth_of(&filter) >= Filter::MAX_DEPTH {
@@ -111,9 +111,14 @@ impl AccessFilter {
     /// request `forbidden`. Ignoring an unknown attribute would be unsafe, because under `not` it
     /// would let every document through.
     pub fn validate<'a>(&self, schema: &'a Schema) -> Result<ValidatedAccessFilter<'a>> {
-        let filter = schema.validate_filter(self.0.clone()).map_err(|error| {
+        let unfit = |error| {
             Error::new(ErrorCode::Forbidden, format!("this key's filter doesn't fit the collection: {error}"))
-        })?;
+        };
+        let filter = schema.validate_filter(self.0.clone()).map_err(unfit)?;
+        // A key can be older than the name `_written`, and then means an attribute by it.
+        if filter.clauses().any(|clause| matches!(clause, Filter::Written(_))) {
+            return Err(unfit(Error::invalid(format!("unknown attribute {:?}", Written::NAME))));
+        }
         Ok(ValidatedAccessFilter { schema, filter })
     }
 
@@ -177,13 +182,14 @@ impl Filter {
     }
 }
 
-fn needs_index(filter: &Filter) -> bool {
-    match filter {
-        Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => false,
+fn needs_index(clause: &Filter) -> bool {
+    match clause {
+        Filter::In { attribute, .. }
+        | Filter::Range { attribute, .. }
+        | Filter::Between { attribute, .. } => attribute == Written::NAME,
         Filter::Exists(_) | Filter::Like { .. } | Filter::LikeAsWritten { .. } => false,
-        Filter::And(parts) | Filter::Or(parts) => parts.iter().any(needs_index),
-        Filter::Not(part) => needs_index(part),
-        Filter::Match(_) | Filter::Related(_) => true,
+        Filter::And(_) | Filter::Or(_) | Filter::Not(_) => false,
+        Filter::Match(_) | Filter::Related(_) | Filter::Similar(_) | Filter::Written(_) => true,
     }
 }
 
@@ -247,7 +253,9 @@ impl ValidatedAccessFilter<'_> {
             Filter::And(parts) => (!self.any_part_is(false, parts, document, pace).await?, 0),
             Filter::Or(parts) => (self.any_part_is(true, parts, document, pace).await?, 0),
             Filter::Not(part) => (!Box::pin(self.passes(part, document, pace)).await?, 0),
-            Filter::Match(_) | Filter::Related(_) => unreachable!("an access filter tests attributes only"),
+            Filter::Match(_) | Filter::Related(_) | Filter::Similar(_) | Filter::Written(_) => {
+                unreachable!("an access filter tests attributes only")
+            }
         };
         pace.spend(CLAUSE_EFFORT + effort).await;
         Ok(passes)

@@ -139,6 +139,7 @@ impl Filter {
         match self {
             Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => {}
             Filter::Exists(_) | Filter::Like { .. } | Filter::LikeAsWritten { .. } => {}
+            Filter::Similar(_) | Filter::Written(_) => {}
             Filter::And(parts) | Filter::Or(parts) => {
                 parts.iter().for_each(|part| part.wanted_phrases(is_wanted, found))
             }

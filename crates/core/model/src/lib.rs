@@ -21,6 +21,7 @@ mod ids;
 mod last_version;
 mod like;
 mod nesting;
+mod passage;
 mod patch;
 mod query;
 mod rank;
@@ -46,13 +47,14 @@ pub use document::{Change, Document, HistoryPage, PatchGroup, Presence, Write};
 pub use error::{Error, ErrorCode, Result};
 pub use expression::{Match, Pattern, Position, Syntax, TokenTest, looks_like_expression};
 pub use facet::{Bucket, Details, Facet, Period};
-pub use filter::{Filter, Related};
+pub use filter::{Filter, Related, Similar, Written};
 pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
 pub use held::{Held, Reserved, Room};
 pub use highlight::{highlights, highlights_in_steps};
 pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Patches, Standing};
 pub use like::Like;
+pub use passage::{BestPassage, Passage};
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{
     Answer, CutoffChange, Hit, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking, RankingKind, Rrf,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Details, Digest, Document, Edit, Facet, Filter, RankKey, Scope, Snapshot, Sort, StatedStatistics,
-    TokenRule, Value, analyzer,
+    BestPassage, Details, Digest, Document, Edit, Facet, Filter, RankKey, Scope, Snapshot, Sort,
+    StatedStatistics, TokenRule, Value, analyzer,
 };
 
 /// A search. Once it is validated and has a snapshot, there is exactly one right answer to it.
@@ -25,6 +25,10 @@ pub struct Search {
     /// For paging a sorted search: the sort value of the hit in `after`, or `None` if that hit had
     /// no value.
     pub after_sort: Option<Value>,
+    /// A keyword attribute. Of the matches that share a value of it, only the first is a hit. `k` and `after`
+    /// apply to those that are left, while the count and the facets cover all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collapse: Option<String>,
     pub count: bool,
     /// The facets to compute, by the name of their attribute.
     pub facets: BTreeMap<String, Facet>,
@@ -45,10 +49,17 @@ impl Search {
             after: None,
             scope: None,
             after_sort: None,
+            collapse: None,
             count: false,
             facets: BTreeMap::new(),
             include,
         }
+    }
+
+    /// Names a part of this validated search that needs version 5 of the cluster, if it has one.
+    pub fn feature_of_version_5(&self) -> Option<&'static str> {
+        let own = self.collapse.as_ref().map(|_| "collapse").or(self.include.passage.then_some("passages"));
+        own.or_else(|| self.filter.as_ref()?.feature_of_version_5())
     }
 
     /// The search for the page that follows the hit at index `place` in `answer`, at the same
@@ -159,6 +170,14 @@ impl Query {
         }
     }
 
+    pub fn vector(&self) -> Option<&[f32]> {
+        match self {
+            Query::Ranked(Ranking::Vector(vector) | Ranking::Sum { vector, .. })
+            | Query::Rrf(Rrf { vector, .. }) => Some(vector),
+            Query::Ranked(Ranking::Listing | Ranking::Sorted(_) | Ranking::Text(_)) => None,
+        }
+    }
+
     pub(crate) fn text_mut(&mut self) -> Option<&mut TextQuery> {
         match self {
             Query::Ranked(Ranking::Text(text) | Ranking::Sum { text, .. }) | Query::Rrf(Rrf { text, .. }) => {
@@ -180,8 +199,12 @@ impl From<Ranking> for Query {
 pub struct Include {
     pub text: bool,
     pub attributes: bool,
+    /// The vector, or all the passages.
     pub vector: bool,
     pub highlights: bool,
+    /// The passage that gave the document its vector score.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub passage: bool,
 }
 
 /// The result of a search, which has been proven complete.
@@ -209,6 +232,8 @@ pub struct Hit {
     pub document: Option<Box<Document>>,
     /// The byte ranges of the text that matched, ascending and disjoint.
     pub highlights: Vec<Range<usize>>,
+    /// Present if the search included it, and the document has passages.
+    pub passage: Option<Box<BestPassage>>,
 }
 
 /// What it cost to find an answer. Unlike the answer, this depends on the cluster's layout and on
@@ -224,6 +249,10 @@ pub struct Profile {
     pub cutoffs_sent: u64,
     /// How many shards were asked again because the proof failed.
     pub repairs: u32,
+    /// How many shards scanned a second time in a search of one round, because they had been
+    /// written meanwhile or their guess at the statistics was too far off.
+    #[serde(default)]
+    pub rescans: u32,
     /// How many shards were asked of another replica.
     pub failovers: u32,
     /// Each cutoff that the coordinator chose, in order. The last entry is the score of the k-th

@@ -95,6 +95,7 @@ fn digests() {
         text: "price fixing".into(),
         vector: Some(vec![1.0, -0.5]),
         attributes: attributes.map(|(name, value)| (name.to_owned(), value)).into(),
+        passages: Vec::new(),
     };
     assert_eq!(
         document.digest().to_string(),

@@ -59,9 +59,7 @@ impl AttributeFilter<'_> {
             Filter::LikeAsWritten { attribute, pattern } => {
                 self.like(attribute, &Like::as_written(pattern), within, pace).await
             }
-            Filter::And(_) | Filter::Or(_) | Filter::Not(_) | Filter::Match(_) | Filter::Related(_) => {
-                unreachable!("the selection takes these apart")
-            }
+            _ => unreachable!("the selection evaluates all other filters"),
         }
     }
 

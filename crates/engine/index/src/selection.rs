@@ -2,8 +2,10 @@
 //! once. `match` expressions are compiled into a matcher, which the caller runs when and where it
 //! needs to.
 
-use tideline_model::{Error, Filter, Held, Related, Result};
-use tideline_postings::{Condition, DocSet, Matcher, Pacer, run_steps};
+mod similar;
+
+use tideline_model::{Error, Filter, Held, Related, Result, Written};
+use tideline_postings::{Condition, DocSet, DocSetBuilder, Matcher, Pacer, run_steps};
 
 use crate::SegmentView;
 use crate::filter::AttributeFilter;
@@ -71,6 +73,10 @@ impl SegmentView {
             Filter::And(parts) => Box::pin(self.all_of(parts, within, held, pace)).await?,
             Filter::Or(parts) => Box::pin(self.any_of(parts, within, held, pace)).await?,
             Filter::Related(related) => Box::pin(self.related(related, within, held, pace)).await?,
+            Filter::Similar(similar) => {
+                Condition::Among(Box::pin(self.similar(similar, within, pace)).await?)
+            }
+            Filter::Written(written) => Condition::Among(self.written(written, within, pace).await),
             Filter::Not(part) => match Box::pin(self.condition(part, within, held, pace)).await? {
                 Condition::Among(failing) => Condition::Among(within.and_not(&failing)),
                 condition => Condition::Not(Box::new(condition)),
@@ -127,6 +133,24 @@ impl SegmentView {
         })
     }
 
+    /// The members of `within` that were upserted by one of these writes. Segments hold runs of writes, so most
+    /// pass or fail as a whole.
+    async fn written(&self, written: &Written, within: &DocSet, pace: &mut Pacer) -> DocSet {
+        let rows = &self.segment.rows;
+        match written.count_within(rows.first_number, rows.last_number) {
+            0 => DocSet::default(),
+            count if count > rows.last_number.0 - rows.first_number.0 => within.clone(),
+            _ => {
+                let mut passing = DocSetBuilder::new(within.bounds());
+                for some in within.cut(NUMBERS_PER_STEP) {
+                    passing.add(&DocSet::from_fn(some.bounds(), |it| written.contains(rows.number(it))));
+                    pace.spend(NUMBER_EFFORT * some.bounds().len()).await;
+                }
+                passing.into_subset_of(within)
+            }
+        }
+    }
+
     async fn any_of<'f>(
         &self,
         parts: &'f [Filter],
@@ -148,6 +172,9 @@ impl SegmentView {
 
 /// The minimum effort of one clause, in the units of [`Pacer::spend`].
 const CLAUSE_EFFORT: usize = 200;
+/// The effort of testing the number of one document's write.
+const NUMBER_EFFORT: usize = 4;
+const NUMBERS_PER_STEP: u32 = 1 << 14;
 
 fn join<'f>(
     set: DocSet,
@@ -174,6 +201,7 @@ fn attribute_of(filter: &Filter) -> Option<&str> {
         | Filter::Exists(attribute) => Some(attribute),
         Filter::Related(related) => Some(&related.by),
         Filter::And(_) | Filter::Or(_) | Filter::Not(_) | Filter::Match(_) => None,
+        Filter::Similar(_) | Filter::Written(_) => None,
     }
 }
 
@@ -185,7 +213,7 @@ fn cost(filter: &Filter) -> u8 {
         Filter::And(parts) | Filter::Or(parts) => parts.iter().map(cost).max().unwrap_or(0),
         Filter::Not(part) => cost(part).max(1),
         Filter::Related(related) => cost(&related.to).max(1),
-        Filter::Match(_) => 2,
+        Filter::Match(_) | Filter::Similar(_) => 2,
         _ => 1,
     }
 }

@@ -15,6 +15,7 @@ mod builder;
 mod codes;
 mod layout;
 mod prefix;
+mod row_map;
 mod split;
 mod whole;
 
@@ -23,3 +24,4 @@ pub use block::{Block, CodedQuery, Request, RotatedQueries, UpperBounds};
 pub use builder::Builder;
 pub use codes::{Codes, Head};
 pub use layout::BLOCK_ROWS;
+pub use row_map::RowMap;

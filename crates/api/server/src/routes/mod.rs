@@ -26,7 +26,7 @@ use axum::http::{Method, Uri};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Router, middleware};
-use tideline_api::{Bounds, ErrorBody, RelatedBody, nearest};
+use tideline_api::{Bounds, ErrorBody, RelatedBody, SimilarBody, nearest};
 use tideline_model::{Error, ErrorCode};
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
@@ -45,7 +45,7 @@ type Shared = axum::extract::State<Arc<App>>;
 /// The HTTP API of Tideline. A response with status 200 is always complete and exact. Any other
 /// status comes with an `ErrorBody` and no hits.
 #[derive(OpenApi)]
-#[openapi(info(title = "Tideline"), components(schemas(Bounds, RelatedBody, ErrorBody)))]
+#[openapi(info(title = "Tideline"), components(schemas(Bounds, RelatedBody, SimilarBody, ErrorBody)))]
 struct Description;
 
 /// Every route of the public port. The OpenAPI description is built from the same list, so it can't

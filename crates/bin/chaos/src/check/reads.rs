@@ -110,7 +110,7 @@ fn is_receipt_for(
 fn is_exact(hit: HitBody, key: &RankKey, document: &Document, search: &Search, rule: TokenRule) -> bool {
     let score = hit.score;
     let include = search.include;
-    let Hit { key: got, document: included, highlights: marked } = hit.into();
+    let Hit { key: got, document: included, highlights: marked, .. } = hit.into();
     let spans =
         include.highlights.then(|| highlights(&document.text, search, rule, &|| false).ok()).flatten();
     let included = Document { id: key.id.clone(), ..*included.unwrap_or_default() };

@@ -102,7 +102,8 @@ impl<'a> Stage<'a> {
     }
 
     async fn read_back(&self, node: usize, collection: &Collection) {
-        let include = Include { text: true, attributes: true, vector: true, highlights: false };
+        let include =
+            Include { text: true, attributes: true, vector: true, highlights: false, passage: false };
         let everything = Search { count: true, include, ..Search::top(Search::MAX_K, Ranking::Listing) };
         // The timeout is long because, with the small thresholds, each document of a shard takes a
         // round trip of its own.

@@ -20,7 +20,7 @@ const FLIPS_PER_FILE: usize = 3;
 const PROCESSES_AT_ONCE: usize = 4;
 
 fn everything() -> Search {
-    let include = Include { text: true, attributes: true, vector: true, highlights: false };
+    let include = Include { text: true, attributes: true, vector: true, highlights: false, passage: false };
     Search { include, count: true, ..Search::top(Search::MAX_K, Ranking::Listing) }
 }
 

@@ -153,7 +153,7 @@ async fn frames_of_every_kind_are_lost_late_and_repeated() {
 async fn winners_come_with_their_documents_on_a_faulty_network() {
     let mut cluster = Cluster::start(3, 3).await;
     cluster.tamper(faulty_network(3));
-    let include = Include { text: true, attributes: true, vector: true, highlights: true };
+    let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: false };
     for &snapshot in &cluster.snapshots.clone()[..] {
         let search = Search { include, snapshot: Some(snapshot), k: 1, ..cluster.adversary.search() };
         let deep = Search { include, snapshot: Some(snapshot), k: 100, ..cluster.vector_search() };

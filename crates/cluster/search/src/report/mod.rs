@@ -36,7 +36,9 @@ pub(crate) enum ShardAnswer {
 
 impl Coordinator<'_> {
     pub async fn report(&mut self, report: Report) -> Result<ReportResult> {
-        let Report { subject, within, scope, .. } = self.collection.schema.validate_report(report)?;
+        let report = self.collection.schema.validate_report(report)?;
+        self.require_version_5(report.feature_of_version_5()).await?;
+        let Report { subject, within, scope, .. } = report;
         self.scope = scope;
         let figures = async {
             match subject {

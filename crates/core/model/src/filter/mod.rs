@@ -1,6 +1,8 @@
 //! Filters, which choose the documents that a search may return.
 
 mod related;
+mod similar;
+mod written;
 
 use std::mem::take;
 use std::ops::Bound;
@@ -9,6 +11,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::related::Related;
+pub use self::similar::Similar;
+pub use self::written::Written;
 use crate::nesting::nested;
 use crate::{Like, Match, Value};
 
@@ -54,6 +58,8 @@ pub enum Filter {
         attribute: String,
         pattern: String,
     },
+    Similar(Arc<Similar>),
+    Written(Written),
 }
 
 impl Filter {
@@ -87,6 +93,30 @@ impl Filter {
         }
     }
 
+    /// The filter itself and all those inside it, at any depth.
+    pub fn clauses(&self) -> impl Iterator<Item = &Filter> {
+        let (mut first, mut rest) = (Some(self), Vec::new());
+        std::iter::from_fn(move || {
+            let clause = first.take().or_else(|| rest.pop())?;
+            match clause {
+                Self::And(parts) | Self::Or(parts) => rest.extend(parts),
+                Self::Not(part) => rest.push(part),
+                Self::Related(related) => rest.push(&related.to),
+                _ => {}
+            }
+            Some(clause)
+        })
+    }
+
+    /// Names a part of this validated filter that needs version 5 of the cluster, if it has one.
+    pub fn feature_of_version_5(&self) -> Option<&'static str> {
+        self.clauses().find_map(|clause| match clause {
+            Self::Similar(_) => Some("similar"),
+            Self::Written(_) => Some(Written::NAME),
+            _ => None,
+        })
+    }
+
     /// About how much memory the values in the filter take. Little else in a valid filter can.
     pub fn value_bytes(&self) -> usize {
         match self {
@@ -103,7 +133,10 @@ impl Filter {
                 };
                 bytes(lower) + bytes(upper)
             }
+            Filter::Similar(similar) => size_of_val(&similar.vector[..]),
+            Filter::Written(Written::Among(numbers)) => size_of_val(&numbers[..]),
             Filter::Range { .. }
+            | Filter::Written(Written::Between { .. })
             | Filter::Match(_)
             | Filter::Exists(_)
             | Filter::Like { .. }

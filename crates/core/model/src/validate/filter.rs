@@ -2,8 +2,8 @@
 //! types.
 //!
 //! In a validated filter each value has the type of its attribute, a date without a time has become
-//! the range of that day's milliseconds, and the id is named [`Filter::ID`]. Validating it again
-//! changes nothing.
+//! the range of that day's milliseconds, the id is named [`Filter::ID`], and a test of `_written`
+//! has become a [`Filter::Written`]. Validating it again changes nothing.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -11,7 +11,10 @@ use std::sync::Arc;
 
 use super::{mismatch, unfit, within_limits};
 use crate::nesting::MAX_NESTING;
-use crate::{AttributeKind, Date, Error, Filter, Like, Match, Related, Result, Schema, Value};
+use crate::{
+    AttributeKind, Date, Error, ErrorCode, Filter, Like, Match, Related, Result, Schema, Similar, Value,
+    Written,
+};
 
 impl Filter {
     pub const MAX_DEPTH: usize = 32;
@@ -27,6 +30,10 @@ const _: () = assert!(Filter::MAX_DEPTH + Match::MAX_DEPTH == MAX_NESTING);
 
 impl Schema {
     pub fn validate_filter(&self, filter: Filter) -> Result<Filter> {
+        if filter.clauses().filter(|it| matches!(it, Filter::Similar(_))).count() > Similar::MAX_CLAUSES {
+            let why = format!("filter: it may hold `similar` {} times at most", Similar::MAX_CLAUSES);
+            return Err(Error::new(ErrorCode::TooLarge, why));
+        }
         let mut validator = FilterValidator { schema: self, clauses: 0, related: 0 };
         validator.validate(filter, 1).map_err(|error| Error::invalid(format!("filter{error}")))
     }
@@ -46,6 +53,25 @@ impl FilterValidator<'_> {
         self.clauses += 1;
         within_limits("the depth of nesting", depth, 1, Filter::MAX_DEPTH).map_err(here)?;
         let validated = match filter {
+            Filter::In { attribute, values } if self.schema.names_written(&attribute) => {
+                written_among(&values).map_err(here)?
+            }
+            Filter::Range { attribute, min, max } if self.schema.names_written(&attribute) => {
+                Filter::Written(Written::Between { min, max })
+            }
+            Filter::Between { attribute, .. }
+            | Filter::Like { attribute, .. }
+            | Filter::LikeAsWritten { attribute, .. }
+            | Filter::Exists(attribute)
+                if self.schema.names_written(&attribute) =>
+            {
+                let why = format!("{attribute:?} is an integer, which `eq`, `in` and `range` can test");
+                return Err(here(Error::invalid(why)));
+            }
+            Filter::Written(written) => Filter::Written(written),
+            Filter::Similar(similar) => {
+                Filter::Similar(self.similar(similar).map_err(|error| under("similar.", error))?)
+            }
             Filter::In { attribute, values } => self.any_of(attribute, values).map_err(here)?,
             Filter::Range { attribute, min, max } => self.integers(attribute, min, max).map_err(here)?,
             Filter::Between { attribute, lower, upper } => {
@@ -95,6 +121,15 @@ impl FilterValidator<'_> {
             AttributeKind::Keyword => Ok(()),
             kind => Err(unfit(by, kind, "can't relate documents; `by` names a keyword")),
         }
+    }
+
+    fn similar(&self, mut similar: Arc<Similar>) -> Result<Arc<Similar>> {
+        if !similar.is_validated {
+            let Similar { vector, is_validated, .. } = Arc::make_mut(&mut similar);
+            self.schema.validate_vector(vector)?;
+            *is_validated = true;
+        }
+        Ok(similar)
     }
 
     /// Resolves the attribute that a filter tests, which may be the id, to its internal name and
@@ -187,6 +222,15 @@ impl FilterValidator<'_> {
             (_, kind) => Err(unfit(&name, kind, "`like` can't test")),
         }
     }
+}
+
+fn written_among(values: &[Value]) -> Result<Filter> {
+    within_limits("the number of values", values.len(), 0, Filter::MAX_VALUES)?;
+    let numbers = values.iter().map(|value| match value {
+        &Value::Integer(number) => Ok(number),
+        other => Err(mismatch(Written::NAME, AttributeKind::Integer, other)),
+    });
+    Ok(Filter::Written(Written::Among(numbers.collect::<Result<BTreeSet<i64>>>()?.into_iter().collect())))
 }
 
 /// The first and the last millisecond that a date in a filter stands for.

@@ -7,6 +7,7 @@
 mod attributes;
 mod edit;
 mod filter;
+mod passages;
 mod report;
 mod tokens;
 
@@ -15,7 +16,7 @@ use std::collections::BTreeSet;
 use self::edit::EditValidator;
 use crate::{
     AttributeKind, Change, DocId, Document, Error, Filter, Metric, Query, Ranking, Result, Rrf, Schema,
-    Search, TextQuery, Value, Weights, Write, score,
+    Search, TextQuery, Value, Weights, Write, Written, score,
 };
 
 impl Schema {
@@ -51,6 +52,21 @@ impl Schema {
             true => Err(Error::invalid(format!("attributes: {name:?} names the document's id"))),
             false => Ok(()),
         }
+    }
+
+    /// Refuses `_written` as the name of an attribute that this schema lacks, because filters use that name
+    /// for a write's number. This is no rule of the cluster state, since old logs may add such an attribute.
+    pub fn check_unreserved(&self, name: &str) -> Result<()> {
+        match self.names_written(name) {
+            true => {
+                Err(Error::invalid(format!("attributes: {name:?} names the number of a document's write")))
+            }
+            false => Ok(()),
+        }
+    }
+
+    fn names_written(&self, name: &str) -> bool {
+        name == Written::NAME && !self.attributes.contains_key(name)
     }
 
     /// Checks a write, gives its attribute values their types, and scales its vectors under
@@ -132,6 +148,12 @@ impl Schema {
                 self.validate_vector(&mut rrf.vector)?;
             }
         }
+        if search.include.passage && search.query.vector().is_none() {
+            return Err(Error::invalid("include: `passage` needs a search with a vector"));
+        }
+        if let Some(by) = &search.collapse {
+            self.check_collapse(by).map_err(|error| error.within("collapse.by"))?;
+        }
         if let Some(after) = &search.after {
             within_limits("after.id: its length in bytes", after.id.as_str().len(), 1, DocId::MAX_BYTES)?;
         }
@@ -140,6 +162,13 @@ impl Schema {
         }
         search.filter = search.filter.map(|filter| self.validate_filter(filter)).transpose()?;
         Ok(search)
+    }
+
+    fn check_collapse(&self, by: &str) -> Result<()> {
+        match self.kind_of(by)? {
+            AttributeKind::Keyword => Ok(()),
+            kind => Err(unfit(by, kind, "can't group documents; name a keyword")),
+        }
     }
 
     /// Fails unless a shard can score this ranking. Another node has validated it, so this changes
@@ -159,10 +188,10 @@ impl Schema {
         self.check()?;
         let mut ids = BTreeSet::new();
         changes.iter().try_for_each(|change| {
-            change
-                .document()
-                .and_then(|it| it.vector.as_deref())
-                .map_or(Ok(()), |it| self.check_vector(it))?;
+            if let Some(document) = change.document() {
+                document.check_spans()?;
+                document.vectors().try_for_each(|vector| self.check_vector(vector))?;
+            }
             check_id(change.id(), &mut ids)
         })
     }
@@ -173,10 +202,12 @@ impl Schema {
                 document.attributes.insert(name, value);
             }
         }
+        self.validate_passages(document)?;
         document.vector.as_mut().map_or(Ok(()), |vector| self.validate_vector(vector))
     }
 
-    fn check_vector(&self, vector: &[f32]) -> Result<()> {
+    /// Fails unless the vector has the collection's dimensions, and can be scored.
+    pub fn check_vector(&self, vector: &[f32]) -> Result<()> {
         let refuse = |why: &str| Err(Error::invalid(why).within("vector"));
         match self.dimensions {
             None => return refuse("the collection was made without dimensions"),

@@ -288,7 +288,7 @@ impl Segment {
         let record = self.rows.records.read(&self.records, ordinal);
         let stored = record.and_then(|record| content::decode_record(&record));
         let (attributes, text) = stored.map_err(|error| self.with_location(error))?;
-        Ok(Document { id: self.rows.id(ordinal).into(), text, vector, attributes })
+        Ok(Document { id: self.rows.id(ordinal).into(), text, vector, attributes, passages: Vec::new() })
     }
 
     /// Reads a change as it was written, and verifies it against its digest.

@@ -22,7 +22,13 @@ fn shard_of(texts: impl IntoIterator<Item = String>) -> View {
     let shard = shard.unwrap();
     let upsert = |(number, text): (usize, String)| {
         let attributes = [("note".to_owned(), Value::Keyword(text.clone()))].into();
-        Change::Upsert(Document { id: number.to_string().into(), text, attributes, vector: None })
+        Change::Upsert(Document {
+            id: number.to_string().into(),
+            text,
+            attributes,
+            vector: None,
+            passages: Vec::new(),
+        })
     };
     let changes = Vec::from_iter(texts.into_iter().enumerate().map(upsert));
     shard.apply(Snapshot(1), prepare(&schema, &changes)).unwrap();

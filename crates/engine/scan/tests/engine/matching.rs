@@ -31,7 +31,13 @@ fn twin() -> Twin {
             };
             let text = Vec::from_iter((0..rng.below(30)).map(|_| word(&mut rng))).join(" ");
             let attributes = [("matter".to_owned(), Value::Integer(rng.below(4) as i64))].into();
-            Change::Upsert(Document { id: number.to_string().into(), text, vector: None, attributes })
+            Change::Upsert(Document {
+                id: number.to_string().into(),
+                text,
+                vector: None,
+                attributes,
+                passages: Vec::new(),
+            })
         };
         twin.write(&Write { changes: numbers.map(upsert).collect() });
         twin.shard.checkpoint().unwrap();
