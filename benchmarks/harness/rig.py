@@ -62,6 +62,8 @@ class Rig:
     documents: int
     # For whatever is not measured: making corpora, and sending requests.
     spare_cores: list[int]
+    # With this default, a closed loop that fills one core is not refused.
+    latency_goal_ms: int = 60_000
 
     def probe(self, *arguments, cores=None, shape="plain", documents=None):
         corpus = ["--documents", documents or self.documents, "--shape", shape]
@@ -94,8 +96,7 @@ class Rig:
 
     @contextlib.contextmanager
     def running(self, cores, *arguments):
-        # A closed loop that fills one core must not be refused.
-        quiet = os.environ | {"TIDELINE_LOG": "error", "TIDELINE_LATENCY_GOAL_MS": "60000"}
+        quiet = os.environ | {"TIDELINE_LOG": "error", "TIDELINE_LATENCY_GOAL_MS": str(self.latency_goal_ms)}
         with subprocess.Popen(
             pinned(cores, self.program, *arguments), stdout=subprocess.PIPE, text=True, env=quiet
         ) as it:
