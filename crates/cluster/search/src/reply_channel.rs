@@ -83,10 +83,6 @@ impl Advisor for ScanAdvisor {
         }
     }
 
-    fn listens(&self) -> bool {
-        self.reports && self.channel.scan.lock().reports()
-    }
-
     fn is_cancelled(&self) -> bool {
         self.channel.is_cancelled()
     }

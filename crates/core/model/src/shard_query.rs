@@ -1,6 +1,8 @@
 //! The interface of one shard's scan: the query that it gets, the cutoff that it may be given while
 //! it runs, and the result that it ends with.
 
+use std::pin::Pin;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Filter, RankKey, Ranking, Score, Statistics};
@@ -43,13 +45,24 @@ pub trait Advisor: Send + Sync {
     /// either direction between calls.
     fn cutoff(&self) -> Option<RankKey>;
 
-    /// Reports progress. `found` has the scores of the candidates found since the last report, and
-    /// `done` is the fraction of the scan that is finished, from 0 to 1.
+    /// Reports progress. `found` has the scores of the candidates found since the last report, which
+    /// are estimates if the ranking has a vector. All reports so far come from at most the fraction
+    /// `done` of the documents, from 0 to 1.
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32);
 
-    /// Whether anyone uses early reports. If not, a scan need not spend time on making them.
-    fn listens(&self) -> bool {
-        true
+    /// A random number, by which the scan chooses where to begin. It differs between the nodes of a search.
+    fn seed(&self) -> u32 {
+        0
+    }
+
+    /// Reports that all codes have been scanned, and that `unread` vectors must now be read unless the cutoff
+    /// rises. `best` replaces the scores that were reported before. If there is a result, the scan waits for it.
+    fn last_cutoff(
+        &self,
+        _best: &mut dyn Iterator<Item = Score>,
+        _unread: usize,
+    ) -> Option<Pin<Box<dyn Future<Output = ()> + Send>>> {
+        None
     }
 
     fn is_cancelled(&self) -> bool;
@@ -64,10 +77,6 @@ impl Advisor for NoAdvice {
     }
 
     fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
-
-    fn listens(&self) -> bool {
-        false
-    }
 
     fn is_cancelled(&self) -> bool {
         false

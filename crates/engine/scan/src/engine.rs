@@ -1,4 +1,6 @@
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tideline_index::View;
@@ -7,7 +9,7 @@ use tideline_scheduler::Scheduler;
 use tideline_vectors::BLOCK_ROWS;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::job::{Job, Next};
+use crate::job::{Job, Next, Outcome};
 use crate::settings::Settings;
 use crate::shards::Shards;
 use crate::turns::Turns;
@@ -22,6 +24,7 @@ pub struct Engine {
     turns: Arc<Turns>,
     places: Arc<Semaphore>,
     room: Room,
+    vectors_read: Arc<AtomicU64>,
 }
 
 impl Engine {
@@ -44,12 +47,13 @@ impl Engine {
 
     pub fn on(scheduler: Scheduler, settings: Settings) -> Self {
         assert!(BLOCK_ROWS.is_multiple_of(settings.slice_rows), "a slice lies within one block of codes");
-        let turns = Turns::new(scheduler, settings.threads);
+        let turns = Turns::new(scheduler, &settings);
         Self {
             settings,
             turns,
             places: Arc::new(Semaphore::new(settings.max_searches)),
             room: Room::default(),
+            vectors_read: Arc::default(),
         }
     }
 
@@ -61,6 +65,11 @@ impl Engine {
     /// All of a node's other CPU work runs on it too.
     pub fn scheduler(&self) -> &Scheduler {
         &self.turns.scheduler
+    }
+
+    /// How many documents the finished searches have had scored from their full vectors. Duplicates may share a read.
+    pub fn vectors_read(&self) -> u64 {
+        self.vectors_read.load(Relaxed)
     }
 
     /// The best `query.limit` documents of `view` that `advisor` did not rule out.
@@ -102,6 +111,9 @@ impl Engine {
             tideline_runtime::expect_searches();
             self.turns.submit(Arc::new(job));
         }
-        answer.await.unwrap_or_else(|_| Err(Error::new(ErrorCode::Incomplete, "the scan was abandoned")))
+        let abandoned = |_| Error::new(ErrorCode::Incomplete, "the scan was abandoned");
+        let Outcome { answers, vectors_read } = answer.await.map_err(abandoned)??;
+        self.vectors_read.fetch_add(vectors_read, Relaxed);
+        Ok(answers)
     }
 }

@@ -9,7 +9,8 @@
 //!
 //! Vectors take two steps. Jobs on the same rows meet in `SharedScans`, and `sweep` each slice of
 //! codes once for all of them. What the codes cannot rule out waits on the job's `Shortlist`, and
-//! is `rescore`d as late as possible. A search with a large k keeps that list short by `speculation`.
+//! is `rescore`d as late as possible. Estimates from the codes keep that list short, by `speculation`
+//! and through the cutoffs that the job's advisor makes of them.
 
 mod engine;
 mod filtering;
@@ -20,6 +21,7 @@ mod shards;
 mod shared_scans;
 mod shortlist;
 mod speculation;
+mod timetable;
 mod top;
 mod turns;
 

@@ -1,5 +1,10 @@
+use std::time::Duration;
+
 use tideline_kernels::Isa;
 use tideline_vectors::BLOCK_ROWS;
+
+/// In this time, a full shard at its planned load gathers about a hundred searches for a pass.
+const LONGEST_HOLD: Duration = Duration::from_millis(250);
 
 /// How an engine divides its work. No setting changes an answer.
 #[derive(Clone, Copy, Debug)]
@@ -11,6 +16,8 @@ pub struct Settings {
     pub slice_rows: u32,
     /// Searches running or waiting. One more is refused as `overloaded`.
     pub max_searches: usize,
+    /// The longest that a vector search on a busy node waits for others to share its pass.
+    pub longest_hold: Duration,
 }
 
 impl Default for Settings {
@@ -23,6 +30,17 @@ impl Default for Settings {
 impl Settings {
     /// No threads, and several slices in a few dozen documents.
     pub fn small() -> Self {
-        Self { threads: 0, isa: Isa::best(), slice_rows: 16, max_searches: 16_384 }
+        Self {
+            threads: 0,
+            isa: Isa::best(),
+            slice_rows: 16,
+            max_searches: 16_384,
+            longest_hold: LONGEST_HOLD,
+        }
+    }
+
+    /// Spends at most a quarter of the latency goal on filling passes.
+    pub fn with_latency_goal(self, goal: Duration) -> Self {
+        Self { longest_hold: LONGEST_HOLD.min(goal / 4), ..self }
     }
 }

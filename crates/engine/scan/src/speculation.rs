@@ -1,21 +1,23 @@
-//! A speculative cutoff for a search with a large k, which keeps its shortlist short.
+//! Speculative cutoffs, which come from the codes' estimates of scores and keep a shortlist short.
 //!
-//! The cutoff that lower bounds prove rises slowly, and lets about sixteen documents through for each hit.
-//! But each slice shows the score at which its proportional share of the hits would end. The lowest such
-//! score so far is the speculative cutoff. It is too high only if every slice swept so far was richer in
-//! hits than the average.
+//! The cutoff that lower bounds prove lies far below the scores, above all if only some planes are in memory. So
+//! one speculative cutoff is the estimate that one more than the limit of the documents so far have reached.
+//!
+//! With a large k that still rises slowly, and lets about sixteen documents through for each hit. But each slice
+//! shows the score at which its proportional share of the hits would end. The lowest such score so far is the
+//! other speculative cutoff. It is too high only if every slice swept so far was richer in hits than the average.
 //!
 //! **A speculative cutoff proves nothing, and never becomes part of the floor.** A slice that was swept
 //! under one is remembered as unproven. At the end of the scan either a proven cutoff has reached the
 //! speculative one, and so covers all that was left out, or those documents are swept again.
 
-use crate::plan::Slice;
-use crate::shortlist::{Shortlist, nth_highest};
+use crate::plan::{ScanPosition, Slice};
+use crate::shortlist::{Shortlist, Survivor, nth_highest};
 
 /// A slice that is expected to hold fewer hits is too small a sample, and has too little to save.
 const MIN_EXPECTED_HITS: f64 = 8.0;
-/// A score lies near the middle between its bounds. We aim a little lower, so that ties still reach the cutoff.
-const ESTIMATE: f32 = 0.4;
+/// An estimate is lowered by this many standard deviations of its error, so that nearly every score reaches it.
+const MARGIN_DEVIATIONS: f32 = 5.5;
 /// The first slice has no speculative cutoff yet, so it keeps this many times its expected hits.
 const FIRST_EXCESS: f64 = 3.0;
 /// The most slices that one round sweeps again. Their survivors may raise the cutoff for the next round.
@@ -23,6 +25,10 @@ const MAX_SWEPT_AGAIN: usize = 8;
 
 #[derive(Default)]
 pub struct Speculation {
+    /// The highest estimates so far, and one that more than the limit of them reach.
+    best: Vec<f32>,
+    reached: Option<f32>,
+    /// The lowest score at which any slice's share of the hits has ended.
     lowest: Option<f32>,
     /// Set if a slice fell short of the speculative cutoff by an unknown amount, or all slices are swept.
     is_suspended: bool,
@@ -32,14 +38,22 @@ pub struct Speculation {
 
 /// A slice whose documents score below the `speculative` cutoff, unless they were `listed`.
 struct UnprovenSlice {
-    slice: Slice,
+    position: ScanPosition,
     listed: Vec<u32>,
     speculative: f32,
 }
 
 /// How many of the final hits a fair sample holds, and two standard deviations more.
-pub fn likely_hits(mean: f64) -> usize {
+fn likely_hits(mean: f64) -> usize {
     (mean + 2.0 * mean.sqrt()) as usize + 1
+}
+
+/// A score that the survivor very likely reaches. Its bounds allow for the errors in all `dimensions` to add up. They
+/// mostly cancel, so the score misses the middle of its bounds by only about `1 / sqrt(dimensions)` of the way to either.
+#[inline]
+pub fn estimate(survivor: &Survivor, dimensions: usize) -> f32 {
+    let margin = (MARGIN_DEVIATIONS / (dimensions as f32).sqrt()).min(1.0);
+    survivor.between((1.0 - margin) / 2.0).min(survivor.upper)
 }
 
 impl Speculation {
@@ -47,8 +61,8 @@ impl Speculation {
     pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
         let is_off = self.is_suspended || expected_hits < MIN_EXPECTED_HITS;
         let kept = (FIRST_EXCESS * expected_hits) as u32;
-        match self.lowest {
-            Some(speculative) if !is_off && speculative > threshold => {
+        match self.lowest.filter(|_| !is_off).into_iter().chain(self.reached).reduce(f32::max) {
+            Some(speculative) if speculative > threshold => {
                 Shortlist::speculative(limit, speculative, speculative)
             }
             None if !is_off && kept < limit => Shortlist::speculative(kept, threshold, f32::INFINITY),
@@ -56,18 +70,29 @@ impl Speculation {
         }
     }
 
-    /// Takes note of a slice's list, once it is full.
-    pub fn learn(&mut self, slice: &Slice, expected_hits: f64, list: &Shortlist) {
+    /// Takes note of a slice's list, once it is full, and of its survivors' `estimates`.
+    pub fn learn(
+        &mut self,
+        slice: &Slice,
+        limit: usize,
+        expected_hits: f64,
+        list: &Shortlist,
+        estimates: &mut [f32],
+    ) {
         if let Some(speculative) = list.speculative_threshold() {
             let listed = list.survivors().iter().map(|survivor| survivor.ordinal).collect();
-            self.unproven.push(UnprovenSlice { slice: slice.clone(), listed, speculative });
+            self.unproven.push(UnprovenSlice { position: slice.position, listed, speculative });
+        }
+        self.best.extend(estimates.iter().filter(|&&estimate| Some(estimate) > self.reached));
+        if self.best.len() > limit + limit / 8 {
+            self.reached = Some(nth_highest(&mut self.best, limit));
+            self.best.truncate(limit);
         }
         if expected_hits < MIN_EXPECTED_HITS {
             return;
         }
-        let mut estimates: Vec<f32> = list.survivors().iter().map(|it| it.between(ESTIMATE)).collect();
         let hits = likely_hits(expected_hits);
-        match (hits < estimates.len()).then(|| nth_highest(&mut estimates, hits)) {
+        match (hits < estimates.len()).then(|| nth_highest(estimates, hits)) {
             None => self.is_suspended = true,
             Some(level) if self.lowest.is_some_and(|lowest| lowest < level) => {}
             level => (self.lowest, self.is_suspended) = (level, false),
@@ -80,11 +105,12 @@ impl Speculation {
 
     /// Some of what must be swept again, given `threshold`, a cutoff that the floor covers. If there is
     /// nothing, every slice is proven. It may be called only after every slice has been swept once.
-    pub fn take_missed(&mut self, threshold: f32) -> Vec<Slice> {
-        self.is_suspended = true;
+    pub fn take_missed(&mut self, threshold: f32, slices: &[Slice]) -> Vec<Slice> {
+        (self.is_suspended, self.reached) = (true, None);
         self.unproven.retain(|slice| slice.speculative > threshold);
         let missed = self.unproven.drain(..MAX_SWEPT_AGAIN.min(self.unproven.len()));
-        let unlisted = |UnprovenSlice { mut slice, listed, .. }| {
+        let unlisted = |UnprovenSlice { position, listed, .. }| {
+            let mut slice = slices.iter().find(|it| it.position == position).expect("it was swept").clone();
             listed.into_iter().for_each(|ordinal| slice.passing.remove(ordinal));
             slice
         };
@@ -97,31 +123,55 @@ mod tests {
     use tideline_postings::DocSet;
 
     use super::*;
-    use crate::plan::ScanPosition;
     use crate::shortlist::tests::survivor;
 
     const LIMIT: u32 = 300;
     const NO_CUTOFF: f32 = f32::NEG_INFINITY;
 
-    /// Sweeps a slice in which the document `n` surely scores `best - n`.
-    fn sweep(speculation: &mut Speculation, expected_hits: f64, best: f32) {
-        let slice = Slice {
+    fn slice() -> Slice {
+        Slice {
             segment: 0,
             passing: DocSet::range(0..100),
             documents: 100,
             position: ScanPosition::default(),
-        };
+        }
+    }
+
+    /// Sweeps a slice in which the document `n` surely scores `best - n`.
+    fn sweep(speculation: &mut Speculation, expected_hits: f64, best: f32) {
         let mut list = speculation.shortlist(LIMIT, NO_CUTOFF, expected_hits);
         for (ordinal, score) in (0..100).map(|ordinal| (ordinal, best - ordinal as f32)) {
             if score >= list.threshold() {
                 list.push(survivor(ordinal, score, score));
             }
         }
-        speculation.learn(&slice, expected_hits, &list);
+        let mut estimates = Vec::from_iter(list.survivors().iter().map(|it| it.lower));
+        speculation.learn(&slice(), 100 * LIMIT as usize, expected_hits, &list, &mut estimates);
     }
 
     fn speculative(speculation: &Speculation) -> Option<f32> {
         speculation.shortlist(LIMIT, NO_CUTOFF, MIN_EXPECTED_HITS).speculative_threshold()
+    }
+
+    #[test]
+    fn an_estimate_is_nearer_the_middle_the_more_errors_cancel() {
+        let estimates =
+            [4, 121, 3025].map(|dimensions| estimate(&survivor(0, 0.0, 100.0), dimensions).round());
+        assert_eq!(estimates, [0.0, 25.0, 45.0]);
+        assert_eq!(estimate(&survivor(0, NO_CUTOFF, 1.0), 768), NO_CUTOFF, "it may lie on an earlier page");
+    }
+
+    #[test]
+    fn the_estimate_that_one_more_than_the_limit_reach_is_a_speculative_cutoff() {
+        let mut speculation = Speculation::default();
+        let mut after = |mut estimates: [f32; 2]| {
+            speculation.learn(&slice(), 2, 0.0, &Shortlist::new(2, NO_CUTOFF), &mut estimates);
+            speculation.shortlist(2, NO_CUTOFF, 0.0).speculative_threshold()
+        };
+        assert_eq!(
+            [[5.0, 3.0], [1.0, 2.0], [4.0, 0.0], [9.0, 8.0]].map(&mut after),
+            [None, Some(2.0), Some(3.0), Some(5.0)]
+        );
     }
 
     #[test]
@@ -180,7 +230,10 @@ mod tests {
             for _ in 0..missed.div_ceil(MAX_SWEPT_AGAIN).max(1) {
                 assert!(speculation.has_unproven_slices());
                 again.extend(
-                    speculation.take_missed(threshold).iter().map(|it| Vec::from_iter(it.passing.iter())),
+                    speculation
+                        .take_missed(threshold, &[slice()])
+                        .iter()
+                        .map(|it| Vec::from_iter(it.passing.iter())),
                 );
             }
             assert_eq!(again, vec![Vec::from_iter(51..100); missed]);

@@ -55,6 +55,10 @@ impl Top {
         }
     }
 
+    pub fn scores(&self) -> impl Iterator<Item = Score> {
+        self.found.iter().map(|found| found.score)
+    }
+
     /// The key after which documents may be withheld, given `advice`. The floor will cover it.
     pub fn cutoff(&mut self, advice: Option<RankKey>) -> Option<RankKey> {
         self.highest_advice = higher(self.highest_advice.take(), advice.clone());

@@ -8,6 +8,7 @@ use tideline_scheduler::{Lane, RequestContext, Scheduler, Turn};
 use tokio::time::{Instant, sleep_until};
 
 use crate::job::{Job, Next, sweep};
+use crate::settings::Settings;
 use crate::shared_scans::{JobSlice, Joined, MemberId, SharedScans};
 
 /// A job that has used a whole turn, and has more that could run at once, wakes this many idle threads.
@@ -20,8 +21,8 @@ pub struct Turns {
 }
 
 impl Turns {
-    pub fn new(scheduler: Scheduler, threads: usize) -> Arc<Self> {
-        Arc::new(Self { scheduler, shared_scans: Mutex::new(SharedScans::new(threads, Instant::now())) })
+    pub fn new(scheduler: Scheduler, settings: &Settings) -> Arc<Self> {
+        Arc::new(Self { scheduler, shared_scans: Mutex::new(SharedScans::new(settings, Instant::now())) })
     }
 
     pub fn submit(self: &Arc<Self>, job: Arc<Job>) {
@@ -68,7 +69,10 @@ impl Turns {
         let runtime = job.runtime.clone();
         let (member, joined) = self.shared_scans.lock().join(job, Instant::now());
         match joined {
-            Joined::Leads => turn.continue_with(Lane::Batch, move |turn| self.lead(member, context, turn)),
+            Joined::Leads(released) => {
+                released.into_iter().for_each(|(member, context)| self.submit_lead(member, context));
+                turn.continue_with(Lane::Batch, move |turn| self.lead(member, context, turn));
+            }
             Joined::IsHeld(None) => {}
             Joined::IsHeld(Some(until)) => _ = runtime.spawn(self.release_at(until)),
         }
@@ -85,7 +89,7 @@ impl Turns {
         self.scheduler.spawn(context.clone(), Lane::Batch, move |turn| turns.lead(member, context, turn));
     }
 
-    /// Sweeps the slices that `member` lacks, for it and for all who wait there.
+    /// Moves the pass on until `member` lacks no slice. Each sweep serves all who wait there.
     fn lead(self: Arc<Self>, member: MemberId, context: Arc<RequestContext>, turn: &mut Turn) {
         loop {
             let unwanted = self.shared_scans.lock().leave_if_unwanted(member);

@@ -60,6 +60,12 @@ pub enum Next {
     SharedScan,
 }
 
+pub struct Outcome {
+    /// One for each shard.
+    pub answers: Vec<ShardHits>,
+    pub vectors_read: u64,
+}
+
 pub struct Job {
     pub query: Arc<ShardQuery>,
     pub shards: Arc<Shards>,
@@ -74,13 +80,14 @@ pub struct Job {
     /// The job's place among the engine's searches. The job holds it, and not the caller, since a job that
     /// was given up still waits in the queue.
     place: OwnedSemaphorePermit,
-    reply: oneshot::Sender<Result<Vec<ShardHits>>>,
+    reply: oneshot::Sender<Result<Outcome>>,
     filtering: Filtering,
     plan: OnceLock<Plan>,
     /// It is set before the plan if the plan's slices hold only candidates for the filter, and then scans them.
     confirming: OnceLock<Confirming>,
     next_slice: AtomicUsize,
-    /// How many of the documents that pass the filter have been scanned.
+    /// How many of the documents that pass the filter are in slices that it has taken, and how many have been scanned.
+    begun: AtomicU64,
     scanned: AtomicU64,
     /// The number of matches in each shard.
     matches: Vec<AtomicU64>,
@@ -99,7 +106,7 @@ impl Job {
         settings: Settings,
         room: Room,
         place: OwnedSemaphorePermit,
-        reply: oneshot::Sender<Result<Vec<ShardHits>>>,
+        reply: oneshot::Sender<Result<Outcome>>,
     ) -> Self {
         let shards = Arc::new(shards);
         let query = Arc::new(query);
@@ -123,6 +130,7 @@ impl Job {
             plan: OnceLock::new(),
             confirming: OnceLock::new(),
             next_slice: AtomicUsize::new(0),
+            begun: AtomicU64::new(0),
             scanned: AtomicU64::new(0),
             failure: OnceLock::new(),
         }
@@ -196,7 +204,8 @@ impl Job {
             };
             let counts = self.matches.into_iter().map(|it| self.query.count.then_some(it.into_inner()));
             let answer = |(hits, count)| ShardHits { hits, floor: floor.clone(), count };
-            Ok(hits.into_iter().zip(counts).map(answer).collect())
+            let answers = hits.into_iter().zip(counts).map(answer).collect();
+            Ok(Outcome { answers, vectors_read: self.rescore_queue.into_inner().taken() as u64 })
         });
         drop(self.place);
         _ = self.reply.send(answer);
@@ -214,8 +223,9 @@ impl Job {
 
     /// Takes in newly found candidates and gives out the cutoff.
     pub fn exchange(&self, found: &[Found], segments: &Segments) -> Option<RankKey> {
-        if !found.is_empty() {
-            self.advisor.report(&mut found.iter().map(|found| found.score), self.share_done());
+        // Candidates with a vector have been reported already, by their estimates.
+        if !found.is_empty() && !self.has_vector() {
+            self.advisor.report(&mut found.iter().map(|found| found.score), self.share_begun());
         }
         let advice = self.advisor.cutoff();
         let mut top = self.top.lock();
@@ -234,12 +244,8 @@ impl Job {
         self.scanned.fetch_add(slice.documents.into(), Relaxed);
     }
 
-    pub fn is_listened_to(&self) -> bool {
-        self.advisor.listens()
-    }
-
     pub fn report_progress(&self) {
-        self.advisor.report(&mut std::iter::empty(), self.share_done());
+        self.advisor.report(&mut std::iter::empty(), self.share_begun());
     }
 
     /// Exactly 1 once all slices are scanned, and less before.
@@ -247,11 +253,9 @@ impl Job {
         self.scanned.load(Relaxed) as f64 / self.plan().documents.max(1) as f64
     }
 
-    /// The advisor assumes that the best documents of this share have been reported. So the slices of a
-    /// vector search count only once their best documents have been rescored.
-    fn share_done(&self) -> f32 {
-        (if self.has_vector() { self.rescore_queue.lock().share_rescored() } else { self.share_scanned() })
-            as f32
+    /// Candidates are reported before their slice has ended, and a prediction must not take them to come from less.
+    fn share_begun(&self) -> f32 {
+        (self.begun.load(Relaxed) as f64 / self.plan().documents.max(1) as f64) as f32
     }
 
     fn has_vector(&self) -> bool {
@@ -280,7 +284,10 @@ impl Job {
             if let Some(confirming) = Confirming::new(&passing) {
                 assert!(self.confirming.set(confirming).is_ok(), "one turn ends the filtering");
             }
-            let plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
+            let mut plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
+            // A predicted cutoff relies on each node's beginning at a random slice.
+            let first = self.advisor.seed() as usize % plan.slices.len().max(1);
+            plan.slices.rotate_left(first);
             // A small scan would wait longer for others than it takes alone, and one with many terms would
             // hold the others up.
             let is_long = plan.documents >= self.turn_documents().into();
@@ -313,7 +320,11 @@ impl Job {
     }
 
     fn take_slice(&self) -> Option<&Slice> {
-        self.plan().slices.get(self.next_slice.fetch_add(1, Relaxed))
+        self.plan().slices.get(self.next_slice.fetch_add(1, Relaxed)).inspect(|slice| self.count_begun(slice))
+    }
+
+    fn count_begun(&self, slice: &Slice) {
+        self.begun.fetch_add(slice.documents.into(), Relaxed);
     }
 
     /// Takes the next slice. If that one is small, it also takes some small ones that follow it.
@@ -326,7 +337,9 @@ impl Job {
             Some(start + count).filter(|&end| end <= slices.len())
         };
         let taken = self.next_slice.fetch_update(Relaxed, Relaxed, end_from).ok();
-        taken.and_then(|start| slices.get(start..end_from(start)?)).unwrap_or_default()
+        let taken = taken.and_then(|start| slices.get(start..end_from(start)?)).unwrap_or_default();
+        taken.iter().for_each(|slice| self.count_begun(slice));
+        taken
     }
 
     fn slices_left(&self) -> usize {

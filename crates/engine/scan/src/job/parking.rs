@@ -43,7 +43,6 @@ impl Parking {
 impl Job {
     /// Has `then` run in a turn of this job once `until` is ready, followed by [`Self::take_turn`]. This returns
     /// at once. The job can't finish meanwhile, but its other work goes on.
-    #[allow(dead_code)]
     pub fn park<T: Send + 'static>(
         &self,
         until: impl Future<Output = T> + Send + 'static,

@@ -3,23 +3,21 @@
 //! A read costs as much as two hundred bounds, and most early survivors are pushed out later. So
 //! they wait, and are read in rounds, the most promising first:
 //!
-//! - if the advisor listens, at a few milestones, as many as are likely to be among the final hits;
 //! - when too many wait, as with a million duplicates;
+//! - after the sweep, those that seem to pass the advisor's cutoff although their bounds leave that in doubt. Their
+//!   exact scores make the last cutoff a close one, and the job may then wait for that;
 //! - at the end, until none can reach the cutoff. Then what too high a speculative cutoff left out is swept again.
 //!
 //! A round is read block by block, by any number of threads, and ends before the next.
 
-use tideline_model::{Ranking, Result, Score, score};
+use tideline_model::{RankKey, Ranking, Result, Score, score};
 
 use super::Job;
 use super::sweep::sweep;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
-use crate::speculation::{Speculation, likely_hits};
+use crate::speculation::{Speculation, estimate};
 
-/// Milestones double from the first, until they are this far apart.
-const FIRST_MILESTONE: f64 = 1.0 / 32.0;
-const MAX_MILESTONE_GAP: f64 = 1.0 / 4.0;
 /// A job may keep this many survivors waiting, and so many more for each hit that it wants.
 const MAX_WAITING: usize = 16_384;
 const MAX_WAITING_PER_HIT: usize = 8;
@@ -27,7 +25,16 @@ const READS_PER_TURN: usize = 1024;
 /// Reading one vector takes as long as scanning this many documents for one search.
 const DOCUMENTS_PER_READ: u32 = 8;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Sweeping,
+    ReadingDoubtful,
+    AwaitingLastCutoff,
+    ReadingRest,
+}
+
 pub struct RescoreQueue {
+    stage: Stage,
     limit: usize,
     waiting: Shortlist,
     speculation: Speculation,
@@ -37,19 +44,17 @@ pub struct RescoreQueue {
     readers: usize,
     /// The number of survivors in all rounds so far.
     taken: usize,
-    /// The share of the scan that was done when the latest round began, and when the latest finished round began.
-    share_taken: f64,
-    share_rescored: f64,
     /// In a weighted sum, a text score that few documents exceed. See `sweep::sum`.
     ordinary_text: Score,
 }
 
 impl RescoreQueue {
     pub fn new(limit: u32) -> Self {
-        let (speculation, due, missed, readers, taken, share_taken, share_rescored) = Default::default();
+        let (speculation, due, missed, readers, taken) = Default::default();
         let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
         let limit = limit as usize;
         Self {
+            stage: Stage::Sweeping,
             limit,
             waiting,
             speculation,
@@ -57,14 +62,12 @@ impl RescoreQueue {
             missed,
             readers,
             taken,
-            share_taken,
-            share_rescored,
             ordinary_text: Score::ZERO,
         }
     }
 
-    pub fn share_rescored(&self) -> f64 {
-        self.share_rescored
+    pub fn taken(&self) -> usize {
+        self.taken
     }
 
     pub fn turns_due(&self) -> usize {
@@ -86,40 +89,69 @@ impl RescoreQueue {
         if self.readers + self.turns_due() > 0 {
             return false;
         }
-        self.share_rescored = self.share_taken;
-        let share = job.share_scanned();
-        let milestone = (self.share_taken + self.share_taken.min(MAX_MILESTONE_GAP)).max(FIRST_MILESTONE);
-        let total = if share == 1.0 || self.is_overfull() {
-            // Enough for a cutoff of exact scores, and then ever more at a time.
-            (self.limit + 1).max(2 * self.taken)
-        } else if share >= milestone && job.is_listened_to() {
-            likely_hits(self.limit as f64 * share)
-        } else {
-            return false;
-        };
-        let threshold = job.tightest_cutoff().map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
-        self.due = self.waiting.take_best(total.saturating_sub(self.taken), threshold);
-        self.taken += self.due.len();
-        self.share_taken = share;
-        if self.due.is_empty() {
-            self.share_rescored = share;
-            if share == 1.0 {
-                self.missed = self.speculation.take_missed(self.waiting.threshold());
-            }
+        if self.stage == Stage::Sweeping && job.share_scanned() == 1.0 {
+            self.stage = Stage::ReadingDoubtful;
+            self.take_doubtful(job);
         }
+        if self.stage == Stage::ReadingDoubtful && self.due.is_empty() {
+            self.ask_for_last_cutoff(job);
+        }
+        if self.stage == Stage::ReadingRest || self.stage == Stage::Sweeping && self.is_overfull() {
+            // Enough for a cutoff of exact scores, and then ever more at a time.
+            let total = (self.limit + 1).max(2 * self.taken);
+            self.due = self.waiting.take_best(total - self.taken, threshold_of(job.tightest_cutoff()));
+        }
+        if self.stage == Stage::ReadingRest && self.due.is_empty() {
+            self.missed = self.speculation.take_missed(self.waiting.threshold(), &job.plan().slices);
+        }
+        self.taken += self.due.len();
         self.turns_due() > 0
+    }
+
+    fn take_doubtful(&mut self, job: &Job) {
+        if let Some(advice) = job.advisor.cutoff().map(|cutoff| cutoff.score.value()) {
+            let is_doubtful = |it: &&Survivor| it.lower < advice && job.estimate(it) >= advice;
+            let doubtful = self.waiting.survivors().iter().filter(is_doubtful).count();
+            self.due = self.waiting.take_best(doubtful.min(self.limit), threshold_of(job.tightest_cutoff()));
+        }
+    }
+
+    fn ask_for_last_cutoff(&mut self, job: &Job) {
+        // This takes none, and only drops those that need no read anyway.
+        self.waiting.take_best(0, threshold_of(job.tightest_cutoff()));
+        let unread = self.waiting.survivors();
+        let estimates = unread.iter().map(|it| Score::new(job.estimate(it)));
+        let wait = job.advisor.last_cutoff(&mut job.top.lock().scores().chain(estimates), unread.len());
+        self.stage = if wait.is_some() { Stage::AwaitingLastCutoff } else { Stage::ReadingRest };
+        if let Some(wait) = wait {
+            job.park(wait, |job, ()| {
+                let mut rescore_queue = job.rescore_queue.lock();
+                rescore_queue.stage = Stage::ReadingRest;
+                rescore_queue.start_round(job);
+                Ok(())
+            });
+        }
     }
 }
 
+fn threshold_of(cutoff: Option<RankKey>) -> f32 {
+    cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value())
+}
+
 impl Job {
-    /// An empty list for a slice, given a true cutoff.
-    pub fn shortlist_for(&self, slice: &Slice, threshold: f32) -> Shortlist {
+    /// An empty list for a slice, with the highest cutoff that is known or speculated.
+    pub fn shortlist_for(&self, slice: &Slice) -> Shortlist {
+        let threshold = threshold_of(self.exchange(&[], self.segments()));
         let rescore_queue = self.rescore_queue.lock();
         rescore_queue.speculation.shortlist(
             self.query.limit,
             threshold.max(rescore_queue.waiting.threshold()),
             self.expected_hits(slice),
         )
+    }
+
+    fn estimate(&self, survivor: &Survivor) -> f32 {
+        estimate(survivor, self.vector().len())
     }
 
     pub fn ordinary_text(&self) -> Score {
@@ -138,10 +170,18 @@ impl Job {
     /// Takes a slice's survivors. Returns whether the caller must now see to it that the job gets a
     /// turn. A job with too many survivors reads them at once, which bounds its memory.
     pub fn shortlist(&self, slice: &Slice, matches: u64, new: Shortlist) -> Result<bool> {
+        let mut estimates = Vec::from_iter(new.survivors().iter().map(|it| self.estimate(it)));
         let mut rescore_queue = self.rescore_queue.lock();
-        rescore_queue.speculation.learn(slice, self.expected_hits(slice), &new);
+        rescore_queue.speculation.learn(
+            slice,
+            self.query.limit as usize,
+            self.expected_hits(slice),
+            &new,
+            &mut estimates,
+        );
         rescore_queue.waiting.append(new);
         self.count_scanned(slice, matches);
+        self.advisor.report(&mut estimates.into_iter().map(Score::new), self.share_scanned() as f32);
         let started = rescore_queue.start_round(self);
         let is_overfull = rescore_queue.is_overfull();
         drop(rescore_queue);
@@ -169,7 +209,6 @@ impl Job {
         rescore_queue.readers -= 1;
         rescore_queue.start_round(self);
         drop(rescore_queue);
-        self.report_progress();
         Ok(Some(part.len() as u32 * DOCUMENTS_PER_READ + missed.map_or(0, |slice| slice.documents)))
     }
 
@@ -224,7 +263,13 @@ mod tests {
         assert!(!is_settled(&|it| it.due.push(survivor(0, 0.0, 0.0))));
         assert!(!is_settled(&|it| it.missed.push(slice.clone())));
         assert!(!is_settled(&|it| it.readers = 1));
-        assert!(!is_settled(&|it| it.speculation.learn(&slice, 0.0, &Shortlist::speculative(1, 0.0, 0.0))));
+        assert!(!is_settled(&|it| it.speculation.learn(
+            &slice,
+            1,
+            0.0,
+            &Shortlist::speculative(1, 0.0, 0.0),
+            &mut []
+        )));
     }
 
     #[test]

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tideline_corpus::{Adversary, Corpus, Limits, Mix, SeededRng, Shape};
 use tideline_model::{
@@ -29,6 +31,18 @@ impl Advisor for Fickle {
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
         assert!((0.0..=1.0).contains(&done));
         self.reported.lock().extend(found);
+    }
+
+    fn seed(&self) -> u32 {
+        self.rng.lock().next_u64() as u32
+    }
+
+    fn last_cutoff(
+        &self,
+        _: &mut dyn Iterator<Item = Score>,
+        unread: usize,
+    ) -> Option<BoxFuture<'static, ()>> {
+        unread.is_multiple_of(2).then(|| tokio::task::yield_now().boxed())
     }
 
     fn is_cancelled(&self) -> bool {
@@ -58,6 +72,11 @@ pub async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, labe
         "{label}: a floor too high"
     );
     let mut reported = std::mem::take(&mut *advisor.reported.lock());
+    if matches!(case.query.ranking, Ranking::Vector(_) | Ranking::Sum { .. }) {
+        // These are estimates. A document that may lie on an earlier page has none.
+        reported.retain(|estimate| estimate.value() > f32::NEG_INFINITY);
+        return assert!(reported.len() <= case.all.hits.len(), "{label}: a report is repeated");
+    }
     reported.sort_by(|a, b| b.cmp(a));
     let mut all = case.all.hits.iter();
     let mut rest = reported.iter();

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tideline_corpus::{Corpus, Shape};
 use tideline_model::{Advisor, ErrorCode, NoAdvice, RankKey, Ranking, Score, Search, Snapshot, TextQuery};
@@ -41,41 +42,37 @@ pub fn watcher<F: Fn(u32) -> bool>(on_report: F) -> Arc<Watcher<F>> {
     Arc::new(Watcher { on_report, reports: AtomicU32::new(0), cancelled: AtomicBool::new(false) })
 }
 
-/// Notes each new share that is reported as done, and how many documents had been reported by then.
-struct Progress {
-    listens: bool,
-    found: AtomicUsize,
-    steps: Mutex<Vec<(f32, usize)>>,
+/// Has no cutoff until the scan asks for the last one, and notes what it was told then.
+#[derive(Default)]
+pub struct LateAdvisor {
+    last: Option<RankKey>,
+    given: Arc<Mutex<Option<RankKey>>>,
+    pub told: Mutex<(Vec<Score>, usize)>,
 }
 
-impl Advisor for Progress {
+impl Advisor for LateAdvisor {
     fn cutoff(&self) -> Option<RankKey> {
-        None
+        self.given.lock().clone()
     }
 
-    fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
-        let before = self.found.fetch_add(found.count(), SeqCst);
-        let mut steps = self.steps.lock();
-        if done != steps.last().map_or(0.0, |step| step.0) {
-            steps.push((done, before));
-        }
-    }
+    fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
 
-    fn listens(&self) -> bool {
-        self.listens
+    fn last_cutoff(
+        &self,
+        best: &mut dyn Iterator<Item = Score>,
+        unread: usize,
+    ) -> Option<BoxFuture<'static, ()>> {
+        *self.told.lock() = (best.collect(), unread);
+        let (given, last) = (self.given.clone(), self.last.clone());
+        Some(Box::pin(async move {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            *given.lock() = last;
+        }))
     }
 
     fn is_cancelled(&self) -> bool {
         false
     }
-}
-
-/// The [`Progress`] of a search, whose answer is checked.
-pub async fn progress(engine: &Engine, case: &Case, listens: bool) -> Vec<(f32, usize)> {
-    let advisor = Arc::new(Progress { listens, found: AtomicUsize::new(0), steps: Mutex::default() });
-    let answer = engine.search(case.view.clone(), case.query.clone(), advisor.clone()).await;
-    assert_eq!(answer.unwrap(), case.unadvised());
-    advisor.steps.lock().clone()
 }
 
 /// At snapshot 1 the shard has four documents, and at snapshot 2 all.
@@ -260,17 +257,23 @@ async fn a_vector_of_another_length_is_refused() {
 }
 
 #[tokio::test]
-async fn vectors_are_read_at_milestones_only_if_the_advisor_listens() {
-    let engine = Engine::with_settings(Settings::small());
+async fn no_vector_is_read_before_the_last_cutoff_which_spares_most_of_them() {
     let case = case(&twin(), 100, 2);
-    let percents = |steps: &[(f32, usize)]| Vec::from_iter(steps.iter().map(|step| (step.0 * 100.0).round()));
-    assert_eq!(percents(&progress(&engine, &case, false).await), [100.0]);
+    for engine in [Engine::inline(), one_thread()] {
+        let advisor =
+            Arc::new(LateAdvisor { last: Some(case.all.hits[4].clone()), ..LateAdvisor::default() });
+        let answer = engine.search(case.view.clone(), case.query.clone(), advisor.clone()).await.unwrap();
+        assert_eq!((&answer.hits[..], &answer.floor), (&case.all.hits[..5], &advisor.last));
+        assert!((5..20).contains(&engine.vectors_read()), "{} were read", engine.vectors_read());
 
-    let steps = progress(&engine, &case, true).await;
-    assert_eq!(percents(&steps), [4.0, 8.0, 16.0, 33.0, 58.0, 83.0, 100.0]);
-    // Each milestone reads its share of the hits, and a few more.
-    for &(done, found) in &steps[..steps.len() - 1] {
-        let fair = (done * 100.0) as usize;
-        assert!((fair..fair + 25).contains(&found), "{found} were reported at {done}");
+        let (mut estimates, unread) = advisor.told.lock().clone();
+        assert!(unread > 100 && unread == estimates.len());
+        estimates.sort_by(|a, b| b.cmp(a));
+        for (estimate, hit) in estimates.iter().zip(&case.all.hits[..100]) {
+            assert!(
+                (0.0..0.01).contains(&(hit.score.value() - estimate.value())),
+                "{estimate:?} for {hit:?}"
+            );
+        }
     }
 }

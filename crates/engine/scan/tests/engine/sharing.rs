@@ -11,7 +11,7 @@ use tideline_scan::{Engine, Settings};
 use tideline_scheduler::{Account, RequestContext};
 
 use crate::against_reference::check;
-use crate::running::{progress, watcher};
+use crate::running::{LateAdvisor, watcher};
 use crate::twin::{Case, Twin};
 
 fn engine(threads: usize, slice_rows: u32) -> Engine {
@@ -119,6 +119,8 @@ async fn a_flood_of_near_duplicates_is_read_along_the_way() {
         let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
         assert_eq!(answer.unwrap(), case.unadvised());
     }
-    let steps = progress(&engine(0, 1024), &case, false).await;
-    assert!(steps[0].0 < 1.0, "all waited for the end");
+    let advisor = Arc::new(LateAdvisor::default());
+    let answer = engine(0, 1024).search(case.view.clone(), case.query.clone(), advisor.clone()).await;
+    assert_eq!(answer.unwrap(), case.unadvised());
+    assert!(advisor.told.lock().1 < 40_000, "all waited for the end");
 }

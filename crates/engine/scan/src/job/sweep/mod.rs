@@ -89,9 +89,7 @@ impl<'a> SweepQuery<'a> {
     }
 
     fn empty_output(&self) -> SweepOutput {
-        let cutoff = self.job.exchange(&[], self.job.segments());
-        let threshold = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
-        let shortlist = self.job.shortlist_for(self.slice, threshold);
+        let shortlist = self.job.shortlist_for(self.slice);
         let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
         let vector_bounds = is_sum.then(|| VectorBounds::new(self, shortlist.threshold()));
         SweepOutput { shortlist, vector_bounds }
@@ -136,9 +134,7 @@ impl<'a> SweepQuery<'a> {
     /// Hands the output to the job. Returns whether the caller must see to it that the job gets a turn.
     pub fn deliver(self, output: SweepOutput) -> Result<bool> {
         let matches = if self.job.query.count { self.matches()? } else { 0 };
-        let needs_turn = self.job.shortlist(self.slice, matches.into(), self.finish(output)?)?;
-        self.job.report_progress();
-        Ok(needs_turn)
+        self.job.shortlist(self.slice, matches.into(), self.finish(output)?)
     }
 
     fn matches(&self) -> Result<u32> {
