@@ -193,7 +193,7 @@ impl BodyMemory {
 
     fn charge(&self, share: &BodyReservation, bytes: usize) -> Result<Charge> {
         if share.memory.bytes() as usize + bytes > SMALL_SHARE_BYTES {
-            return self.memory.reserve(bytes as u64, Purpose::Maintenance).map_err(|it| it.within("body"));
+            return self.memory.reserve(bytes as u64, Purpose::Write).map_err(|it| it.within("body"));
         }
         // The charge counts against clients too, so their room is only tested.
         drop(self.memory.reserve_for_clients(bytes as u64, self.held_beside(share)).ok_or_else(spent)?);

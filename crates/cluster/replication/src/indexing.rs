@@ -96,7 +96,7 @@ impl Budget {
     fn reserve_to_decode(&self, part: &Part) -> Result<Charge> {
         match self.source == Source::Disk || part.size() <= SMALL_REMOVAL_BYTES {
             true => Ok(self.memory.charge(part.size())),
-            false => self.memory.reserve(part.size(), Purpose::Maintenance),
+            false => self.memory.reserve(part.size(), Purpose::Write),
         }
     }
 

@@ -159,8 +159,7 @@ impl Replication {
         let (env, settings) = (self.env.clone(), self.settings.index);
         let open = move || {
             Index::check_files(env.disk.clone(), &folder)?;
-            let fits =
-                |[held, step]: [u64; 2]| env.memory.reserve(held + step, Purpose::Maintenance).map(drop);
+            let fits = |[held, step]: [u64; 2]| env.memory.reserve(held + step, Purpose::Retention).map(drop);
             let index =
                 Index::open_within(env.disk.clone(), &folder, (*schema).clone(), settings, Some(&fits))?;
             let memory = env.memory.charge(index.heap_bytes());

@@ -35,11 +35,15 @@ impl SpaceReservations {
     /// Reserves both disk space and memory, or fails with `disk_full` or `memory_full`. A job that needs no
     /// more disk only has to find the margin free, or two that both fit could keep ending each other.
     pub fn reserve(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
+        self.reserve_for(Purpose::Maintenance, needs)
+    }
+
+    fn reserve_for(&self, purpose: Purpose, needs: RewriteCost) -> Result<[Charge; 2]> {
         // During a load, the last measurement can be too old to show whether a large job fits.
         if needs.memory_bytes > self.memory.limit_bytes() / 20 {
             self.memory.refresh();
         }
-        let memory = self.memory.reserve(needs.memory_bytes, Purpose::Maintenance)?;
+        let memory = self.memory.reserve(needs.memory_bytes, purpose)?;
         if needs.disk_bytes == 0 {
             require_free_space(&*self.disk, self.margin_bytes)?;
             return Ok([self.reserved.charge(0), memory]);
@@ -54,7 +58,8 @@ impl SpaceReservations {
         if needs.disk_bytes == 0 {
             return Ok([self.reserved.charge(0), reserve_to_read(&self.memory, needs.memory_bytes)?]);
         }
-        Self { margin_bytes: self.margin_to_erase(needs.disk_bytes), ..self.clone() }.reserve(needs)
+        Self { margin_bytes: self.margin_to_erase(needs.disk_bytes), ..self.clone() }
+            .reserve_for(Purpose::Retention, needs)
     }
 
     fn margin_to_erase(&self, file_bytes: u64) -> u64 {
@@ -98,7 +103,7 @@ impl SpaceReservations {
 pub(crate) fn reserve_to_read(memory: &Memory, bytes: u64) -> Result<Charge> {
     let least_bytes = bytes.min(memory.limit_bytes() / 20);
     if !memory.process_has_room_for(least_bytes) {
-        drop(memory.reserve(least_bytes, Purpose::Necessity)?);
+        drop(memory.reserve(least_bytes, Purpose::Retention)?);
     }
     Ok(memory.charge(bytes))
 }

@@ -13,6 +13,8 @@ pub struct ByteAccount(Arc<AtomicU64>);
 pub struct Charge {
     account: ByteAccount,
     bytes: u64,
+    /// The same bytes in a narrower account.
+    share: Option<Box<Charge>>,
 }
 
 impl ByteAccount {
@@ -23,7 +25,7 @@ impl ByteAccount {
     /// Adds `bytes` to the account, however much it holds already.
     pub fn charge(&self, bytes: u64) -> Charge {
         self.0.fetch_add(bytes, Relaxed);
-        Charge { account: self.clone(), bytes }
+        Charge { account: self.clone(), bytes, share: None }
     }
 
     /// Adds `bytes` to the account, or returns `None` if the sum would then exceed `limit_bytes`.
@@ -35,7 +37,7 @@ impl ByteAccount {
     /// step.
     pub fn charge_if(&self, bytes: u64, has_room: impl Fn(u64) -> bool) -> Option<Charge> {
         self.0.fetch_update(Relaxed, Relaxed, |sum| has_room(sum).then(|| sum + bytes)).ok()?;
-        Some(Charge { account: self.clone(), bytes })
+        Some(Charge { account: self.clone(), bytes, share: None })
     }
 }
 
@@ -48,12 +50,24 @@ impl Charge {
     pub fn resize(&mut self, bytes: u64) {
         self.account.0.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
         self.bytes = bytes;
+        self.share.iter_mut().for_each(|share| share.resize(share.bytes.min(bytes)));
     }
 
-    /// Takes over the bytes of `other`, which must be a charge to the same account.
+    /// Ties a charge to another account to this one, so that it shrinks and ends with it.
+    pub(crate) fn with_share(mut self, share: Charge) -> Self {
+        self.share = Some(Box::new(share));
+        self
+    }
+
+    /// Takes over the bytes of `other`, which must be a charge to the same account, for the same purpose if both have one.
     pub fn merge(&mut self, mut other: Charge) {
         debug_assert!(Arc::ptr_eq(&self.account.0, &other.account.0));
         self.bytes += std::mem::take(&mut other.bytes);
+        match (&mut self.share, other.share.take()) {
+            (Some(own), Some(others)) => own.merge(*others),
+            (own @ None, others) => *own = others,
+            (Some(_), None) => {}
+        }
     }
 }
 

@@ -16,12 +16,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, Result, Room};
 
-use crate::{ByteAccount, Charge, Maps};
+use crate::pools::LEAST_FOR_SEARCHES;
+use crate::{ByteAccount, Charge, Maps, Purpose};
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const MIB: u64 = 1 << 20;
-/// However full a node is, its searches together may take a twentieth of its limit, and at least this.
-const LEAST_FOR_SEARCHES: u64 = 32 * MIB;
 /// A search that needs no more than a twentieth of the limit, or this, has it whatever the process uses.
 const SMALL_SEARCH_BYTES: u64 = 2 * MIB;
 /// A search is large while it holds more than this part of the limit, as its coordinator or for its shards.
@@ -37,8 +36,8 @@ const LEAST_FOR_A_BUDGET: u64 = 2 * MIB;
 #[derive(Clone, Debug)]
 pub struct Memory {
     charged: ByteAccount,
-    /// The part of `charged` that searches hold.
-    searches: ByteAccount,
+    /// The parts of `charged` that have been reserved for each purpose.
+    reserved: Arc<[ByteAccount; Purpose::ALL.len()]>,
     /// It counts large searches, each as one byte.
     large_searches: ByteAccount,
     /// What the connections, requests and answers of clients may come to hold. It is no part of `charged`,
@@ -59,21 +58,6 @@ struct Process {
     release_free_pages: fn(),
 }
 
-/// What memory is wanted for, which decides how close to the limit a reservation may go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// New documents, whose memory is not given back. They may use three quarters of the limit.
-    Growth,
-    /// A term report, whose tables grow with the corpus. It may use 85% of the limit, so it still runs when
-    /// writes are refused, but leaves room for maintenance.
-    Report,
-    /// Work that keeps the node going, such as a merge or catching up. It may use 90% of the limit, and
-    /// leaves the rest to searches.
-    Maintenance,
-    /// Work that a full node must still do, such as a backup. It is refused only if it would pass the limit.
-    Necessity,
-}
-
 impl Default for Memory {
     fn default() -> Self {
         Self::new(u64::MAX)
@@ -85,7 +69,7 @@ impl Memory {
         let limit_bytes = Arc::new(AtomicU64::new(limit_bytes));
         Self {
             charged: ByteAccount::default(),
-            searches: ByteAccount::default(),
+            reserved: Arc::default(),
             large_searches: ByteAccount::default(),
             clients: ByteAccount::default(),
             limit_bytes,
@@ -112,7 +96,11 @@ impl Memory {
         self.charged.charge(bytes)
     }
 
-    /// Charges memory if the part of the limit that `purpose` may use has room, and otherwise fails with
+    pub fn reserved_bytes(&self, purpose: Purpose) -> u64 {
+        self.reserved[purpose as usize].bytes()
+    }
+
+    /// Charges memory if it fits in the pool for `purpose` or below its ceiling, and otherwise fails with
     /// `memory_full`.
     pub fn reserve(&self, bytes: u64, purpose: Purpose) -> Result<Charge> {
         let maps = Maps::now();
@@ -123,14 +111,14 @@ impl Memory {
             )));
         }
         let limit_bytes = self.limit_bytes();
-        let allowed_bytes = match purpose {
-            Purpose::Growth => limit_bytes / 4 * 3,
-            Purpose::Report => limit_bytes / 20 * 17,
-            Purpose::Maintenance => limit_bytes / 10 * 9,
-            Purpose::Necessity => limit_bytes,
-        };
-        let chargeable_bytes = allowed_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
-        self.charged.charge_within(bytes, chargeable_bytes).ok_or_else(|| {
+        // The process decides too, since the charges for countless small rows can be a tenth too high.
+        let is_within_limit =
+            |_: &Charge| self.used_bytes() <= limit_bytes || self.process_has_room_for(bytes);
+        if let Some(charge) = self.take_from_pool(bytes, purpose).filter(is_within_limit) {
+            return Ok(charge);
+        }
+        let allowed_bytes = purpose.ceiling_bytes(limit_bytes);
+        self.borrow(bytes, purpose, allowed_bytes).ok_or_else(|| {
             let [wanted, used, allowed, limit] =
                 [bytes, self.used_bytes(), allowed_bytes, limit_bytes].map(|bytes| bytes.div_ceil(MIB));
             full(format_args!(
@@ -138,6 +126,18 @@ impl Memory {
                  but this may take only {allowed} of the node's limit of {limit}"
             ))
         })
+    }
+
+    fn take_from_pool(&self, bytes: u64, purpose: Purpose) -> Option<Charge> {
+        let pool_bytes = Some(purpose.pool_bytes(self.limit_bytes())).filter(|&bytes| bytes > 0)?;
+        let share = self.reserved[purpose as usize].charge_within(bytes, pool_bytes)?;
+        Some(self.charge(bytes).with_share(share))
+    }
+
+    fn borrow(&self, bytes: u64, purpose: Purpose, ceiling_bytes: u64) -> Option<Charge> {
+        let chargeable_bytes = ceiling_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
+        let charge = self.charged.charge_within(bytes, chargeable_bytes)?;
+        Some(charge.with_share(self.reserved[purpose as usize].charge(bytes)))
     }
 
     /// Reserves for one of the budgets for clients, which has `held_bytes` already. They share what the node
@@ -173,7 +173,7 @@ impl Memory {
 
     /// The most that searches can ever reserve.
     pub fn most_for_searches(&self) -> u64 {
-        (self.limit_bytes() / 20 * 17).max(LEAST_FOR_SEARCHES)
+        Purpose::Search.ceiling_bytes(self.limit_bytes()).max(LEAST_FOR_SEARCHES)
     }
 
     /// Where searches reserve the memory that they work in. One that finds none is `overloaded`,
@@ -231,25 +231,20 @@ impl Memory {
         count
     }
 
-    fn reserve_for_search(&self, bytes: u64, allowed_bytes: u64) -> Result<[Charge; 2]> {
-        let assured_bytes = (self.limit_bytes() / 20).max(LEAST_FOR_SEARCHES);
-        if let Some(assured) = self.searches.charge_within(bytes, assured_bytes) {
-            return Ok([assured, self.charge(bytes)]);
+    fn reserve_for_search(&self, bytes: u64, allowed_bytes: u64) -> Result<Charge> {
+        if let Some(charge) = self.take_from_pool(bytes, Purpose::Search) {
+            return Ok(charge);
         }
         // Searches can take and free hundreds of megabytes between two regular measurements.
         let try_now = || {
             self.measure();
-            let chargeable_bytes = allowed_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
-            self.charged.charge_within(bytes, chargeable_bytes)
+            self.borrow(bytes, Purpose::Search, allowed_bytes)
         };
         let try_after_releasing = || {
             (self.process.get()?.release_free_pages)();
             try_now()
         };
-        let Some(charge) = try_now().or_else(try_after_releasing) else {
-            return Err(self.search_refused(bytes, self.used_bytes()));
-        };
-        Ok([self.searches.charge(bytes), charge])
+        try_now().or_else(try_after_releasing).ok_or_else(|| self.search_refused(bytes, self.used_bytes()))
     }
 
     /// Measures the process again and again, and corrects the account. It must not be used in a process that
@@ -351,6 +346,20 @@ mod tests {
         memory.uncharged_bytes.store(700, Relaxed);
         assert!(memory.reserve(50, Purpose::Growth).is_ok());
         assert!(memory.reserve(51, Purpose::Growth).is_err());
+    }
+
+    #[test]
+    fn on_a_node_above_every_ceiling_each_pool_is_left_to_its_own_kind_of_work() {
+        let memory = Memory::new(1000);
+        let _documents_and_a_merge = memory.charge(900);
+        let mut write = memory.reserve(50, Purpose::Write).unwrap();
+        assert!(memory.reserve(1, Purpose::Write).is_err());
+        assert_eq!([50, 51].map(|bytes| memory.reserve(bytes, Purpose::Retention).is_ok()), [true, false]);
+        write.resize(20);
+        write.merge(memory.reserve(30, Purpose::Write).unwrap());
+        assert_eq!(memory.reserved_bytes(Purpose::Write), 50);
+        drop(write);
+        assert_eq!((memory.reserved_bytes(Purpose::Write), memory.used_bytes()), (0, 900));
     }
 
     #[test]

@@ -132,7 +132,7 @@ fn reserve_for_filter(json: &[u8], memory: &Memory) -> Result<Charge> {
     let filter_bytes = |body: Filtered| body.filter.map_or(0, |filter| filter.get().len());
     match BYTES_PER_BYTE * serde_json::from_slice(json).map_or(json.len(), filter_bytes) as u64 {
         bytes @ ..BULK_BYTES => Ok(memory.charge(bytes)),
-        bytes => memory.reserve(bytes, Purpose::Maintenance).map_err(|error| error.within("filter")),
+        bytes => memory.reserve(bytes, Purpose::Write).map_err(|error| error.within("filter")),
     }
 }
 

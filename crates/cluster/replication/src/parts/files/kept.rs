@@ -124,7 +124,7 @@ impl PartFiles {
         for (&file, scanned) in &files {
             let largest_bytes = scanned.records.iter().map(|(_, entry)| entry.length as u64).max();
             let _memory =
-                memory.reserve(COPIES_OF_A_PART * largest_bytes.unwrap_or(0), Purpose::Maintenance)?;
+                memory.reserve(COPIES_OF_A_PART * largest_bytes.unwrap_or(0), Purpose::Retention)?;
             let fate_of = |&record: &(Digest, Entry)| self.fate_of(record, state, purges, &shared);
             let fates =
                 scanned.records.iter().map(fate_of).collect::<io::Result<Vec<_>>>().map_err(failure)?;
