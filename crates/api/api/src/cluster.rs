@@ -120,6 +120,9 @@ pub struct NodeUsageBody {
     /// The latency of those that succeeded, if any did.
     pub median_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    /// How often each of them had to read from a disk, on all nodes together and on average.
+    #[serde(default)]
+    pub disk_reads_per_search: Option<f64>,
     /// The CPU time of the process since it started.
     pub cpu_seconds: f64,
     pub cores: u32,

@@ -81,15 +81,16 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
 
     let error = response.extensions().get::<Error>();
     app.metrics.end_request(method, route, began.elapsed(), error.map(|error| error.code));
+    // Only a request whose caller has been identified gets a context.
+    let context = response.extensions().get::<Arc<RequestContext>>();
     if route == SEARCH_ROUTE {
+        let disk_reads = context.map_or(0, |context| context.disk_reads());
         match error {
-            None => app.node.env.recent_searches.record_success(began.elapsed()),
+            None => app.node.env.recent_searches.record_success(began.elapsed(), disk_reads),
             Some(error) if is_server_failure(error.code) => app.node.env.recent_searches.record_failure(),
             Some(_) => {}
         }
     }
-    // Only a request whose caller has been identified gets a context.
-    let context = response.extensions().get::<Arc<RequestContext>>();
     if let Some(context) = context {
         app.metrics.count_phases(context);
         span.in_scope(|| app.slow_log.note(began.elapsed(), context));

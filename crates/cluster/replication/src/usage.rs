@@ -11,11 +11,13 @@ use crate::messages::Request;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeUsage {
-    /// These four describe the searches that clients sent to this node in the last minute.
+    /// These five describe the searches that clients sent to this node in the last minute.
     pub searches_per_second: f64,
     pub failures_per_second: f64,
     pub median_latency: Option<Duration>,
     pub p99_latency: Option<Duration>,
+    #[serde(default)]
+    pub disk_reads_per_search: Option<f64>,
     /// Since the process started.
     pub cpu_time: Duration,
     pub cores: u32,
@@ -43,6 +45,7 @@ impl Replication {
             failures_per_second: traffic.failures_per_second,
             median_latency: traffic.median,
             p99_latency: traffic.p99,
+            disk_reads_per_search: traffic.disk_reads,
             cpu_time: tideline_runtime::process_cpu_time(),
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_used_bytes: self.env.memory.used_bytes(),

@@ -22,6 +22,7 @@ struct Sample {
     ended: Instant,
     /// `None` if the search failed. A quick refusal must not make the node look fast.
     latency: Option<Duration>,
+    disk_reads: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,23 +32,25 @@ pub struct SearchSummary {
     /// Of the searches that succeeded. `None` if there were none.
     pub median: Option<Duration>,
     pub p99: Option<Duration>,
+    /// The mean of a search's reads that missed the page cache, on all nodes together.
+    pub disk_reads: Option<f64>,
 }
 
 impl RecentSearches {
-    pub fn record_success(&self, latency: Duration) {
-        self.record(Some(latency));
+    pub fn record_success(&self, latency: Duration, disk_reads: u64) {
+        self.record(Some(latency), disk_reads);
     }
 
     pub fn record_failure(&self) {
-        self.record(None);
+        self.record(None, 0);
     }
 
-    fn record(&self, latency: Option<Duration>) {
+    fn record(&self, latency: Option<Duration>, disk_reads: u64) {
         let mut samples = self.0.lock();
         if samples.len() == MAX_SAMPLES {
             samples.pop_front();
         }
-        samples.push_back(Sample { ended: Instant::now(), latency });
+        samples.push_back(Sample { ended: Instant::now(), latency, disk_reads });
     }
 
     pub fn summary(&self) -> SearchSummary {
@@ -62,11 +65,13 @@ impl RecentSearches {
             let rank = (latencies.len() * percent).div_ceil(100);
             latencies.get(rank.checked_sub(1)?).copied()
         };
+        let disk_reads: u64 = samples.iter().map(|sample| sample.disk_reads).sum();
         SearchSummary {
             searches_per_second: samples.len() as f64 / seconds,
             failures_per_second: (samples.len() - latencies.len()) as f64 / seconds,
             median: percentile(50),
             p99: percentile(99),
+            disk_reads: (!latencies.is_empty()).then(|| disk_reads as f64 / latencies.len() as f64),
         }
     }
 }
@@ -80,16 +85,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_summary_covers_the_last_minute() {
         let recent = RecentSearches::default();
-        recent.record_success(Duration::from_secs(9));
+        recent.record_success(Duration::from_secs(9), 1000);
         advance(WINDOW).await;
         assert_eq!(recent.summary().median, None);
 
-        (1..=100).for_each(|ms| recent.record_success(Duration::from_millis(ms)));
+        (1..=100).for_each(|ms| recent.record_success(Duration::from_millis(ms), ms % 2));
         (0..20).for_each(|_| recent.record_failure());
         let summary = recent.summary();
         assert_eq!(summary.searches_per_second, 2.0);
         assert_eq!(summary.failures_per_second, 20.0 / 60.0);
         assert_eq!(summary.median, Some(Duration::from_millis(50)));
+        assert_eq!(summary.disk_reads, Some(0.5));
         assert_eq!(summary.p99, Some(Duration::from_millis(99)));
     }
 

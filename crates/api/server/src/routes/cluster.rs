@@ -133,6 +133,7 @@ fn usage_body(cluster_state: &ClusterState, usage: NodeUsage) -> NodeUsageBody {
         failures_per_second: usage.failures_per_second,
         median_ms: usage.median_latency.map(milliseconds),
         p99_ms: usage.p99_latency.map(milliseconds),
+        disk_reads_per_search: usage.disk_reads_per_search,
         cpu_seconds: usage.cpu_time.as_secs_f64(),
         cores: usage.cores,
         memory_used_bytes: usage.memory_used_bytes,

@@ -1,9 +1,12 @@
 //! `tideline status`, which prints tables of the cluster's nodes and shards, and of the replicas
 //! that are not serving.
 
-use anyhow::Result;
-use tideline_api::{ClusterBody, LocalReplica, ReplicaState, ReplicasBody};
+use std::collections::BTreeMap;
 
+use anyhow::Result;
+use tideline_api::{ClusterBody, LocalReplica, NodeUsageBody, ReplicaState, ReplicasBody};
+
+use super::usage::{disk_reads, memory};
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
 
@@ -22,7 +25,10 @@ pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
     if json {
         return Ok(print_json(&cluster)?);
     }
-    let replicas = nodes.with_retries(|node| async move { node.replicas().await }).await?;
+    let (replicas, usage) = tokio::try_join!(
+        nodes.with_retries(|node| async move { node.replicas().await }),
+        nodes.with_retries(|node| async move { node.usage().await }),
+    )?;
     match cluster.position {
         // An empty cluster state is at version 1, which would look like a cluster that needs the migration.
         0 => println!("{} has not heard of a cluster's log yet", cluster.node),
@@ -36,7 +42,8 @@ pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
         println!("{} is not ready. It waits for: {reason}", cluster.node);
     }
     println!();
-    print_table(["NODE", "URL", "ZONE", "ROLE", "STATE", "REPLICAS"], node_rows(&cluster, &replicas))?;
+    let heading = ["NODE", "URL", "ZONE", "ROLE", "STATE", "REPLICAS", "MEMORY", "DISK READS/SEARCH"];
+    print_table(heading, node_rows(&cluster, &replicas, &usage.nodes))?;
     if !cluster.shards.is_empty() {
         println!();
         print_table(["COLLECTION", "SHARD", "LAST WRITE", "REPLICAS", "MOVING"], shard_rows(&cluster))?;
@@ -59,7 +66,11 @@ fn print_upgrade(cluster: &ClusterBody) {
     }
 }
 
-fn node_rows(cluster: &ClusterBody, replicas: &ReplicasBody) -> impl Iterator<Item = [String; 6]> {
+fn node_rows(
+    cluster: &ClusterBody,
+    replicas: &ReplicasBody,
+    usage: &BTreeMap<String, NodeUsageBody>,
+) -> impl Iterator<Item = [String; 8]> {
     cluster.nodes.iter().map(|node| {
         let role = match (cluster.leader.as_ref() == Some(&node.name), node.voter) {
             (true, _) => "leader",
@@ -73,7 +84,9 @@ fn node_rows(cluster: &ClusterBody, replicas: &ReplicasBody) -> impl Iterator<It
             (true, true) => "draining",
             (true, false) => "up",
         };
-        [&node.name, &node.url, &node.zone, role, state, &node.replicas.to_string()].map(str::to_owned)
+        let [memory, reads] = [memory, disk_reads].map(|show| usage.get(&node.name).map_or("-".into(), show));
+        [&node.name, &node.url, &node.zone, role, state, &node.replicas.to_string(), &memory, &reads]
+            .map(str::to_owned)
     })
 }
 

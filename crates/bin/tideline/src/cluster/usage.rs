@@ -24,7 +24,17 @@ pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
     if json {
         return Ok(print_json(&usage)?);
     }
-    let heading = ["NODE", "SEARCHES/S", "FAILURES/S", "MEDIAN", "P99", "MEMORY", "DATA", "FREE DISK"];
+    let heading = [
+        "NODE",
+        "SEARCHES/S",
+        "FAILURES/S",
+        "MEDIAN",
+        "P99",
+        "MEMORY",
+        "DATA",
+        "FREE DISK",
+        "DISK READS/SEARCH",
+    ];
     print_table(heading, usage.nodes.iter().map(|(name, node)| node_row(name, node)))?;
     let mut sizes = BTreeMap::<&str, u64>::new();
     for (collection, bytes) in usage.nodes.values().flat_map(|node| &node.collection_bytes) {
@@ -38,7 +48,7 @@ pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn node_row(name: &str, node: &NodeUsageBody) -> [String; 8] {
+fn node_row(name: &str, node: &NodeUsageBody) -> [String; 9] {
     let latency = |ms: Option<f64>| ms.map_or("-".to_owned(), |ms| format!("{ms:.1} ms"));
     [
         name.to_owned(),
@@ -46,8 +56,17 @@ fn node_row(name: &str, node: &NodeUsageBody) -> [String; 8] {
         format!("{:.2}", node.failures_per_second),
         latency(node.median_ms),
         latency(node.p99_ms),
-        format!("{} of {}", HumanBytes(node.memory_used_bytes), HumanBytes(node.memory_limit_bytes)),
+        memory(node),
         HumanBytes(node.collection_bytes.values().sum()).to_string(),
         node.disk_free_bytes.map_or("-".to_owned(), |bytes| HumanBytes(bytes).to_string()),
+        disk_reads(node),
     ]
+}
+
+pub fn memory(node: &NodeUsageBody) -> String {
+    format!("{} of {}", HumanBytes(node.memory_used_bytes), HumanBytes(node.memory_limit_bytes))
+}
+
+pub fn disk_reads(node: &NodeUsageBody) -> String {
+    node.disk_reads_per_search.map_or("-".to_owned(), |reads| format!("{reads:.1}"))
 }
