@@ -208,6 +208,11 @@ impl Scrape {
         );
         self.put("tideline_scan_queue_depth", counters.running_scans, "Shard scans waiting or running here");
         self.put("tideline_repairs_total", counters.repairs, "Shards asked again because the proof failed");
+        self.put(
+            "tideline_rescans_total",
+            counters.rescans,
+            "Shards asked again for a late write or a poor guess",
+        );
         self.put("tideline_failovers_total", counters.failovers, "Shards asked of another replica");
         self.put("tideline_hits_received_total", counters.hits_received, "Candidates that shards sent here");
         self.put("tideline_bytes_received_total", counters.bytes_received, "Bytes that shards sent here");

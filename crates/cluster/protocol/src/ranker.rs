@@ -207,6 +207,7 @@ impl Round for Ranker {
         }
         profile.hits_received += self.hits_received;
         profile.repairs += self.repairs;
+        profile.rescans += self.rescans();
         profile.failovers += self.dispatch.failovers();
     }
 

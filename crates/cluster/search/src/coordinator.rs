@@ -1,8 +1,10 @@
 //! One search, step by step: a snapshot, statistics, a proven ranking, then the winners' documents.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::{
     AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, Held, NodeId, Query, RankKey, Ranking,
@@ -35,7 +37,7 @@ const AFTER_COPIES: usize = 6;
 
 pub(crate) struct Coordinator<'a> {
     pub searcher: &'a Searcher,
-    trace: &'a Trace,
+    pub trace: &'a Trace,
     pub collection: Arc<Collection>,
     pub snapshot: Snapshot,
     /// Admitted. It applies to every round.
@@ -49,12 +51,19 @@ pub(crate) struct Coordinator<'a> {
     pub is_rerun: bool,
     /// Where the search reserves the memory that it works in.
     pub room: Room,
+    pub early_ranking: Mutex<Option<EarlyRanking>>,
 }
 
 /// What a receipt remembers of a snapshot that its shards no longer know, because of a purge.
 pub struct Salvage {
     /// The purged documents counted in these, so text can't be scored without them.
     pub statistics: Option<StatedStatistics>,
+}
+
+/// A ranking that was made while the log was being read, and holds at the snapshot which that gave.
+pub(crate) struct EarlyRanking {
+    pub query: ShardQuery,
+    pub ranked: Result<Ranked>,
 }
 
 pub(crate) struct Winners {
@@ -97,6 +106,7 @@ impl<'a> Coordinator<'a> {
             access_filter: None,
             is_rerun: false,
             room: searcher.env.memory.room_for_one_search(),
+            early_ranking: Mutex::default(),
         })
     }
 
@@ -109,6 +119,7 @@ impl<'a> Coordinator<'a> {
             scope: None,
             salvage: None,
             room: self.room.clone(),
+            early_ranking: Mutex::default(),
             ..*self
         }
     }
@@ -210,15 +221,27 @@ impl<'a> Coordinator<'a> {
         ))
     }
 
-    /// A node that scans every shard needs no round of statistics first.
+    /// Only a first try may do without a round of statistics.
     async fn rank(
         &self,
         query: &ShardQuery,
         known: Option<Statistics>,
         is_first_try: bool,
     ) -> Result<Ranked> {
+        if let Some(early) = self.early_ranking.lock().take_if(|early| early.query == *query) {
+            return early.ranked;
+        }
         let strategy = Strategy::of(query);
         let mut targets = self.targets(self.every_shard(), strategy);
+        if is_first_try && known.is_none() {
+            match self.guessing_ranker(query, targets) {
+                Ok(ranker) => {
+                    let _encoded = self.room.hold(query.filter.as_ref().map_or(0, Filter::value_bytes))?;
+                    return self.scan(ranker, strategy, pending()).await;
+                }
+                Err(unused) => targets = unused,
+            }
+        }
         let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         let sums = match query.ranking.text() {
             None => Some(Statistics::default()),
@@ -239,9 +262,18 @@ impl<'a> Coordinator<'a> {
         };
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let _encoded = self.room.hold(task.value_bytes())?;
-        let ranker = Ranker::new(self.plan(&task, targets), goal);
-        let (ranked, held) =
-            timed(Phase::Scan, self.searcher.rounds.run(self.trace, &self.room, ranker, strategy)).await?;
+        self.scan(Ranker::new(self.plan(&task, targets), goal), strategy, pending()).await
+    }
+
+    /// Only a ranker that begins early waits for the `confirmation`.
+    pub async fn scan(
+        &self,
+        ranker: Ranker,
+        strategy: Strategy,
+        confirmation: impl Future<Output = Result<Arc<Collection>>>,
+    ) -> Result<Ranked> {
+        let scan = self.searcher.rounds.run_early(self.trace, &self.room, ranker, strategy, confirmation);
+        let (ranked, held) = timed(Phase::Scan, scan).await?;
         self.keep(held);
         Ok(ranked)
     }
@@ -324,7 +356,7 @@ impl<'a> Coordinator<'a> {
         (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
     }
 
-    fn targets(
+    pub fn targets(
         &self,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
         strategy: Strategy,
@@ -356,7 +388,7 @@ impl<'a> Coordinator<'a> {
         tokio::spawn(self.searcher.rounds.clone().check(node, self.plan(&Task::Chain, alone.collect())));
     }
 
-    fn plan(&self, task: &Task, targets: Vec<ShardTarget>) -> RoundPlan {
+    pub fn plan(&self, task: &Task, targets: Vec<ShardTarget>) -> RoundPlan {
         let collection = self.collection.id;
         let snapshot = self.snapshot;
         let round = self.searcher.rounds.new_id();
@@ -378,7 +410,7 @@ fn is_for_one_node(targets: &[ShardTarget]) -> bool {
     targets.windows(2).all(|pair| pair[0].replicas.first() == pair[1].replicas.first())
 }
 
-fn shard_query(ranking: Ranking, limit: u32, search: &Search) -> ShardQuery {
+pub(crate) fn shard_query(ranking: Ranking, limit: u32, search: &Search) -> ShardQuery {
     let statistics = Statistics::default();
     let filter = search.filter.clone();
     ShardQuery { ranking, statistics, filter, after: None, limit, count: search.count }

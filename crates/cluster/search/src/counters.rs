@@ -10,6 +10,8 @@ pub struct Counters {
     /// Shards of this node that are at work for some coordinator.
     pub running_scans: usize,
     pub repairs: u64,
+    /// Shards that scanned again because they were written meanwhile, or had guessed the statistics poorly.
+    pub rescans: u64,
     pub failovers: u64,
     pub hits_received: u64,
     pub bytes_received: u64,
@@ -23,6 +25,7 @@ impl Totals {
     pub fn add(&self, profile: &Profile) {
         let mut totals = self.0.lock();
         totals.repairs += u64::from(profile.repairs);
+        totals.rescans += u64::from(profile.rescans);
         totals.failovers += u64::from(profile.failovers);
         totals.hits_received += profile.hits_received;
         totals.bytes_received += profile.bytes_received;

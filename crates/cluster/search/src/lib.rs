@@ -17,6 +17,7 @@ mod hidden;
 mod large_frames;
 mod last_versions;
 mod lookups;
+mod one_round;
 mod outbox;
 mod past;
 mod relay;
@@ -91,6 +92,9 @@ pub struct Settings {
     pub reporting_work: Duration,
     /// A short round sends backup requests once no more than one in this many of its nodes have yet to answer.
     pub nodes_per_backup: usize,
+    /// A text ranking guesses its statistics if it has no more than this many winners for each node that is asked.
+    /// Looking up and scoring more of them again would cost more than the round that it saves.
+    pub guessed_hits_a_node: usize,
     // Gains: a check that no answer depends on a cutoff. Off because cutoffs save a quarter of the CPU of a
     // top 10. Turn it on only to test or measure that. See journal/cutoff-measurements.md.
     /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
@@ -113,6 +117,7 @@ impl Default for Settings {
             reporting_rows: 1 << 18,
             reporting_work: Duration::from_millis(2),
             nodes_per_backup: 20,
+            guessed_hits_a_node: 128,
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
             report_bytes: 128 << 20,
@@ -139,6 +144,7 @@ impl Settings {
             reporting_rows: 0,
             reporting_work: Duration::ZERO,
             nodes_per_backup: 2,
+            guessed_hits_a_node: 16,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
             report_bytes: 2 << 10,
             ..Self::default()
@@ -186,6 +192,7 @@ pub struct Searcher {
     relay: Relay,
     worker: Arc<Worker>,
     totals: Totals,
+    guessed_hits_a_node: usize,
     tally_sizes: TallySizes,
     report_bytes: usize,
 }
@@ -215,6 +222,7 @@ impl Searcher {
             network,
             log,
             totals: Totals::default(),
+            guessed_hits_a_node: settings.guessed_hits_a_node,
             tally_sizes: settings.tally_sizes,
             report_bytes: settings.report_bytes,
         })
@@ -256,11 +264,15 @@ impl Searcher {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             // The large steps are boxed, since thousands of requests may wait before they come to them.
-            let mut coordinator =
-                Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?;
+            let access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
+            let mut coordinator = if access_filter.is_none() && salvage.is_none() {
+                Box::pin(Coordinator::begin_search(self, &trace, collection, &search)).await?
+            } else {
+                Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?
+            };
             Box::pin(coordinator.check_snapshot(grant.as_ref())).await?;
             coordinator.salvage = salvage;
-            coordinator.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
+            coordinator.access_filter = access_filter;
             coordinator.is_rerun = is_rerun;
             Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
         };

@@ -1,6 +1,8 @@
 //! Drives the coordinator's state machines with frames and ticks.
 
 use std::collections::BTreeMap;
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -13,6 +15,7 @@ use tideline_protocol::{
     Spent, TICK,
 };
 use tideline_scheduler::{Phase, RequestContext};
+use tideline_state::Collection;
 use tideline_transport::Network;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
@@ -90,6 +93,8 @@ struct Running<'a, R: Round> {
     paths: Vec<Path>,
     context: Arc<RequestContext>,
     began: Instant,
+    /// When it came to know its snapshot. Any time before that counts as a wait for the log.
+    confirmed_at: Instant,
     /// The times of the attempt that ended last.
     last_spent: Spent,
     /// `None` if this round sends no backup requests, or has already decided about them.
@@ -190,9 +195,23 @@ impl Rounds {
         &self,
         trace: &Trace,
         room: &Room,
-        mut round: R,
+        round: R,
         strategy: Strategy,
     ) -> Result<(R::Output, Held)> {
+        self.run_early(trace, room, round, strategy, pending()).await
+    }
+
+    /// Like [`Self::run`], for a round that may have [begun early](tideline_protocol::Dispatch::begin_early). Its
+    /// snapshot is then the newest of the collection that `confirmation` gives.
+    pub async fn run_early<R: Round>(
+        &self,
+        trace: &Trace,
+        room: &Room,
+        mut round: R,
+        strategy: Strategy,
+        confirmation: impl Future<Output = Result<Arc<Collection>>>,
+    ) -> Result<(R::Output, Held)> {
+        let mut confirmation = pin!(confirmation);
         let (sender, mut inbox) = mpsc::channel(INBOX_EVENTS);
         let id = round.dispatch().round();
         self.inboxes.lock().insert(id, Inbox { events: sender, held: room.held() });
@@ -205,6 +224,7 @@ impl Rounds {
             paths: Vec::new(),
             context: RequestContext::current(),
             began: Instant::now(),
+            confirmed_at: Instant::now(),
             last_spent: Spent::default(),
             backups: Backups::for_round(strategy, trace.tolerates_slow_nodes),
             has_backed_up_lone_node: false,
@@ -227,6 +247,7 @@ impl Rounds {
             // Replies first, so that no node is called silent while its reply waits in the inbox.
             tokio::select! {
                 biased;
+                collection = &mut confirmation, if running.round.dispatch().is_early() => running.confirm(&*collection?),
                 _ = inbox.recv_many(&mut events, EVENTS_A_STEP) => events.drain(..).for_each(|it| running.take(it)),
                 _ = ticks.tick() => running.tick(),
             }
@@ -355,6 +376,14 @@ impl<R: Round> Running<'_, R> {
         self.round.receive(from, attempt, reply);
     }
 
+    fn confirm(&mut self, collection: &Collection) {
+        let snapshot = collection.last_write;
+        self.round
+            .dispatch()
+            .confirm(snapshot, |shard| collection.shards[shard.0 as usize].needed_for(snapshot));
+        self.confirmed_at = Instant::now();
+    }
+
     fn consider_backups(&mut self) {
         if self.stragglers.awaits_few(self.rounds.nodes_per_backup)
             && self.backups.take().is_some_and(|backups| backups.would_pay(self.began.elapsed()))
@@ -464,11 +493,14 @@ impl<R: Round> Drop for Running<'_, R> {
     fn drop(&mut self) {
         let dispatch = self.round.dispatch();
         self.rounds.inboxes.lock().remove(&dispatch.round());
-        self.trace.abandoned.lock().extend(dispatch.awaited());
+        // A round that lacks its snapshot is waiting for the log, whatever its shards do.
+        if !dispatch.is_early() {
+            self.trace.abandoned.lock().extend(dispatch.awaited());
+            explain_round(&self.context, self.confirmed_at.elapsed(), self.last_spent);
+        }
         dispatch.cancel();
         self.flush();
         self.leave_late_relays();
-        explain_round(&self.context, self.began.elapsed(), self.last_spent);
         self.round.add_costs_to(&mut self.trace.profile());
     }
 }

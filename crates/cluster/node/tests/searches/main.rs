@@ -9,6 +9,7 @@ mod failover;
 mod large_frames;
 mod limits;
 mod long_values;
+mod one_round;
 mod overload;
 mod patches;
 mod relays;
