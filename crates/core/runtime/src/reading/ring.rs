@@ -7,9 +7,15 @@ pub struct Ring(io_uring::IoUring);
 
 #[cfg(target_os = "linux")]
 impl Ring {
-    /// Returns `None` if the kernel has no io_uring or forbids it, as it does in many containers.
+    /// Returns `None` before Linux 6.1, or if io_uring is forbidden, as it is in many containers.
     pub fn new() -> Option<Self> {
-        let ring = io_uring::IoUring::new(super::readers::READS_PER_PIECE as u32).ok()?;
+        // With these flags the thread wakes once for a piece, and not once for each of its reads.
+        let mut builder = io_uring::IoUring::builder();
+        let ring = builder
+            .setup_single_issuer()
+            .setup_defer_taskrun()
+            .build(super::readers::READS_PER_PIECE as u32)
+            .ok()?;
         // A filter may allow the call that makes a ring, and forbid the one that uses it.
         ring.submit().is_ok().then_some(Self(ring))
     }
