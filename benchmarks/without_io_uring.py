@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a command for which io_uring is forbidden, as it is under Docker's default profile.
 
-    benchmarks/without_io_uring.py COMMAND...
+benchmarks/without_io_uring.py COMMAND...
 """
 
 import ctypes

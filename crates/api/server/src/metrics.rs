@@ -7,15 +7,15 @@ use num_traits::AsPrimitive;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{
-    Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Registry,
-    TextEncoder,
+    Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, IntGaugeVec, Opts,
+    Registry, TextEncoder,
 };
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tideline_model::ErrorCode;
 use tideline_node::Node;
 use tideline_replication::ReplicaPhase;
-use tideline_runtime::Maps;
+use tideline_runtime::{DiskReads, Maps, Purpose};
 use tideline_scheduler::{Demand, RequestContext};
 
 use crate::audit::AuditLog;
@@ -148,6 +148,15 @@ impl Scrape {
             memory.limit_bytes(),
             "The memory limit; writes stop at 3/4 of it",
         );
+        let reserved = Opts::new("tideline_memory_reserved_bytes", "Memory that running work has reserved");
+        let reserved = IntGaugeVec::new(reserved, &["purpose"]).expect("the name is valid");
+        for (purpose, name) in Purpose::ALL {
+            reserved.with_label_values(&[name]).set(memory.reserved_bytes(purpose) as i64);
+        }
+        self.0.extend(reserved.collect());
+        let reads = DiskReads::so_far();
+        self.put("tideline_disk_reads_total", reads.count, "Reads of segments that missed the page cache");
+        self.put("tideline_disk_read_bytes_total", reads.bytes, "The bytes that those reads asked for");
         self.put("tideline_maps", maps.in_use, "Files that are mapped");
         self.put("tideline_maps_limit", maps.limit, "The limit on maps; writes stop at 7/8 of it");
         if let Ok(bytes) = node.env.disk.free_bytes() {

@@ -381,7 +381,6 @@ impl Pool {
 /// This is for reads that are found deep in a stack. Those that can be named ahead [park](Scheduler::park) instead,
 /// which needs no thread, and lets them share one wait.
 pub fn hand_over_core<T>(wait: impl FnOnce() -> T) -> T {
-    let began = Instant::now();
     let pool = OWN_POOL.take();
     let left = pool.as_ref().filter(|pool| pool.leave_core());
     let result = wait();
@@ -391,7 +390,6 @@ pub fn hand_over_core<T>(wait: impl FnOnce() -> T) -> T {
         state.active_threads += 1;
     }
     OWN_POOL.set(pool);
-    RequestContext::current().add(Phase::Disk, began.elapsed());
     result
 }
 

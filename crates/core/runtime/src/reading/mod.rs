@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tideline_scheduler::{RequestContext, hand_over_core};
+use tideline_scheduler::{Phase, RequestContext, hand_over_core, timed};
 
 use crate::pages::aligned_bytes;
 pub(crate) use real_file::RealFile;
@@ -146,7 +146,7 @@ pub async fn read_many(reads: Vec<(OpenFile, Range<u64>)>) -> Vec<io::Result<Byt
     });
     if let Some(file) = simulated {
         context.add_disk_reads(reads.len() as u64);
-        file.wait_for_device().await;
+        timed(Phase::Disk, file.wait_for_device()).await;
     }
     let mut queued = Vec::new();
     let mut read_or_queue = |(file, range): (OpenFile, Range<u64>)| match &file.0 {
@@ -157,7 +157,7 @@ pub async fn read_many(reads: Vec<(OpenFile, Range<u64>)>) -> Vec<io::Result<Byt
         _ => Some(file.read(range)),
     };
     let at_once: Vec<_> = reads.into_iter().map(&mut read_or_queue).collect();
-    let mut later = readers::read(&context, queued).await.into_iter();
+    let mut later = timed(Phase::Disk, readers::read(&context, queued)).await.into_iter();
     at_once.into_iter().map(|read| read.or_else(|| later.next()).expect("each read has a result")).collect()
 }
 

@@ -5,10 +5,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
-use tideline_scheduler::{RequestContext, hand_over_core};
+use tideline_scheduler::{Phase, RequestContext, hand_over_core};
 
 use super::DiskReads;
 use super::residency::Residency;
@@ -59,9 +60,12 @@ impl RealFile {
     pub(super) fn read_into(&self, offset: usize, out: &mut [u8]) -> io::Result<()> {
         let range = offset..offset + out.len();
         if !range.is_empty() && !self.is_cached(range.clone()) {
-            DiskReads::note(&RequestContext::current(), &(range.start as u64..range.end as u64));
+            let (context, began) = (RequestContext::current(), Instant::now());
+            DiskReads::note(&context, &(range.start as u64..range.end as u64));
             self.begin_read_into_map(range);
-            return hand_over_core(|| self.finish_read(offset, out));
+            let read = hand_over_core(|| self.finish_read(offset, out));
+            context.add(Phase::Disk, began.elapsed());
+            return read;
         }
         if range.len() >= LONG_READ_BYTES {
             return self.finish_read(offset, out);
