@@ -26,6 +26,7 @@
 //! of round that are built on it. Only [`prove`], [`rescored`] and the floor that [`NodeScan`] ends with decide
 //! what is served. A mistake anywhere else can only cost time. `docs/explanation/safety/searches.md` has the argument.
 
+mod collapse;
 mod cutoff_estimator;
 mod dispatch;
 mod facet;
@@ -41,6 +42,7 @@ mod ranker;
 mod replicas;
 mod task_table;
 
+pub use collapse::{Among, Collapse, Grouped, PageRequest};
 pub use dispatch::{Dispatch, Hedge, Round, RoundPlan, ShardTarget, TICK};
 pub use facet::{FacetCount, TallySizes, add_page, first_page};
 pub use frame::Frame;
