@@ -2,6 +2,7 @@
 //! few distinct vectors, so that rewrites and ties are the rule instead of the exception.
 
 mod attributes;
+mod passages;
 mod patches;
 mod reports;
 mod review;
@@ -82,6 +83,7 @@ pub struct Adversary {
     words: Zipf,
     /// The seed of the few texts and vectors that are generated again and again.
     favourites: u64,
+    has_passages: bool,
 }
 
 impl Adversary {
@@ -102,7 +104,7 @@ impl Adversary {
                 .pick(&[None, Some("matter"), Some("matter"), Some("date"), Some("privileged")])
                 .map(str::to_owned),
         };
-        Self { favourites: rng.next_u64(), rng, schema, limits, words: Zipf::new(WORDS.len() as u64, 2.0) }
+        Self { favourites: rng.next_u64(), rng, schema, limits, has_passages: false, words: Zipf::new(WORDS.len() as u64, 2.0) }
     }
 
     pub fn schema(&self) -> &Schema {
@@ -143,7 +145,7 @@ impl Adversary {
         }
         let mut flag = || self.rng.percent(10);
         let include =
-            Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag(), passage: false };
+            Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag(), passage: query.vector().is_some() && self.sometimes_with_passages(40) };
         let filter = self.rng.percent(50).then(|| self.filter());
         let after = self.rng.percent(15).then(|| self.key_among(&[]));
         let scope = self.scope();
@@ -205,7 +207,11 @@ impl Adversary {
 
     /// A vector that has not been scaled. It can be the zero vector only under `dot`.
     pub fn vector(&mut self) -> Vec<f32> {
-        let mut rng = if self.rng.percent(35) { self.favourite() } else { self.fresh() };
+        let rng = if self.rng.percent(35) { self.favourite() } else { self.fresh() };
+        self.vector_from(rng)
+    }
+
+    fn vector_from(&mut self, mut rng: SeededRng) -> Vec<f32> {
         let size = rng.weighted(&[(1.0, 30), (0.0, 1), (1e-44, 1), (1e-22, 1), (1e-3, 2), (2.8e11, 1)]);
         let style = rng.below(6);
         let component = |_| match style {
@@ -241,13 +247,17 @@ impl Adversary {
                 attributes.extend(self.value(name).map(|value| (name.to_owned(), value)));
             }
         }
-        Document {
+        let mut document = Document {
             id,
             text: self.text(),
             vector: self.rng.percent(85).then(|| self.vector()),
             attributes,
             passages: Vec::new(),
+        };
+        if self.sometimes_with_passages(40) {
+            self.add_passages(&mut document);
         }
+        document
     }
 
     fn query(&mut self) -> Query {
@@ -280,6 +290,9 @@ impl Adversary {
     }
 
     fn filter_within(&mut self, depth: u32) -> Filter {
+        if self.sometimes_with_passages(30) {
+            return if self.rng.percent(70) { self.similar() } else { self.written() };
+        }
         match self.rng.below(if depth == 0 { 7 } else { 11 }) {
             0..5 => self.comparison(),
             5..7 => Filter::Match(self.expression()),

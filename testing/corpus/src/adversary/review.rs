@@ -7,7 +7,11 @@ use super::Adversary;
 impl Adversary {
     /// Like [`Self::search`], except that a third of the results are a [`Self::review_search`].
     pub fn any_search(&mut self) -> Search {
-        if self.rng.percent(33) { self.review_search() } else { self.search() }
+        let mut search = if self.rng.percent(33) { self.review_search() } else { self.search() };
+        if self.sometimes_with_passages(35) {
+            self.add_collapse(&mut search);
+        }
+        search
     }
 
     /// A search with a sort, facets, `related` or several of those. One shard can't answer it
