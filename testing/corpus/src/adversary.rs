@@ -104,7 +104,14 @@ impl Adversary {
                 .pick(&[None, Some("matter"), Some("matter"), Some("date"), Some("privileged")])
                 .map(str::to_owned),
         };
-        Self { favourites: rng.next_u64(), rng, schema, limits, has_passages: false, words: Zipf::new(WORDS.len() as u64, 2.0) }
+        Self {
+            favourites: rng.next_u64(),
+            rng,
+            schema,
+            limits,
+            has_passages: false,
+            words: Zipf::new(WORDS.len() as u64, 2.0),
+        }
     }
 
     pub fn schema(&self) -> &Schema {
@@ -144,8 +151,13 @@ impl Adversary {
             k = k.min(rrf.window);
         }
         let mut flag = || self.rng.percent(10);
-        let include =
-            Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag(), passage: query.vector().is_some() && self.sometimes_with_passages(40) };
+        let include = Include {
+            text: flag(),
+            attributes: flag(),
+            vector: flag(),
+            highlights: flag(),
+            passage: query.vector().is_some() && self.sometimes_with_passages(40),
+        };
         let filter = self.rng.percent(50).then(|| self.filter());
         let after = self.rng.percent(15).then(|| self.key_among(&[]));
         let scope = self.scope();

@@ -61,7 +61,17 @@ impl Collapse {
     pub fn new(k: u32, after: Option<RankKey>) -> Self {
         let (k, cursor) = (k as usize, after.clone());
         let (candidates, groups, unchecked) = Default::default();
-        Self { k, after, cursor, has_ended: false, limit: page_for(k), candidates, groups, unchecked, check_limit: 0 }
+        Self {
+            k,
+            after,
+            cursor,
+            has_ended: false,
+            limit: page_for(k),
+            candidates,
+            groups,
+            unchecked,
+            check_limit: 0,
+        }
     }
 
     /// The page to rank next, or `None` once the hits are known. The first is among all documents.
@@ -99,7 +109,12 @@ impl Collapse {
         self.cursor = page.last().map(|(key, _)| key.clone());
         for (key, group) in page {
             if let Some(group) = &group {
-                if *self.groups.entry(group.clone()).and_modify(|has_several| *has_several = true).or_default() {
+                if *self
+                    .groups
+                    .entry(group.clone())
+                    .and_modify(|has_several| *has_several = true)
+                    .or_default()
+                {
                     continue;
                 }
                 self.unchecked.extend(self.after.is_some().then(|| group.clone()));

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tideline_index::View;
-use tideline_model::{Advisor, Error, ErrorCode, Result, Room, ShardHits, ShardQuery};
+use tideline_model::{Advisor, Error, ErrorCode, Filter, Result, Room, ShardHits, ShardQuery};
 use tideline_scheduler::Scheduler;
 use tideline_vectors::BLOCK_ROWS;
 use tokio::sync::{Semaphore, oneshot};
@@ -20,7 +20,7 @@ const SIMULATED_TURN: Duration = Duration::from_micros(10);
 /// Runs the searches of all of a node's shards. Clones share the threads, which end with the last.
 #[derive(Clone)]
 pub struct Engine {
-    settings: Settings,
+    pub(crate) settings: Settings,
     turns: Arc<Turns>,
     places: Arc<Semaphore>,
     room: Room,
@@ -87,6 +87,20 @@ impl Engine {
     /// Like [`Self::search`], for the best `query.limit` of all the shards together. Each shard's
     /// answer has its own hits and count, and the floor of them all.
     pub async fn search_together(
+        &self,
+        views: Vec<View>,
+        mut query: ShardQuery,
+        advisor: Arc<dyn Advisor>,
+    ) -> Result<Vec<ShardHits>> {
+        if let Some(filter) = &mut query.filter
+            && filter.clauses().any(|clause| matches!(clause, Filter::Similar(_)))
+        {
+            Box::pin(self.list_similar(&views, filter, &advisor)).await?;
+        }
+        self.scan(views, query, advisor).await
+    }
+
+    pub(crate) async fn scan(
         &self,
         views: Vec<View>,
         query: ShardQuery,

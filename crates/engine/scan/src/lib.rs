@@ -20,6 +20,7 @@ mod settings;
 mod shards;
 mod shared_scans;
 mod shortlist;
+mod similar;
 mod speculation;
 mod timetable;
 mod top;

@@ -16,6 +16,8 @@ pub struct Settings {
     pub slice_rows: u32,
     /// Searches running or waiting. One more is refused as `overloaded`.
     pub max_searches: usize,
+    /// A `similar` that no more of a node's documents pass is found by a vector search.
+    pub few_similar: u32,
     /// The longest that a vector search on a busy node waits for others to share its pass.
     pub longest_hold: Duration,
 }
@@ -35,6 +37,7 @@ impl Settings {
             isa: Isa::best(),
             slice_rows: 16,
             max_searches: 16_384,
+            few_similar: 512,
             longest_hold: LONGEST_HOLD,
         }
     }

@@ -43,7 +43,10 @@ impl Adversary {
         let favourite = self.favourite();
         let favourite = self.vector_from(favourite);
         let score = score::vector(&query, &self.scaled(favourite)).value();
-        Filter::similar(query, Score::new(*self.rng.pick(&[score, score, score.next_up(), score.next_down(), 0.0])))
+        Filter::similar(
+            query,
+            Score::new(*self.rng.pick(&[score, score, score.next_up(), score.next_down(), 0.0])),
+        )
     }
 
     pub(super) fn written(&mut self) -> Filter {
@@ -52,7 +55,10 @@ impl Adversary {
         let filter = match self.rng.below(3) {
             0 => Filter::Range { attribute, min, max: i64::MAX },
             1 => Filter::Range { attribute, min, max: min + length - 1 },
-            _ => Filter::In { attribute, values: (min..min + length).rev().step_by(2).map(Value::Integer).collect() },
+            _ => Filter::In {
+                attribute,
+                values: (min..min + length).rev().step_by(2).map(Value::Integer).collect(),
+            },
         };
         self.schema.validate_filter(filter).expect("it fits the schema")
     }
