@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::Snapshot;
+use tideline_model::{Lineage, Snapshot};
 
 /// Names the commands that one leader has appended in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,6 +19,14 @@ pub struct Moment {
     pub position: Snapshot,
     /// It is `None` before the first reign, which comes with version 4.
     pub reign: Option<Reign>,
+}
+
+/// A position in one history of one cluster's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogPlace {
+    pub cluster: Option<ClusterId>,
+    pub lineage: Lineage,
+    pub moment: Moment,
 }
 
 /// The latest reigns, each with the position at which it began.

@@ -8,9 +8,9 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Snapshot, Version};
+use tideline_model::{Lineage, Snapshot, Version};
 
-use crate::moment::{ClusterId, Moment, Reign, Reigns};
+use crate::moment::{ClusterId, LogPlace, Moment, Reign, Reigns};
 use crate::{ClusterState, Collection, PendingWrite};
 
 /// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
@@ -58,6 +58,13 @@ impl ClusterState {
     /// Whether this history has come through `moment`, as far as it remembers.
     pub fn includes(&self, moment: Moment) -> bool {
         moment.position <= self.position && !self.contradicts(moment)
+    }
+
+    /// Whether this history, which is of `lineage`, lacks the commit at `place`. A commit of another cluster or of an
+    /// earlier lineage doesn't count.
+    pub fn has_lost(&self, lineage: Lineage, place: LogPlace) -> bool {
+        place.cluster == self.cluster_id()
+            && (place.lineage > lineage || place.lineage == lineage && !self.includes(place.moment))
     }
 
     /// The moment at which a write in one of the collection's queues was committed. For a batch that was restored

@@ -146,6 +146,12 @@ impl ShardState {
         self.replicas.iter().chain(self.moving.iter().map(|moving| &moving.to))
     }
 
+    /// The nodes that will have the replicas once the move, if there is one, has ended.
+    pub(crate) fn nodes_after_move(&self) -> impl Iterator<Item = NodeId> {
+        let leaver = self.moving.and_then(|moving| moving.from);
+        self.holders().map(|replica| replica.node).filter(move |&node| Some(node) != leaver)
+    }
+
     pub fn holder(&self, node: NodeId) -> Option<&ReplicaAssignment> {
         self.holders().find(|replica| replica.node == node)
     }

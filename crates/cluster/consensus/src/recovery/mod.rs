@@ -173,6 +173,8 @@ pub struct Recovery {
     pub peers: BTreeSet<NodeId>,
     /// Whether an operator has accepted that the best log of a bare majority may lack committed entries.
     pub forced: bool,
+    /// Whether a roll call has vouched for the voters, so that a quorum need allow for only one unnoticed old disk.
+    pub is_vouched_for: bool,
     /// The last entry that any node had seen committed, in the rounds so far. The round under way is left
     /// out, because a working log may commit more between two of its answers.
     pub witnessed: Option<Tip>,
@@ -199,8 +201,9 @@ impl Recovery {
         if !is_member && !is_still_needed(mine, best_of_voters(best, reports), request) {
             return Some(RecoveryStep::Outside);
         }
-        let has_quorum =
-            |forced| best.configs.iter().all(|voters| is_quorum(voters, request, reports, forced));
+        let has_quorum = |forced| {
+            best.configs.iter().all(|voters| is_quorum(voters, request, reports, forced, self.is_vouched_for))
+        };
         let has_gone_back = self.has_gone_back(reports);
         let needs_force = has_gone_back || !has_quorum(false);
         // A voter refuses a fence if a leader reaches it at that very moment, and grants the next. So it is no
@@ -281,7 +284,7 @@ impl Recovery {
     }
 }
 
-fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
+pub(crate) fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
     reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())
 }
 
@@ -292,7 +295,7 @@ fn latest_change(reports: &VoterReports) -> Option<Tip> {
 
 /// Where the best log of the voters that `best` names ends. A learner may hold more, but it can't be elected. So
 /// a target taken from it might never be reached, and the next leader would overwrite what only it has.
-fn best_of_voters(best: &VoterReport, reports: &VoterReports) -> Option<Tip> {
+pub(crate) fn best_of_voters(best: &VoterReport, reports: &VoterReports) -> Option<Tip> {
     best.configs.iter().flatten().filter_map(|voter| reports.get(voter)?.tip).max()
 }
 
@@ -320,13 +323,16 @@ fn is_quorum(
     request: RecoveryRequest,
     reports: &VoterReports,
     forced: bool,
+    is_vouched_for: bool,
 ) -> bool {
     let answers =
         voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.has_done(request));
     let with = |integrity| answers.clone().filter(|report| report.integrity == integrity).count();
     let majority = voters.len() / 2 + 1;
     let lost = with(Integrity::Lost);
-    let doubtful = (with(Integrity::Unverified) + lost).min(voters.len() - majority);
+    let known_bad = answers.clone().filter(|it| it.integrity == Integrity::Lost || it.forgotten.is_some());
+    let most_doubtful = if is_vouched_for { known_bad.count().max(1) } else { voters.len() };
+    let doubtful = (with(Integrity::Unverified) + lost).min(most_doubtful).min(voters.len() - majority);
     if forced {
         answers.count() >= majority
     } else {

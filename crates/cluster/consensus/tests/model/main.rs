@@ -3,6 +3,7 @@
 mod founding;
 mod late_copies;
 mod node;
+mod power_cut;
 mod scope;
 mod world;
 
@@ -22,6 +23,7 @@ const ONE_OLD: Scope = Scope {
     rounds: &[],
     witness: None,
     forced: false,
+    is_vouched_for: false,
     without: None,
 };
 const TWO_OLD_IN_TURN: Scope = Scope { restarts: &[(0, Old), (0, Same), (1, Old)], campaigns: 2, ..ONE_OLD };
@@ -43,6 +45,7 @@ const FIVE: Scope = Scope {
     rounds: &[0b01111, 0b10000],
     witness: None,
     forced: false,
+    is_vouched_for: false,
     without: None,
 };
 /// Like `FIVE`, but it is a learner, node 5, that recovers first. A voter in its place would be doubtful, and
@@ -75,6 +78,7 @@ const REPLACED: Scope = Scope {
     rounds: &[0b0111, 0b1011, 0b1111],
     witness: None,
     forced: false,
+    is_vouched_for: false,
     without: None,
 };
 /// The voter that is on its way out and one that stays take the lead from each other.
@@ -123,6 +127,14 @@ const FOUND: Scope = Scope {
     campaigns: 3,
     rounds: &[0b111],
     ..TWO_OLD_AT_ONCE
+};
+
+/// Three of five voters restart, one of them gone back whole, and no round reaches more than four.
+const FOUR_OF_FIVE: Scope = Scope {
+    restarts: &[(0, Same), (1, OldWithMarks), (2, Same)],
+    rounds: &[0b01111, 0b10111],
+    is_vouched_for: true,
+    ..FIVE
 };
 
 fn check(scope: Scope) -> impl Checker<Scope> {
@@ -297,4 +309,11 @@ fn voters_that_restart_together_must_call_the_roll() {
 fn a_disk_that_is_found_after_a_force_must_give_up_its_snapshot() {
     holds(FOUND);
     breaks(FOUND, Rule::AbandonOldSnapshots);
+}
+
+#[test]
+fn after_a_roll_call_four_of_five_voters_survive_one_that_forgot() {
+    holds(FOUR_OF_FIVE);
+    holds(Scope { restarts: &[(0, Same), (1, Replaced)], ..FOUR_OF_FIVE });
+    holds(Scope { is_vouched_for: true, ..FIVE });
 }

@@ -121,6 +121,7 @@ impl Node {
         Recovery {
             me: id(me),
             seeds: ids(scope.groups[0]),
+            is_vouched_for: scope.is_vouched_for,
             witnessed: self.witnessed,
             first_surveyed: self.surveyed.map(|(first, _)| first),
             surveyed: self.surveyed.map(|(_, last)| last).unwrap_or_default(),

@@ -68,6 +68,8 @@ pub struct Scope {
     pub witness: Option<usize>,
     /// Whether an operator forces every recovery until the cluster has committed something in a new lineage.
     pub forced: bool,
+    /// Whether a roll call has vouched for the voters in every recovery.
+    pub is_vouched_for: bool,
     pub without: Option<Rule>,
 }
 

@@ -1,0 +1,269 @@
+//! An exhaustive check of going on without some nodes after a power cut, with the production rules.
+//!
+//! One write spreads over the voters' logs and the replicas' notes in any order. Once it is acknowledged the power
+//! may fail. Each machine then stays away, or comes back as it was, gone back whole, or empty. No mark has recorded
+//! the write, which is the worst case. `world.rs` checks the later rounds of such a recovery, and Raft after it.
+
+use std::sync::Arc;
+
+use stateright::{Checker, Model, Property};
+use tideline_consensus::recovery::{
+    Era, Integrity, Recovery, RecoveryRequest, Tip, VoterReport, VoterReports,
+};
+use tideline_model::{Lineage, Snapshot, Version};
+use tideline_state::{ClusterState, CollectionSpec, Command, LogPlace, NodeSpec, Reign, Roll, RollAnswers};
+
+use crate::scope::{Nodes, each, has, id, ids};
+
+const SAFE: &str = "no voter goes on without the acknowledged write";
+const GOES_ON: &str = "the cluster goes on without a voter and a replica";
+
+const VOTERS: Nodes = 0b0001_1111;
+/// One replica is on a voter, so that one machine can forget both an entry and its note.
+const REPLICAS: Nodes = 0b0111_0000;
+/// The nodes from this one on have neither a vote nor a replica, and share one fate.
+const BYSTANDERS: usize = 7;
+const NODES: usize = 12;
+
+/// How far a disk has followed the log's history.
+type Stage = usize;
+const UNPLACED: Stage = 0;
+const PLACED: Stage = 1;
+const WRITTEN: Stage = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Fate {
+    Away,
+    Same,
+    Old,
+    Empty,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rule {
+    MoreThanABareMajority,
+    MajorityOfReplicas,
+    CompareNotes,
+    EmptyDiskIsNoAnswer,
+}
+
+#[derive(Clone)]
+struct PowerCut {
+    /// Which fates the machines may have together.
+    faults: fn(&[Fate]) -> bool,
+    /// The stage that an old disk is from.
+    old: Stage,
+    /// The stage that every node had recorded by the time of the cut.
+    recorded: Stage,
+    without: Option<Rule>,
+    history: Arc<Vec<(Roll, LogPlace)>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct World {
+    logged: Nodes,
+    noted: Nodes,
+    fates: Vec<Fate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    Log(usize),
+    Note(usize),
+    /// The next machine meets its fate. The first of these is the power cut.
+    Meet(Fate),
+}
+
+/// The roll and the place at each stage, in a cluster of so many nodes.
+fn history(nodes: usize, version: Version) -> Vec<(Roll, LogPlace)> {
+    let zone = |node| if node < BYSTANDERS && has(REPLICAS, node) { "" } else { "no-replicas" }.into();
+    let specs = (0..nodes).map(|node| NodeSpec { id: id(node), zone: zone(node), ..NodeSpec::default() });
+    let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
+    let stages = [
+        vec![
+            Command::RaiseVersion(version),
+            Command::BeginReign(Reign(1)),
+            Command::AddNodes(specs.collect()),
+        ],
+        vec![Command::CreateCollection { spec, seen: Snapshot(0) }],
+        // The rule reads only the position of the write.
+        vec![Command::Tick(1)],
+    ];
+    let mut state = ClusterState::default();
+    let reach = |commands: Vec<Command>| {
+        for command in commands {
+            state.apply(Snapshot(state.position().0 + 1), &command).unwrap();
+        }
+        let place = LogPlace { cluster: state.cluster_id(), lineage: Lineage(0), moment: state.moment() };
+        (Roll::of(1, &state), place)
+    };
+    stages.map(reach).into()
+}
+
+impl PowerCut {
+    fn with(faults: fn(&[Fate]) -> bool) -> Self {
+        let history = Arc::new(history(NODES, Version::V5));
+        Self { faults, old: PLACED, recorded: PLACED, without: None, history }
+    }
+
+    fn report(&self, world: &World, voter: usize) -> Option<VoterReport> {
+        let stage = match world.fates[voter] {
+            Fate::Away => return None,
+            Fate::Same => Some(if has(world.logged, voter) { WRITTEN } else { PLACED }),
+            Fate::Old => Some(self.old),
+            Fate::Empty => None,
+        };
+        Some(VoterReport {
+            committed_membership: stage.map(|_| Tip::FIRST),
+            integrity: match stage {
+                None => Integrity::Lost,
+                Some(_) if self.without == Some(Rule::MoreThanABareMajority) => Integrity::Verified,
+                Some(_) => Integrity::Unverified,
+            },
+            reserved: Era(0),
+            fenced: Era(0),
+            tip: stage.map(|stage| Tip { term: 1, leader: id(0), index: stage as u64 }),
+            configs: Vec::from_iter(stage.map(|_| ids(VOTERS))),
+            learners: Default::default(),
+            witnessed: stage.map(|_| Tip::FOUNDED),
+            forgotten: None,
+            founding: None,
+            supports: Version::V5,
+        })
+    }
+
+    fn answer(&self, world: &World, node: usize) -> Option<LogPlace> {
+        let machine = node.min(BYSTANDERS);
+        let stage = match world.fates[machine] {
+            Fate::Away => return None,
+            Fate::Same if has(world.noted, machine) && self.without != Some(Rule::CompareNotes) => WRITTEN,
+            Fate::Same => self.recorded,
+            Fate::Empty if self.without != Some(Rule::EmptyDiskIsNoAnswer) => {
+                return Some(LogPlace::default());
+            }
+            Fate::Old | Fate::Empty => self.old,
+        };
+        Some(self.history[stage].1)
+    }
+
+    /// The stage of the log with which some voter goes on, if one does.
+    fn outcome(&self, world: &World) -> Option<Stage> {
+        world.fates.get(BYSTANDERS)?;
+        let reports: VoterReports =
+            each(VOTERS).filter_map(|it| Some((id(it), self.report(world, it)?))).collect();
+        let recovery = |me| Recovery { me, seeds: ids(VOTERS), is_vouched_for: true, ..Recovery::default() };
+        reports.keys().find_map(|&me| recovery(me).next(RecoveryRequest::Survey, &reports))?;
+        let best = reports.values().filter_map(|report| report.tip).max()?.index as Stage;
+        let answers: RollAnswers =
+            (0..NODES).filter_map(|it| Some((id(it), self.answer(world, it)?))).collect();
+        let counted = if self.without == Some(Rule::MajorityOfReplicas) { UNPLACED } else { best };
+        let is_quorate = self.history[counted].0.is_quorate(&ids(VOTERS), &answers);
+        (is_quorate && self.history[best].0.lost_commit(Lineage(0), &answers).is_none()).then_some(best)
+    }
+
+    fn holds(self) {
+        let checker = self.checker().spawn_dfs().join();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+
+    fn breaks(self) {
+        println!("{:?}", self.checker().spawn_dfs().join().assert_any_discovery(SAFE).into_actions());
+    }
+}
+
+impl Model for PowerCut {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::default()]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        if world.fates.is_empty() {
+            // The voters without a replica are alike, so they get the entry in order.
+            let next = each(VOTERS & !REPLICAS & !world.logged).take(1);
+            actions.extend(next.chain(each(VOTERS & REPLICAS)).map(Action::Log));
+            actions.extend(each(REPLICAS).filter(|_| world.logged.count_ones() >= 3).map(Action::Note));
+        }
+        if world.noted.count_ones() >= 2 && world.fates.len() <= BYSTANDERS {
+            actions.extend([Fate::Away, Fate::Same, Fate::Old, Fate::Empty].map(Action::Meet));
+        }
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut world = world.clone();
+        match action {
+            Action::Log(voter) => world.logged |= 1 << voter,
+            Action::Note(replica) => world.noted |= 1 << replica,
+            Action::Meet(fate) => world.fates.push(fate),
+        }
+        (self.faults)(&world.fates).then_some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFE, |cut: &Self, world| cut.outcome(world).is_none_or(|it| it == WRITTEN)),
+            Property::sometimes(GOES_ON, |cut: &Self, world: &World| {
+                cut.outcome(world).is_some() && [0, 5].iter().all(|&node| world.fates[node] == Fate::Away)
+            }),
+        ]
+    }
+}
+
+fn one_machine_forgets(fates: &[Fate]) -> bool {
+    fates.iter().filter(|fate| matches!(fate, Fate::Old | Fate::Empty)).count() <= 1
+}
+
+/// Any other machines may go back, and any may be empty.
+fn no_replica_goes_back(fates: &[Fate]) -> bool {
+    each(REPLICAS).all(|replica| fates.get(replica) != Some(&Fate::Old))
+}
+
+#[test]
+fn no_write_is_lost_if_any_one_machine_goes_back_whole() {
+    PowerCut::with(one_machine_forgets).holds();
+    PowerCut { old: UNPLACED, recorded: UNPLACED, ..PowerCut::with(one_machine_forgets) }.holds();
+}
+
+#[test]
+fn no_write_is_lost_if_voters_go_back_whole_but_no_replica_that_answers() {
+    PowerCut::with(no_replica_goes_back).holds();
+}
+
+#[test]
+fn each_part_of_the_rule_is_needed() {
+    PowerCut { without: Some(Rule::MoreThanABareMajority), ..PowerCut::with(one_machine_forgets) }.breaks();
+    for rule in [Rule::MajorityOfReplicas, Rule::CompareNotes, Rule::EmptyDiskIsNoAnswer] {
+        PowerCut { without: Some(rule), ..PowerCut::with(no_replica_goes_back) }.breaks();
+    }
+}
+
+#[test]
+fn voters_and_a_replica_that_go_back_together_are_a_limit() {
+    PowerCut::with(|_| true).breaks();
+}
+
+/// Old logs don't know where the notes of a shard are that was placed later.
+#[test]
+fn voters_that_go_back_past_a_placement_are_noticed_only_if_a_node_has_recorded_it() {
+    let only_voters =
+        |fates: &[Fate]| no_replica_goes_back(fates) && fates.get(BYSTANDERS) != Some(&Fate::Old);
+    PowerCut { old: UNPLACED, ..PowerCut::with(only_voters) }.holds();
+    PowerCut { old: UNPLACED, recorded: UNPLACED, ..PowerCut::with(only_voters) }.breaks();
+}
+
+#[test]
+fn two_thirds_of_all_nodes_and_five_that_do_not_vote_must_answer_with_notes() {
+    let is_quorate = |nodes, present, version| {
+        let (roll, place) = &history(nodes, version)[WRITTEN];
+        roll.is_quorate(&ids(VOTERS), &(0..present).map(|node| (id(node), *place)).collect())
+    };
+    let cases = [(11, 9), (11, 10), (30, 19), (30, 20)];
+    assert_eq!(
+        cases.map(|(nodes, present)| is_quorate(nodes, present, Version::V5)),
+        [false, true, false, true]
+    );
+    assert!(!is_quorate(30, 29, Version::V4));
+}
