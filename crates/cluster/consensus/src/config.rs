@@ -56,9 +56,17 @@ pub struct Settings {
     pub direct_nodes: usize,
     /// How long a node may be silent before its vote and its replicas are moved to other nodes.
     pub dead_after: Duration,
+    /// The same, if its whole zone is silent. A zone usually comes back, and rebuilding it fills the others. Its
+    /// votes move after `dead_after` at the latest, since that is cheap.
+    pub zone_wait: Duration,
+    /// The same for the replicas of a shard that has lost its majority, and so refuses writes.
+    pub majority_wait: Duration,
+    /// How long a roll call waits for every node, before it may go on with most of them.
+    pub roll_call_grace: Duration,
     pub tick_interval: Duration,
-    /// How many replicas may be moving at once. Repairs, and moves that may never end, can each add as many.
+    /// How many replicas, and how many bytes of them, may be moving to one node. See [`tideline_state::MoveLimit`].
     pub concurrent_moves: usize,
+    pub moving_bytes: u64,
     /// The versions that this node claims to support. Only tests claim anything but the program's own.
     pub versions: VersionRange,
 }
@@ -76,7 +84,11 @@ impl Default for Settings {
             direct_nodes: 32,
             dead_after: Duration::from_secs(5 * 60),
             tick_interval: TICK_INTERVAL,
-            concurrent_moves: 8,
+            zone_wait: Duration::from_secs(30 * 60),
+            majority_wait: Duration::from_secs(10),
+            roll_call_grace: Duration::from_secs(15),
+            concurrent_moves: 512,
+            moving_bytes: 2 << 30,
             versions: VersionRange::SUPPORTED,
         }
     }
@@ -104,8 +116,11 @@ impl Settings {
             direct_nodes: 3,
             dead_after: Duration::from_secs(10),
             tick_interval: Duration::from_secs(5),
+            zone_wait: Duration::from_secs(15),
+            majority_wait: Duration::from_secs(6),
+            roll_call_grace: Duration::from_secs(3),
             concurrent_moves: 2,
-            versions: VersionRange::SUPPORTED,
+            ..Self::default()
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The state that the tasks of one node's log share, whether or not the node votes.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use crate::Config;
 use crate::callers::Callers;
 use crate::export::StateExport;
 use crate::liveness::Liveness;
+use crate::local_replicas::LocalReplicas;
 use crate::message::LogRequest;
 use crate::store::marks::Objection;
 use crate::tail::LogTail;
@@ -43,6 +44,7 @@ pub struct Context {
     pub pulling_through: tokio::sync::Mutex<()>,
     pub router: Arc<Router>,
     pub callers: Callers,
+    pub replicas: OnceLock<Weak<dyn LocalReplicas>>,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
 }
@@ -68,7 +70,12 @@ impl Context {
             pulling_through: Default::default(),
             router,
             contacts,
+            replicas: OnceLock::new(),
         }
+    }
+
+    pub fn replicas(&self) -> Option<Arc<dyn LocalReplicas>> {
+        self.replicas.get()?.upgrade()
     }
 
     pub fn contacts(&self) -> BTreeSet<NodeId> {

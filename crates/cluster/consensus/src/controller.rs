@@ -1,5 +1,5 @@
-//! The leader's controller. Once a second it proposes the ticks that are due, and moves votes and replicas
-//! off nodes that are dead or leaving, or too full to erase a purge.
+//! The leader's controller. Once a second it proposes the ticks that are due, and the moves of votes and replicas
+//! that the planner wants.
 //!
 //! Each round plans from the current cluster state alone, so a new leader takes over wherever the last one stopped.
 
@@ -7,21 +7,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
-use tideline_state::{ClusterState, Command, Health, plan_moves, plan_voters};
+use tideline_state::{
+    Absence, AbsenceJudge, ClusterState, Command, Conditions, Health, Incarnation, MoveLimit, plan_moves,
+    plan_voters,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::liveness::Announcement;
-use crate::room::{Erasures, Refusals, Target, targets_of_moves};
+use crate::room::{Erasures, Room, Target, targets_of_moves};
 use crate::spare::keep_last_copies;
 use crate::state_machine::Raft;
 use crate::store::Store;
 use crate::types::{LogId, Proposal, members};
 
 const ROUND: Duration = Duration::from_secs(1);
+/// While only writes happen, the moves are planned again after one round for so many shards, since planning reads them all.
+const SHARDS_IN_A_ROUND: usize = 2000;
 /// A learner may become a voter once it is within this many entries of the end of the log.
 const CAUGHT_UP_ENTRIES: u64 = 256;
 
@@ -31,17 +37,16 @@ struct Controller<'a> {
     raft: &'a Raft,
     /// The cluster state's count of ticks, and when this leader first saw that count.
     ticked: (u64, Instant),
-    /// The facts with which the last plan needed no move. Planning reads every shard, so it is skipped until
-    /// one of them changes.
-    settled: Option<Facts>,
+    /// The position of the pause of repairs, and when this leader first saw it.
+    paused: (Snapshot, Instant),
+    /// What the last plan was made from, if it needed no move, and when that was.
+    settled: Option<(Arc<ClusterState>, Conditions, Instant)>,
     /// The targets of the moves under way, and the `placed_at` of the cluster state that they were read from.
-    moving: (Snapshot, BTreeSet<Target>),
-    refusals: Refusals,
+    moving: (Snapshot, Vec<Target>),
+    absences: AbsenceJudge,
+    room: Room,
     erasures: Erasures,
 }
-
-/// The cluster state's position, the missing nodes, and the targets without room.
-type Facts = (Snapshot, BTreeMap<NodeId, Health>, BTreeSet<Target>);
 
 /// `opening` gives the command that must come before any other, if there is one.
 pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn() -> Option<Command>) {
@@ -51,7 +56,9 @@ pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn
         ticked: (0, Instant::now()),
         settled: None,
         moving: Default::default(),
-        refusals: Refusals::default(),
+        paused: (Snapshot(0), Instant::now()),
+        absences: AbsenceJudge::new(context.config.settings.majority_wait, context.config.settings.zone_wait),
+        room: Room::default(),
         erasures: Erasures::new(),
     };
     loop {
@@ -68,16 +75,16 @@ pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn
 impl Controller<'_> {
     async fn round(&mut self, announcement: &Announcement, opening: Option<Command>) {
         let cluster_state = self.context.tail.cluster_state();
-        let tick = self.tick(&cluster_state);
-        let moves = self.moves(&cluster_state, announcement).await;
-        let is_needed = tick.is_some() || !moves.is_empty();
-        for command in opening.filter(|_| is_needed).into_iter().chain(tick).chain(moves) {
-            tracing::info!(?command, "upkeep");
-            if let Err(error) = self.raft.client_write(Proposal::Decoded(Arc::new(command))).await {
-                self.report(error);
-            }
-        }
-        if let Some(change) = self.next_change_of_members(&cluster_state, announcement) {
+        let absent = self.absent(&cluster_state, announcement);
+        let timers =
+            Vec::from_iter(self.tick(&cluster_state).into_iter().chain(self.count_down(&cluster_state)));
+        let moves = self.moves(&cluster_state, absent.clone()).await;
+        let is_needed = !timers.is_empty() || !moves.is_empty();
+        self.propose(opening.filter(|_| is_needed)).await;
+        self.propose(timers.into_iter().chain(moves)).await;
+        let is_final = |node| absent.get(&node) == Some(&Absence::Final);
+        let health = |node| if is_final(node) { Health::Dead } else { announcement.health(node) };
+        if let Some(change) = self.next_change_of_members(&cluster_state, health) {
             tracing::info!(?change, "changing the voters");
             if let Err(error) = self.raft.change_membership(change, false).await {
                 self.report(error);
@@ -89,25 +96,87 @@ impl Controller<'_> {
         self.context.env.failures.report("controller", &Error::new(ErrorCode::NoQuorum, error.to_string()));
     }
 
-    async fn moves(&mut self, cluster_state: &ClusterState, announcement: &Announcement) -> Vec<Command> {
+    /// Proposes the commands together, so that they share their syncs.
+    async fn propose(&self, commands: impl IntoIterator<Item = Command>) {
+        let propose = |command| {
+            tracing::info!(?command, "upkeep");
+            self.raft.client_write(Proposal::Decoded(Arc::new(command)))
+        };
+        if let Some(error) =
+            join_all(commands.into_iter().map(propose)).await.into_iter().find_map(Result::err)
+        {
+            self.report(error);
+        }
+    }
+
+    fn absent(
+        &mut self,
+        cluster_state: &ClusterState,
+        announcement: &Announcement,
+    ) -> BTreeMap<NodeId, Absence> {
+        let Context { liveness, config, tail, .. } = self.context;
+        // A node that has registered since this one last stopped has started, whoever has heard of it.
+        let stopped_at = tail.witness.before.get().map(|mark| Incarnation(mark.moment.position));
+        let silence = |(&node, &health)| {
+            let has_started = cluster_state.incarnation(node) > stopped_at;
+            (
+                node,
+                liveness.silence(
+                    node,
+                    health,
+                    if has_started { Duration::ZERO } else { config.settings.dead_after },
+                ),
+            )
+        };
+        self.absences.judge(cluster_state, &announcement.missing.iter().map(silence).collect())
+    }
+
+    async fn moves(
+        &mut self,
+        cluster_state: &Arc<ClusterState>,
+        absent: BTreeMap<NodeId, Absence>,
+    ) -> Vec<Command> {
+        let (began, settings) = (Instant::now(), &self.context.config.settings);
         if self.moving.0 != cluster_state.placed_at() {
             self.moving = (cluster_state.placed_at(), targets_of_moves(cluster_state));
         }
-        self.refusals.refresh(self.context, &self.moving.1).await;
-        self.refusals.inquire(self.context, self.erasures.stalled(cluster_state)).await;
-        let facts = (cluster_state.position(), announcement.missing.clone(), self.refusals.targets());
-        if self.settled.as_ref() == Some(&facts) {
+        self.room
+            .inquire(self.context, [self.moving.1.clone(), self.erasures.stalled(cluster_state)].concat())
+            .await;
+        self.room.forget_old_measures();
+        let mut conditions =
+            Conditions { absent, without_room: self.room.refusals(), spare_room: self.room.spare() };
+        if self.is_settled(cluster_state, &conditions) {
             return Vec::new();
         }
-        let mut moves = plan_moves(
-            cluster_state,
-            |node| announcement.health(node),
-            &facts.2,
-            self.context.config.settings.concurrent_moves,
-        );
-        self.settled = moves.is_empty().then_some(facts);
-        self.refusals.confirm(self.context, &mut moves).await;
-        keep_last_copies(self.context, cluster_state, moves).await
+        let limit = MoveLimit { bytes: settings.moving_bytes, moves: settings.concurrent_moves };
+        // Each turn but the last measures another node, so this ends.
+        loop {
+            let (state, known) = (cluster_state.clone(), conditions.clone());
+            let moves = self.context.env.blocking(move || plan_moves(&state, &known, limit)).await;
+            if !self.room.measure(self.context, &moves, began).await {
+                self.settled = moves.is_empty().then(|| (cluster_state.clone(), conditions, began));
+                return keep_last_copies(self.context, cluster_state, moves).await;
+            }
+            conditions.spare_room = self.room.spare();
+        }
+    }
+
+    fn is_settled(&self, cluster_state: &ClusterState, conditions: &Conditions) -> bool {
+        let Some((before, known, at)) = &self.settled else { return false };
+        let shards: usize = cluster_state.collections().map(|collection| collection.shards.len()).sum();
+        let is_alike =
+            before.placed_at() == cluster_state.placed_at() && before.shares_nodes_with(cluster_state);
+        let is_recent = at.elapsed() < ROUND * (shards / SHARDS_IN_A_ROUND) as u32;
+        known == conditions && (before.position() == cluster_state.position() || is_alike && is_recent)
+    }
+
+    fn count_down(&mut self, cluster_state: &ClusterState) -> Option<Command> {
+        let pause = cluster_state.repair_pause()?;
+        if self.paused.0 != pause.at {
+            self.paused = (pause.at, Instant::now());
+        }
+        pause.count_down(self.paused.1.elapsed())
     }
 
     fn tick(&mut self, cluster_state: &ClusterState) -> Option<Command> {
@@ -123,15 +192,14 @@ impl Controller<'_> {
     fn next_change_of_members(
         &self,
         cluster_state: &ClusterState,
-        announcement: &Announcement,
+        health: impl Fn(NodeId) -> Health,
     ) -> Option<ChangeMembers<NodeId, BasicNode>> {
         let now = self.raft.metrics().borrow_watched().clone();
         let voters = match now.membership_config.get_joint_config().as_slice() {
             [voters] => voters,
             halfway => return Some(ChangeMembers::ReplaceAllVoters(halfway.last()?.clone())),
         };
-        let wanted =
-            plan_voters(cluster_state, |node| announcement.health(node), voters, self.context.config.voters);
+        let wanted = plan_voters(cluster_state, health, voters, self.context.config.voters);
         let members = members(&now.membership_config);
         let unwanted: BTreeSet<_> = &(&members - voters) - &wanted;
         let with_address = |&id| Some((id, BasicNode::new(&cluster_state.node(id)?.spec.address)));

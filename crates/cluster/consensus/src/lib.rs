@@ -24,7 +24,9 @@ mod follow;
 mod keys;
 mod leader_requests;
 mod liveness;
+mod local_replicas;
 pub mod message;
+mod operator;
 
 mod controller;
 pub mod recovery;
@@ -43,21 +45,20 @@ mod witness;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_model::{Error, ErrorCode, Lineage, NodeId, Snapshot};
+use tideline_model::{Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_state::{ClusterState, Command};
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
-pub use room::RoomCheck;
-pub use spare::ServingCheck;
+pub use local_replicas::LocalReplicas;
 pub use store::marks::cluster_of;
 pub use store::stopped;
 
@@ -70,11 +71,6 @@ use voter::Voter;
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
 const JOIN_RETRY: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a request to found the cluster holds, and waits for the cluster to serve.
-const FOUNDING_LIMIT: Duration = Duration::from_secs(15);
-/// How long an operator's request waits for a node that has just started to read its log, and how often it looks.
-const OPENING_LIMIT: Duration = Duration::from_secs(10);
-const OPENING_POLL: Duration = Duration::from_millis(20);
 
 /// One node's access to the replicated log.
 pub struct Log {
@@ -85,8 +81,6 @@ pub struct Log {
     readers: mpsc::Sender<leader_requests::ReadWaiter>,
     routes: routes::LeaderRoutes,
     tickets: tickets::Tickets,
-    room_check: OnceLock<RoomCheck>,
-    serving_check: OnceLock<ServingCheck>,
 }
 
 /// What a node has heard about the cluster. It may be out of date, so nothing but reports and routing may depend on it.
@@ -111,8 +105,6 @@ impl Log {
             readers,
             routes: Default::default(),
             tickets: Default::default(),
-            room_check: OnceLock::new(),
-            serving_check: OnceLock::new(),
         });
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
@@ -158,14 +150,9 @@ impl Log {
         self.context.liveness.seems_alive(node)
     }
 
-    /// Says how to answer a leader that asks whether this node has room for a replica.
-    pub fn check_room_with(&self, check: RoomCheck) {
-        _ = self.room_check.set(check);
-    }
-
-    /// Says how to answer a leader that asks whether a replica on this node is serving.
-    pub fn check_serving_with(&self, check: ServingCheck) {
-        _ = self.serving_check.set(check);
+    /// Says whom to ask about this node's replicas. Until then the log takes the node to have none.
+    pub fn attach(&self, replicas: Weak<dyn LocalReplicas>) {
+        _ = self.context.replicas.set(replicas);
     }
 
     /// The latest leader that this node has heard of.
@@ -216,62 +203,10 @@ impl Log {
             && voter.has_latest_members(&announcement).await
     }
 
-    /// Lets this voter's recovery go on from the best log of a bare majority, and without the nodes that don't
-    /// answer. Only an operator may ask for this.
-    ///
-    /// If voters or their entries are missing, acknowledged writes may be lost. The nodes that kept running through
-    /// the outage then stop, and rejoin when they are started again.
-    pub fn force_recovery(&self) {
-        if let Some(voter) = self.voter.get() {
-            voter.force();
-        }
-    }
-
     /// Says that this node has evidence of a commit that the log lacks. Nothing is served until an operator forces
     /// a recovery.
     pub fn object(&self) {
         self.context.tail.object(self.lineage());
-    }
-
-    /// Fails if this node is not ready, and [`Self::force_recovery`] would still do nothing for it.
-    pub async fn require_forcible(&self) -> Result<(), Error> {
-        self.until_opened().await;
-        let Some(waiting_for) = self.waiting_for() else { return Ok(()) };
-        let reason = match self.voter.get().filter(|voter| !voter.is_misplaced()) {
-            Some(voter) => voter.why_force_is_void().map(String::from),
-            None => Some(format!("it is waiting for {waiting_for}")),
-        };
-        let refusal = |reason| Error::new(ErrorCode::Conflict, format!("this node was not forced: {reason}"));
-        reason.map(refusal).map_or(Ok(()), Err)
-    }
-
-    /// Has a lone seed found its cluster, and returns once that serves. Only an operator may ask for this, and only
-    /// for a cluster that has never existed. If it fails, the request lapses.
-    pub async fn found(&self) -> Result<(), Error> {
-        self.until_opened().await;
-        let refusal =
-            |reason| Error::new(ErrorCode::Conflict, format!("this node founded no cluster: {reason}"));
-        if let Some(impasse) = self.context.impasse() {
-            return Err(refusal(format!("it is waiting for {impasse}")));
-        }
-        let voter = self.voter.get().ok_or_else(|| self.no_quorum())?;
-        let deadline = Instant::now() + FOUNDING_LIMIT;
-        voter.ask_to_found(deadline).map_err(|reason| refusal(reason.into()))?;
-        let mut changes = self.changes();
-        let joined = changes.wait_for(|cluster_state| cluster_state.node(self.context.me).is_some());
-        timeout_at(deadline, joined).await.map(drop).map_err(|_| self.no_quorum())?;
-        // A seed that has been found by its cluster meanwhile has joined that one.
-        voter.has_founded().then_some(()).ok_or_else(|| refusal("it has rejoined one that exists".into()))
-    }
-
-    /// Waits a while for the log to be read from disk.
-    async fn until_opened(&self) {
-        let opened = async {
-            while self.voter.get().is_none() && self.context.impasse().is_none() {
-                sleep(OPENING_POLL).await;
-            }
-        };
-        _ = timeout(OPENING_LIMIT, opened).await;
     }
 
     /// Answers a call to `Service::Log`.
@@ -313,10 +248,12 @@ impl Log {
                     self.voter.get()?.hear_claim(from);
                     Some(encode(&()))
                 }
-                LogRequest::HasRoom(shard) => Some(encode(&self.room_check.get()?(shard).await)),
-                LogRequest::Serves(shard) => {
-                    Some(encode(&self.serving_check.get().is_some_and(|serves| serves(shard))))
+                LogRequest::HasRoom(shard) => {
+                    Some(encode(&self.context.replicas()?.has_room_for(shard).await))
                 }
+                LogRequest::SpareRoom => Some(encode(&self.context.replicas()?.spare_room().await)),
+                LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
+                LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
                 LogRequest::RaftFor(process, request) => {

@@ -5,14 +5,14 @@
 //! only sends a request the long way round, or moves a replica needlessly.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 use tideline_routing::Router;
-use tideline_state::Health;
+use tideline_state::{Health, Silence};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -103,6 +103,7 @@ pub struct Liveness {
     pub announcement: watch::Sender<Option<Arc<Announcement>>>,
     /// When the latest announcement arrived.
     announced_at: Mutex<Option<Instant>>,
+    first_announced_at: OnceLock<Instant>,
     /// The leader before the latest one, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
     heard_at: Mutex<BTreeMap<NodeId, Instant>>,
@@ -116,6 +117,7 @@ impl Liveness {
             leader: watch::Sender::default(),
             announcement: watch::Sender::default(),
             announced_at: Mutex::default(),
+            first_announced_at: OnceLock::new(),
             deposed: Mutex::default(),
             heard_at: Mutex::default(),
             absences: Mutex::default(),
@@ -176,6 +178,7 @@ impl Liveness {
             let has_new_leader = known.is_none_or(|(leader, _)| leader != announcement.edition.0);
             self.absences.lock().note(announcement.missing.keys().copied(), gap, has_new_leader);
             *announced_at = Some(Instant::now());
+            self.first_announced_at.get_or_init(Instant::now);
             self.hear_of_leader(announcement.edition.0);
             self.router.set_silent_nodes(announcement.missing.keys().copied().collect());
             self.announcement.send_replace(Some(announcement));
@@ -197,6 +200,14 @@ impl Liveness {
         let heard_at = self.heard_at.lock();
         let now = Instant::now();
         heard_at.iter().map(|(&node, &at)| (node, now - at)).filter(|(_, age)| *age < SILENT_AFTER).collect()
+    }
+
+    /// Describes a missing node. It may be starting if this process has never heard of it, and has itself known a
+    /// leader for less than `longest_start`.
+    pub fn silence(&self, node: NodeId, health: Health, longest_start: Duration) -> Silence {
+        let is_early = self.first_announced_at.get().is_none_or(|at| at.elapsed() < longest_start);
+        let length = SILENT_AFTER + self.absences.lock().0.get(&node).copied().unwrap_or_default();
+        Silence { health, length, may_be_starting: is_early && !self.heard_at.lock().contains_key(&node) }
     }
 
     /// Decides the health of `node`, for a leader that has been listening for the time `listened`.

@@ -1,5 +1,6 @@
 //! The messages of the log service. The comment on each request names the type of its reply.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,14 +11,13 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Error, NodeId, Snapshot};
 use tideline_routing::ForwardedCall;
-use tideline_state::{ClusterId, Command, IdempotencyHash, Outcome, ShardRef, Ticket};
+use tideline_state::{ClusterId, Command, IdempotencyHash, LogPlace, Outcome, Roll, ShardRef, Ticket};
 
 use crate::liveness::{Announcement, Edition, ProcessId};
 use crate::recovery::{RecoveryRequest, Tip, VoterReport};
 use crate::store::marks::Objection;
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
-use crate::witness::Roll;
 
 /// A call to `Service::Log`.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +66,11 @@ pub enum LogRequest {
     HasRoom(ShardRef),
     /// Asks whether the receiver's replica of this shard is serving. The reply is a `bool`.
     Serves(ShardRef),
+    /// Asks how large a replica the receiver can take and still leave writes their room. The reply is a
+    /// [`tideline_state::Size`]. This needs version 5.
+    SpareRoom,
+    /// An operator lets a roll call end without these nodes. The reply is a `Vec<NodeId>` of those that it waits for.
+    GoOnWithout(BTreeSet<NodeId>),
 }
 
 /// Makes a leader's refusal final. The leader remembers which tickets it has turned away until it restarts, and
@@ -166,6 +171,15 @@ pub struct RecoveryReply {
     /// Only a member of the Raft group sends one, and only for a survey.
     #[serde(default)]
     pub roll: Option<Arc<Roll>>,
+    /// Whether the roll is of the node's whole log, and not just of what it has applied.
+    #[serde(default)]
+    pub is_roll_whole: bool,
+    /// See [`crate::LocalReplicas::newest_note`].
+    #[serde(default)]
+    pub newest_note: LogPlace,
+    /// The node doesn't know its newest note yet, so this is no answer to a roll call.
+    #[serde(default)]
+    pub is_reading_notes: bool,
 }
 
 impl RecoveryReply {

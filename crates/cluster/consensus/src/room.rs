@@ -1,91 +1,93 @@
-//! What the leader knows about nodes whose disks or memory can't take a replica, or can't erase a purge from one.
+//! What the leader knows about the room on the nodes' disks and in their memory.
 //!
 //! It asks only the targets of moves, and the replicas whose erasures have stalled. A node that doesn't answer is taken
-//! to have room, so that a lost message neither ends a move nor begins one.
+//! to have room for the replicas that it has, so that a lost message ends no move, and none for more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
-use tideline_model::{NodeId, Snapshot};
-use tideline_state::{ClusterState, Command, ShardRef};
+use futures::future::join_all;
+use tideline_model::{NodeId, Snapshot, Version};
+use tideline_state::{ClusterState, Command, ShardRef, Size};
 use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::message::LogRequest;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
-/// A node that ran out of room during a move is left alone for longer. Deleting the half-made replica may give it
-/// room again, which the next try would only use up in the same way.
-const ASK_AGAIN_AFTER_A_MOVE: Duration = Duration::from_secs(30);
-/// That pause is multiplied by the number of nodes that have refused the shard, up to this. Otherwise a few that
-/// are too small could be tried in turn for ever, while one with room is never reached.
-const MOST_PAUSES: usize = 20;
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// A node that ran out of room is left alone for this long. Deleting a half-made replica may give it room again,
+/// which the next try would only use up in the same way.
+const REFUSAL_LASTS: Duration = Duration::from_secs(30);
 /// An erasure counts as stalled if its replica has reported no progress for this long. A move costs a copy of the
 /// shard, so a disk that is full only for a moment is waited for.
 const STALLED_AFTER: Duration = Duration::from_secs(30);
 /// A full node may have thousands of stalled replicas, and moving a few of them often makes room for the rest.
 const MOST_STALLS_A_NODE: usize = 16;
 
-/// Says whether this node can take a replica of the shard.
-pub type RoomCheck = Box<dyn Fn(ShardRef) -> BoxFuture<'static, bool> + Send + Sync>;
-
 /// A node, and a shard that it is or may be given.
 pub type Target = (NodeId, ShardRef);
 
-/// The targets that had no room when they were last asked, each with the time to ask again.
+/// What the nodes have said, and when.
 #[derive(Default)]
-pub struct Refusals(BTreeMap<Target, Instant>);
+pub struct Room {
+    refusals: BTreeMap<Target, Instant>,
+    spare: BTreeMap<NodeId, (Size, Instant)>,
+}
 
-impl Refusals {
-    pub fn targets(&self) -> BTreeSet<Target> {
-        self.0.keys().copied().collect()
+impl Room {
+    pub fn refusals(&self) -> BTreeSet<Target> {
+        self.refusals.keys().copied().collect()
     }
 
-    /// Asks the targets of the moves under way, and those that are due to be asked again.
-    pub async fn refresh(&mut self, context: &Context, moving: &BTreeSet<Target>) {
-        let is_due = |target: &Target| self.0[target] <= Instant::now() && !moving.contains(target);
-        let due = self.0.keys().copied().filter(is_due).collect();
-        self.ask(context, due, false).await;
-        self.ask(context, Vec::from_iter(moving.iter().copied()), true).await;
+    pub fn spare(&self) -> BTreeMap<NodeId, Size> {
+        self.spare.iter().map(|(&node, &(size, _))| (node, size)).collect()
     }
 
-    /// Asks the replicas whose erasures have stalled. The planner moves those away that have no room.
-    pub async fn inquire(&mut self, context: &Context, stalled: Vec<Target>) {
-        self.ask(context, stalled, false).await;
-    }
-
-    /// Asks the targets of planned moves, and takes out the moves to those that turn out to have no room.
-    pub async fn confirm(&mut self, context: &Context, commands: &mut Vec<Command>) {
-        let is_unknown = |&(node, _): &Target| self.0.keys().all(|known| known.0 != node);
-        let unknown: Vec<_> = commands.iter().filter_map(target_of).filter(is_unknown).collect();
-        self.ask(context, unknown.clone(), false).await;
-        let has_refused = |target| unknown.contains(&target) && self.0.contains_key(&target);
-        commands.retain(|command| !target_of(command).is_some_and(has_refused));
-    }
-
-    async fn ask(&mut self, context: &Context, targets: Vec<Target>, are_moving: bool) {
+    /// Asks these replicas whether they have room.
+    pub async fn inquire(&mut self, context: &Context, targets: Vec<Target>) {
+        self.refusals.retain(|_, at| at.elapsed() < REFUSAL_LASTS);
         let has_room = |&(node, shard): &Target| async move {
             !context.liveness.seems_alive(node)
                 || context.ask(node, LogRequest::HasRoom(shard), ASK_TIMEOUT).await.unwrap_or(true)
         };
         for (&(node, shard), has_room) in targets.iter().zip(join_all(targets.iter().map(has_room)).await) {
             if has_room {
-                self.0.remove(&(node, shard));
-            } else {
-                self.note((node, shard), are_moving);
+                self.refusals.remove(&(node, shard));
+            } else if self.refusals.insert((node, shard), Instant::now()).is_none() {
+                tracing::warn!(%node, %shard, "the node's disk or memory has no room for a replica");
             }
         }
     }
 
-    fn note(&mut self, (node, shard): Target, is_moving: bool) {
-        let others = self.0.keys().filter(|it| it.1 == shard && it.0 != node).count();
-        let pauses = MOST_PAUSES.min(1 + others) as u32;
-        let again_after = if is_moving { ASK_AGAIN_AFTER_A_MOVE * pauses } else { ASK_AGAIN_AFTER };
-        if self.0.insert((node, shard), Instant::now() + again_after).is_none() {
-            tracing::warn!(%node, %shard, "the node's disk or memory has no room for a replica");
-        }
+    /// Measures the spare room of those targets of `commands` that have not been asked `since` then. Returns whether
+    /// there were any, so that the moves must be planned again. Below version 5 no sizes are known to compare it with.
+    pub async fn measure(&mut self, context: &Context, commands: &[Command], since: Instant) -> bool {
+        let is_unknown = |node: &NodeId| self.spare.get(node).is_none_or(|&(_, at)| at < since);
+        let has_sizes = context.tail.cluster_state().version() >= Version::V5;
+        let nodes = BTreeSet::from_iter(
+            commands.iter().filter_map(target_of).filter(|it| has_sizes && is_unknown(it)),
+        );
+        let ask = |&node: &NodeId| async move {
+            for via in [node]
+                .into_iter()
+                .chain(context.possible_relays(node))
+                .filter(|&it| context.liveness.seems_alive(it))
+            {
+                if let Ok(size) = context.ask_via(via, node, LogRequest::SpareRoom, ASK_TIMEOUT).await {
+                    return (node, (size, Instant::now()));
+                }
+            }
+            (node, (Size::default(), Instant::now()))
+        };
+        self.spare.extend(join_all(nodes.iter().map(ask)).await);
+        !nodes.is_empty()
+    }
+
+    /// Lets nodes that had too little be tried again. This must wait until a plan has been completed, or full nodes
+    /// could be tried in turn for ever, while one with room is never reached.
+    pub fn forget_old_measures(&mut self) {
+        self.spare.retain(|_, (_, at)| at.elapsed() < ASK_AGAIN_AFTER);
     }
 }
 
@@ -121,35 +123,13 @@ impl Erasures {
     }
 }
 
-pub fn targets_of_moves(cluster_state: &ClusterState) -> BTreeSet<Target> {
+pub fn targets_of_moves(cluster_state: &ClusterState) -> Vec<Target> {
     cluster_state.shards().filter_map(|(shard_ref, shard)| Some((shard.moving?.to.node, shard_ref))).collect()
 }
 
-fn target_of(command: &Command) -> Option<Target> {
+fn target_of(command: &Command) -> Option<NodeId> {
     match *command {
-        Command::MoveReplica { shard, to, .. } | Command::AddReplica { shard, to, .. } => Some((to, shard)),
+        Command::MoveReplica { to, .. } | Command::AddReplica { to, .. } => Some(to),
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tideline_model::{CollectionId, ShardId};
-
-    use super::*;
-
-    /// Each node seems to have room until its copy has failed for some seconds. The planner prefers the first.
-    #[tokio::test(start_paused = true)]
-    async fn nodes_that_are_too_small_for_a_copy_do_not_hide_the_next_one_for_ever() {
-        let shard = ShardRef { collection: CollectionId(1), shard: ShardId(0) };
-        let mut refusals = Refusals::default();
-        for _ in 0..200 {
-            refusals.0.retain(|_, due| *due > Instant::now());
-            let mut too_small = (0..12).map(|node| (NodeId(node), shard));
-            let Some(target) = too_small.find(|it| !refusals.0.contains_key(it)) else { return };
-            tokio::time::sleep(Duration::from_secs(8)).await;
-            refusals.note(target, true);
-        }
-        panic!("the node with room is never tried");
     }
 }

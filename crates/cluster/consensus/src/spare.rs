@@ -7,15 +7,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tideline_model::{NodeId, Snapshot};
-use tideline_state::{ClusterState, Command, ShardRef};
+use tideline_state::{ClusterState, Command};
 
 use crate::context::Context;
 use crate::message::LogRequest;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Says whether this node's replica of the shard is serving.
-pub type ServingCheck = Box<dyn Fn(ShardRef) -> bool + Send + Sync>;
 
 /// Leaves out the commands that would let go of a target although the serving replicas may lack a write.
 pub async fn keep_last_copies(

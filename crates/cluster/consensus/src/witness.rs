@@ -3,17 +3,15 @@
 //! Every node is a witness, whether or not it votes. `tail` compares what arrives with what is kept here, and
 //! `voter::mark` keeps it on disk and tells the other nodes.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tideline_model::{NodeId, Snapshot};
-use tideline_state::ClusterState;
+use tideline_model::NodeId;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
-use crate::recovery::Tip;
 use crate::store::marks::{Mark, Objection};
 
 #[derive(Default)]
@@ -32,6 +30,8 @@ pub struct Witness {
     pub absent: Mutex<Vec<NodeId>>,
     /// The same, as the last voter that this one polled has said of its own recovery.
     pub absent_elsewhere: Mutex<Vec<NodeId>>,
+    /// The nodes that an operator has told the recovery to go on without, and until when that holds.
+    pub excused: Mutex<Option<(BTreeSet<NodeId>, Instant)>>,
     /// The objection to the latest lineage that has met one.
     pub objection: watch::Sender<Option<Objection>>,
 }
@@ -49,31 +49,18 @@ impl Witness {
     }
 }
 
-/// The nodes that voters which have all restarted must hear from, with their addresses, according to one cluster state.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Roll {
-    /// The term and the position of that state. The latest roll counts, since an earlier one may have removed nodes.
-    /// The term comes first, because a deposed leader's log may be the longest.
-    pub at: (u64, Snapshot),
-    pub nodes: BTreeMap<NodeId, String>,
-}
-
-impl Roll {
-    /// A draining node is on it too, since it hears of writes until it is removed.
-    pub fn of(tip: Option<Tip>, cluster_state: &ClusterState) -> Self {
-        let nodes = cluster_state.nodes().map(|node| (node.spec.id, node.spec.address.clone())).collect();
-        Self { at: (tip.map_or(0, |tip| tip.term), cluster_state.position()), nodes }
-    }
-}
-
 /// Says that the voters are waiting for these nodes, and what an operator can do about it.
 pub fn absence(absent: &[NodeId]) -> String {
     const NAMED: usize = 16;
+    if absent.is_empty() {
+        return "the commit notes to be compared with the best log".into();
+    }
     let named: Vec<u32> = absent.iter().take(NAMED).map(|node| node.0).collect();
     let more =
         if absent.len() > NAMED { format!(" and {} more", absent.len() - NAMED) } else { String::new() };
     format!(
         "nodes {named:?}{more} to answer: most voters have restarted, and can't tell alone whether they have lost \
-         writes. Start those nodes, or force a recovery: see \"A node is missing after a restart\" in the runbook"
+         writes. Start those nodes, or run `tideline cluster go-on-without`: see \"A node is missing after a restart\" in \
+         the runbook"
     )
 }

@@ -77,8 +77,8 @@ use followed::FollowedFile;
 use in_flight::{InFlightLimit, PeerLimits, PeerTurns};
 pub use inventory::Inventory;
 use lowered_limit::LoweredLimit;
+pub use parts::Lease;
 use parts::PartStore;
-pub use parts::{Lease, LogPlace};
 use prepared::PreparedCache;
 use removals::RemovalAccounts;
 use replay_turns::ReplayTurns;
@@ -201,8 +201,7 @@ impl Replication {
             merges: AtomicU64::new(0),
             settings,
         });
-        node.answer_about_room();
-        node.answer_about_serving();
+        node.log.attach(Arc::<Self>::downgrade(&node));
         tokio::spawn(node.clone().supervise());
         tokio::spawn(node.clone().keep_grouping(waiting_writes));
         node

@@ -213,11 +213,7 @@ impl Replication {
     /// recovery. Notes from before a force, or of another cluster, are left to `unexplained`.
     pub(crate) async fn state_with_noted_commits(&self) -> Result<Arc<ClusterState>> {
         let noted = self.evidence().expect("the disk has been read");
-        let explains = |state: &ClusterState| {
-            let lineage = self.log.lineage();
-            let mut own = noted.iter().filter(|it| it.cluster == state.cluster_id() && it.lineage >= lineage);
-            own.all(|it| it.lineage == lineage && state.includes(it.moment))
-        };
+        let explains = |state: &ClusterState| !noted.iter().any(|&it| state.has_lost(self.log.lineage(), it));
         let mut state = self.log.cluster_state();
         if !explains(&state) {
             state = self.log.read_index().await?;

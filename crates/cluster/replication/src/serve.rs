@@ -4,16 +4,15 @@
 //! of a cluster whose nodes had all restarted would wait for each other for ever.
 
 use std::ops::RangeBounds;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{BoxFuture, join, join_all, try_join_all};
+use tideline_consensus::LocalReplicas;
 use tideline_index::FileListing;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
-use tideline_runtime::Purpose;
 use tideline_scheduler::{Lane, RequestContext};
-use tideline_state::{Incarnation, ShardRef};
+use tideline_state::{Incarnation, LogPlace, ShardRef, Size};
 use tideline_transport::{decode, encode};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -134,33 +133,11 @@ impl Replication {
         require_bytes(free_bytes, self.space.room_to_keep(any_bytes + bytes))
     }
 
-    pub(crate) fn answer_about_room(self: &Arc<Self>) {
-        let node = Arc::downgrade(self);
-        self.log.check_room_with(Box::new(move |shard_ref| {
-            let node = node.upgrade();
-            Box::pin(async move {
-                let Some(node) = node else { return true };
-                node.has_room_for(shard_ref).await
-            })
-        }));
-    }
-
-    pub(crate) fn answer_about_serving(self: &Arc<Self>) {
-        let node = Arc::downgrade(self);
-        self.log.check_serving_with(Box::new(move |shard_ref| {
-            node.upgrade().and_then(|node| node.replica(shard_ref)?.serving_index()).is_some()
-        }));
-    }
-
-    /// Whether the disk would take writes, and neither it nor the memory is known to be too small for a copy
-    /// of this shard. A move under way is not given up for memory that is short only for a moment.
-    async fn has_room_for(&self, shard_ref: ShardRef) -> bool {
+    /// How much disk writes can still take before they are refused.
+    async fn bytes_for_writes(&self) -> u64 {
         let disk = self.env.disk.clone();
         let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await.unwrap_or(u64::MAX);
-        let takes_writes = free_bytes >= self.space.room_to_keep(AMPLE_BYTES)
-            || free_bytes >= self.space.room_to_keep(self.bytes_to_rewrite(..));
-        let could_begin = || self.env.memory.reserve(0, Purpose::Maintenance).is_ok();
-        takes_writes && self.replica(shard_ref).map_or_else(could_begin, |replica| !replica.lacks_room())
+        free_bytes.saturating_sub(self.space.room_to_keep(self.bytes_to_rewrite(..)))
     }
 
     /// Of these shards, those whose replicas here would gain nothing if the parts up to their last purge were kept.
@@ -234,5 +211,32 @@ impl Replication {
             self.exports.pinned(to, shard_ref)?.read(file, offset, self.settings.chunk_bytes as usize)?;
         sleep_until(self.exports.book(chunk.len() as u64)).await;
         Ok(chunk)
+    }
+}
+
+impl LocalReplicas for Replication {
+    fn newest_note(&self) -> Option<LogPlace> {
+        self.newest_note()
+    }
+
+    fn serves(&self, shard: ShardRef) -> bool {
+        self.replica(shard).is_some_and(|replica| replica.serving_index().is_some())
+    }
+
+    fn has_room_for(&self, shard: ShardRef) -> BoxFuture<'_, bool> {
+        let is_stuck = move || self.replica(shard).is_some_and(|replica| replica.lacks_room());
+        Box::pin(async move { self.bytes_for_writes().await > 0 && !is_stuck() })
+    }
+
+    /// Writes keep a tenth of the disk that replicas and writes share, and a twentieth of the memory limit.
+    fn spare_room(&self) -> BoxFuture<'_, Size> {
+        Box::pin(async {
+            let (free_bytes, memory) = (self.bytes_for_writes().await, &self.env.memory);
+            let stored_bytes: u64 = self.replicas().iter().map(|replica| replica.stored_bytes()).sum();
+            Size {
+                disk_bytes: free_bytes.saturating_sub(free_bytes / 10 + stored_bytes / 10),
+                memory_bytes: (memory.limit_bytes() / 10 * 7).saturating_sub(memory.used_bytes()),
+            }
+        })
     }
 }

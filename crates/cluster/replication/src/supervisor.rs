@@ -124,6 +124,8 @@ impl Replication {
         while self.log.cluster_state().version() < self.log.versions().newest {
             sleep(VERSION_INTERVAL).await;
             self.raise_version_if_supported().await;
+            // Under the new version the replicas have their sizes to report.
+            self.progressed.notify_one();
         }
     }
 
@@ -194,14 +196,8 @@ impl Replication {
             sleep(self.settings.maintenance_interval).await;
             let cluster_state = self.log.cluster_state();
             let node = self.me();
-            let is_news = |progress: &CheckpointProgress| {
-                let known = cluster_state.shard(progress.shard).and_then(|shard| shard.holder(node));
-                known.is_some_and(|known| {
-                    known.since == progress.since && known.durable < Some(progress.durable)
-                })
-            };
-            let mut news =
-                Vec::from_iter(self.replicas().iter().filter_map(|each| each.progress()).filter(is_news));
+            let progress = self.replicas().into_iter().filter_map(|each| each.progress());
+            let mut news = Vec::from_iter(progress.filter_map(|it| cluster_state.news_in(node, it)));
             self.hold_back_unrecorded(start, &mut news).await;
             let (awaited, others): (Vec<_>, Vec<_>) = news.into_iter().partition(|progress| {
                 cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it))

@@ -66,7 +66,8 @@ pub(crate) fn cluster_state_after_purge_by(name: Digest) -> ClusterState {
 fn cluster_state_after_trim() -> ClusterState {
     let mut cluster_state = cluster_state_after_purge();
     for (at, node) in (21..=22).zip(NODES) {
-        let progress = vec![CheckpointProgress { shard: SHARD, since: Snapshot(10), durable: Snapshot(20) }];
+        let progress =
+            vec![CheckpointProgress { shard: SHARD, since: Snapshot(10), durable: Snapshot(20), size: None }];
         let report = Command::Report { node, incarnation: started(node), progress, keep: Backlog::default() };
         cluster_state.apply(Snapshot(at), &report).unwrap();
     }

@@ -51,6 +51,15 @@ pub struct ClusterState {
     pub(crate) reigns: Option<Arc<Reigns>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) recent_ids: Option<Arc<RecentIds>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) repair_pause: Option<RepairPause>,
+}
+
+/// Repairs were to stay paused for so many more seconds, at the position `at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RepairPause {
+    pub at: Snapshot,
+    pub seconds: u64,
 }
 
 impl ClusterState {
@@ -101,6 +110,10 @@ impl ClusterState {
 
     pub fn has_removed(&self, id: NodeId) -> bool {
         self.removed_nodes.contains(&id)
+    }
+
+    pub(crate) fn is_leaving(&self, id: NodeId) -> bool {
+        self.has_removed(id) || self.node(id).is_some_and(|node| node.draining)
     }
 
     pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {

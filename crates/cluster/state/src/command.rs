@@ -11,7 +11,7 @@ use tideline_signature::PublicKey;
 
 use crate::{
     ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, KeyEnds, NodeSpec, Origin, Reign,
-    ShardRef,
+    ShardRef, Size,
 };
 
 /// One record of the log.
@@ -187,6 +187,12 @@ pub enum Command {
     },
     /// Comes before the first command that a leader appends in its term.
     BeginReign(Reign),
+    /// Pauses repairs for so long from now on, or with 0 resumes them. This needs version 5.
+    PauseRepairs {
+        seconds: u64,
+        /// If the leader is only counting down, the position of the pause that it has timed.
+        replaces: Option<Snapshot>,
+    },
 }
 
 impl Command {
@@ -256,6 +262,9 @@ pub struct CheckpointProgress {
     /// again, and a late report about the deleted data must not count.
     pub since: Snapshot,
     pub durable: Snapshot,
+    /// This needs version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub size: Option<Size>,
 }
 
 /// If a command succeeds, its outcome is a position by which its effect is in the state. For a commit that is

@@ -25,9 +25,10 @@ mod lineage;
 mod moment;
 mod node;
 mod placement;
-mod rebalance;
+mod planner;
 mod recent_ids;
 mod reigns;
+mod repair_pause;
 mod replica_count;
 mod retention;
 mod rivals;
@@ -38,7 +39,7 @@ mod tickets;
 mod uid;
 mod version;
 
-pub use cluster_state::ClusterState;
+pub use cluster_state::{ClusterState, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin, SnapshotRange};
 pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, Ticket};
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies};
@@ -47,9 +48,11 @@ pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use moment::{ClusterId, LogPlace, Moment, Reign};
 pub use node::{Incarnation, NodeSpec, NodeState};
-pub use placement::Placer;
-pub use rebalance::{Health, SAFE_VOTERS, plan_moves, plan_voters};
+pub use planner::{
+    Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, ZoneLoss, plan_moves,
+    plan_voters, spread_votes, zone_losses,
+};
 pub use recent_ids::Concern;
 pub use roll::{Roll, RollAnswers};
-pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};
+pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState, Size};
 pub use tickets::TicketTable;

@@ -24,6 +24,13 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
+    /// Nodes in this zone only vote or coordinate, so that no scan can delay the log.
+    const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
+
+    pub(crate) fn may_hold_replicas(&self) -> bool {
+        self.zone != Self::ZONE_WITHOUT_REPLICAS
+    }
+
     pub(crate) fn text_bytes(&self) -> usize {
         [&self.name, &self.address, &self.url, &self.machine, &self.zone].map(String::len).iter().sum()
     }
@@ -55,9 +62,6 @@ pub struct NodeState {
 }
 
 impl NodeState {
-    /// Nodes in this zone only vote or coordinate, so that no scan can delay the log.
-    const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
-
     const EARLIER_NONCES: usize = 64;
 
     /// Whether one of the node's recent starts registered with this nonce. That shows the node that the log
@@ -78,6 +82,6 @@ impl NodeState {
     }
 
     pub(crate) fn may_hold_replicas(&self) -> bool {
-        self.spec.zone != Self::ZONE_WITHOUT_REPLICAS
+        self.spec.may_hold_replicas()
     }
 }

@@ -2,11 +2,11 @@
 
 use tideline_model::NodeId;
 
-use crate::{ClusterState, NodeState};
+use crate::{ClusterState, NodeSpec, NodeState};
 
 /// Chooses nodes for replicas. It first keeps a shard's replicas on different machines, then in different
 /// zones, and after that spreads the load evenly.
-pub struct Placer<'a> {
+pub(crate) struct Placer<'a> {
     state: &'a ClusterState,
     candidates: Vec<Candidate<'a>>,
 }
@@ -46,10 +46,8 @@ impl<'a> Placer<'a> {
     }
 
     /// Chooses the best node for one more replica of a shard whose other replicas are on the nodes `beside`.
-    /// Only nodes that take replicas and are `usable` are considered.
-    pub fn place(&mut self, beside: &[NodeId], usable: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let is_free = |id| !beside.contains(&id) && usable(id);
-        let free = self.candidates.iter_mut().filter(|candidate| is_free(candidate.node.spec.id));
+    fn place(&mut self, beside: &[NodeId]) -> Option<NodeId> {
+        let free = self.candidates.iter_mut().filter(|candidate| !beside.contains(&candidate.node.spec.id));
         let rank =
             |each: &&mut Candidate| (crowding(self.state, each.node.spec.id, beside), each.given, each.held);
         let best = free.min_by_key(rank)?;
@@ -61,7 +59,7 @@ impl<'a> Placer<'a> {
     pub(crate) fn place_shard(&mut self, replicas: u32, order: PlacementOrder) -> Vec<NodeId> {
         let mut chosen = Vec::new();
         for _ in 0..replicas {
-            chosen.push(self.place(&chosen, |_| true).expect("there are at least as many nodes as replicas"));
+            chosen.push(self.place(&chosen).expect("there are at least as many nodes as replicas"));
         }
         let ends_lap = self.candidates.windows(2).all(|pair| pair[0].given == pair[1].given);
         if order == PlacementOrder::Ring && ends_lap && (2..self.candidates.len()).contains(&chosen.len()) {
@@ -71,13 +69,17 @@ impl<'a> Placer<'a> {
     }
 }
 
+/// How many nodes, or pairs of them, share a machine, and how many share a zone. Less is better.
+pub(crate) type Crowding = (usize, usize);
+
 /// Counts how many of `others` are on the same machine as `node`, and how many are in the same zone.
-pub(crate) fn crowding(state: &ClusterState, node: NodeId, others: &[NodeId]) -> (usize, usize) {
-    let Some(NodeState { spec, .. }) = state.node(node) else { return (0, 0) };
-    others.iter().filter_map(|&id| state.node(id)).fold((0, 0), |(machine, zone), other| {
-        (
-            machine + usize::from(other.spec.machine == spec.machine),
-            zone + usize::from(other.spec.zone == spec.zone),
-        )
+pub(crate) fn crowding(state: &ClusterState, node: NodeId, others: &[NodeId]) -> Crowding {
+    let spec = |id: &NodeId| Some(&state.node(*id)?.spec);
+    spec(&node).map_or((0, 0), |node| crowding_of(node, others.iter().filter_map(spec)))
+}
+
+pub(crate) fn crowding_of<'a>(node: &NodeSpec, others: impl Iterator<Item = &'a NodeSpec>) -> Crowding {
+    others.fold((0, 0), |(machine, zone), other| {
+        (machine + usize::from(other.machine == node.machine), zone + usize::from(other.zone == node.zone))
     })
 }

@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use tideline_model::{AttributeKind, CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot, Version};
 
-use crate::placement::PlacementOrder;
+use crate::placement::{PlacementOrder, Placer};
 use crate::replica_count::DEFAULT_REPLICAS;
 use crate::{
     Backlog, ChainLink, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit,
-    Concern, Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Placer, Refusal, ReplicaAssignment,
+    Concern, Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Refusal, ReplicaAssignment,
     ShardRef, ShardState,
 };
 
@@ -68,6 +68,7 @@ impl ClusterState {
                 Ok(self.set_move(at, *shard, None))
             }
             Command::BeginReign(reign) => Ok(self.begin_reign(at, *reign)),
+            Command::PauseRepairs { seconds, replaces } => self.pause_repairs(at, *seconds, *replaces),
             Command::Tick(count) => self.tick(at, *count),
             Command::BeginRestore { spec, seen, origin, sealed_by, key_ends } => {
                 let outcome =
@@ -380,6 +381,15 @@ impl ClusterState {
         Ok(shard)
     }
 
+    /// Returns the node's progress in the form that the cluster's version takes, unless it would change nothing.
+    pub fn news_in(&self, node: NodeId, progress: CheckpointProgress) -> Option<CheckpointProgress> {
+        let (shard, size) =
+            (self.shard(progress.shard)?, progress.size.filter(|_| self.version >= Version::V5));
+        let replica = shard.holder(node).filter(|replica| replica.since == progress.since)?;
+        let is_news = replica.durable < Some(progress.durable) || shard.size.is_none() && size.is_some();
+        is_news.then_some(CheckpointProgress { size, ..progress })
+    }
+
     /// Records how far a node's checkpoints go. That may end moves, and lets writes be trimmed.
     fn report(
         &mut self,
@@ -394,13 +404,16 @@ impl ClusterState {
         }
         let mut effective = self.position;
         let has_version_4 = self.version >= Version::V4;
-        for &CheckpointProgress { shard: shard_ref, since, durable } in progress {
-            let replica = self.shard(shard_ref).and_then(|shard| shard.holder(node));
-            if !replica.is_some_and(|replica| replica.since == since && replica.durable < Some(durable)) {
+        for &progress in progress {
+            let Some(CheckpointProgress { shard: shard_ref, durable, size, .. }) =
+                self.news_in(node, progress)
+            else {
                 continue;
-            }
+            };
             let shard = self.shard_mut(shard_ref);
-            shard.holder_mut(node).expect("the node holds this shard").durable = Some(durable);
+            shard.size = size.or(shard.size);
+            let replica = shard.holder_mut(node).expect("the node holds this shard");
+            replica.durable = replica.durable.max(Some(durable));
             let moving = shard.moving;
             shard.try_to_end_move(at);
             if has_version_4 && shard.moving != moving {

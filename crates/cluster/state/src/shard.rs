@@ -44,6 +44,29 @@ pub struct ShardState {
     /// that took it away. A node that is down can keep purged documents for long.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former_holders: BTreeMap<NodeId, Snapshot>,
+    /// What one replica takes, by the latest report. Only the planner reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub size: Option<Size>,
+}
+
+/// What a replica takes of a node, or what a node has to spare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Size {
+    pub disk_bytes: u64,
+    pub memory_bytes: u64,
+}
+
+impl Size {
+    pub(crate) fn is_below(self, room: Size) -> bool {
+        self.disk_bytes < room.disk_bytes && self.memory_bytes < room.memory_bytes
+    }
+
+    pub(crate) fn saturating_sub(self, taken: Size) -> Size {
+        Size {
+            disk_bytes: self.disk_bytes.saturating_sub(taken.disk_bytes),
+            memory_bytes: self.memory_bytes.saturating_sub(taken.memory_bytes),
+        }
+    }
 }
 
 /// Says that a node holds a replica of the shard.
@@ -54,6 +77,13 @@ pub struct ReplicaAssignment {
     pub since: Snapshot,
     /// The last write in the replica's checkpoint, or `None` if the node has not reported since it last started.
     pub durable: Option<Snapshot>,
+}
+
+impl ReplicaAssignment {
+    /// Whether this replica of the shard has yet to report that it has erased the shard's last purge.
+    pub fn owes_erasure(&self, shard: &ShardState) -> bool {
+        self.durable.unwrap_or_default() < shard.last_purge
+    }
 }
 
 /// While a replica moves, a write needs a majority both of the old set of replicas and of the new one.
@@ -123,6 +153,7 @@ impl ShardState {
             pending: Default::default(),
             last_purge: Default::default(),
             former_holders: Default::default(),
+            size: None,
         }
     }
 

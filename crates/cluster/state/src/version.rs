@@ -21,6 +21,8 @@ impl Command {
                 Version::V5
             }
             Command::Commit(commit) | Command::Purge(commit) if commit.ids.is_some() => Version::V5,
+            Command::Report { progress, .. } if progress.iter().any(|it| it.size.is_some()) => Version::V5,
+            Command::PauseRepairs { .. } => Version::V5,
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

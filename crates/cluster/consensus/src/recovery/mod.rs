@@ -86,7 +86,7 @@ impl RecoveryTarget {
 
     /// Whether one of the voters that have answered has a log that reaches the target.
     pub(crate) fn is_in_reach(self, reports: &VoterReports) -> bool {
-        self.is_reached_by(best_log(reports).and_then(|best| best_of_voters(best, reports)))
+        self.is_reached_by(best_tip(reports))
     }
 
     pub fn lineage(self) -> Lineage {
@@ -288,6 +288,11 @@ pub(crate) fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
     reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())
 }
 
+/// Where the best log of the voters that have answered ends.
+pub(crate) fn best_tip(reports: &VoterReports) -> Option<Tip> {
+    best_of_voters(best_log(reports)?, reports)
+}
+
 /// The last change of members that one of these nodes knows to be committed.
 fn latest_change(reports: &VoterReports) -> Option<Tip> {
     reports.values().filter_map(|report| report.committed_membership).max()
@@ -295,7 +300,7 @@ fn latest_change(reports: &VoterReports) -> Option<Tip> {
 
 /// Where the best log of the voters that `best` names ends. A learner may hold more, but it can't be elected. So
 /// a target taken from it might never be reached, and the next leader would overwrite what only it has.
-pub(crate) fn best_of_voters(best: &VoterReport, reports: &VoterReports) -> Option<Tip> {
+fn best_of_voters(best: &VoterReport, reports: &VoterReports) -> Option<Tip> {
     best.configs.iter().flatten().filter_map(|voter| reports.get(voter)?.tip).max()
 }
 

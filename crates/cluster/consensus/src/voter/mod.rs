@@ -26,7 +26,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
 use tideline_model::NodeId;
-use tideline_state::{Reign, TicketTable};
+use tideline_state::{Reign, Roll, TicketTable};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,7 +38,6 @@ use crate::recovery::{RecoveryTarget, Tip};
 use crate::state_machine::{Raft, StateMachine};
 use crate::store::{JournalRecord, Store};
 use crate::types::{LogId, Runtime, Types, members};
-use crate::witness::Roll;
 
 /// Heartbeats are most of what an idle leader does, so they are not frequent. Three in a row must be lost
 /// before an election starts.
@@ -86,7 +85,7 @@ struct State {
     was_forced: bool,
     /// The voters that have answered the last recovery. The next one inherits them, unless the target is reached first.
     heard: BTreeSet<NodeId>,
-    replayed_roll: Option<Arc<Roll>>,
+    replayed_roll: Option<(Tip, Arc<Roll>)>,
     /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
     /// a name, since a node on an old disk may lead in it twice.
     reign: Option<(u64, Reign)>,

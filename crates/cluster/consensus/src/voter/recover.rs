@@ -14,7 +14,7 @@ use tideline_state::ClusterId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
-use super::roll_call::RollCall;
+use super::roll_call::{Attendance, RollCall};
 use crate::context::Context;
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::{LogRequest, RaftRequest, RecoveryReply};
@@ -57,6 +57,9 @@ impl Voter {
         let mut last_cluster = None;
         let best = loop {
             recovery.forced = self.state.lock().is_forced;
+            // A force gives up a commit that the roll call found lost, and so must begin a new lineage.
+            let given_up = call.lost.filter(|_| recovery.forced).map(|(_, place)| Tip::end_of(place.lineage));
+            recovery.witnessed = recovery.witnessed.max(given_up);
             let Answers { cluster, reports } =
                 self.round(&recovery, request, &mut strangers, &mut call).await;
             if self.is_misplaced() {
@@ -71,25 +74,21 @@ impl Voter {
                 self.wait_for("the other voters".to_owned() + &foreign_disks(&strangers, None)).await;
                 continue;
             }
-            let step =
-                recovery.next(request, &reports).filter(|_| !self.is_outnumbered(&reports, &strangers));
+            let (step, absent) = match self.is_outnumbered(&reports, &strangers) {
+                true => (None, None),
+                false => self.next_step(&mut recovery, request, &reports, &mut call).await,
+            };
             recovery.remember(request, &reports);
             let disks = foreign_disks(&strangers, self.context.tail.cluster_id());
-            if request != RecoveryRequest::Survey && step.is_some() && self.has_come_to_need(&call, &reports)
-            {
-                request = RecoveryRequest::Survey;
-                call = RollCall::default();
+            *self.context.tail.witness.absent.lock() = absent.clone().unwrap_or_default();
+            if let Some(absent) = absent.map(|absent| absence(&absent) + &disks) {
+                match step {
+                    None => self.wait_for_more(&recovery, &reports, &format!("; and for {absent}")).await,
+                    Some(_) => self.wait_for(absent).await,
+                }
                 continue;
             }
-            let absent = match (request, step) {
-                (RecoveryRequest::Survey, Some(RecoveryStep::Ask(_))) => {
-                    self.absent_nodes(&mut call, &reports).await
-                }
-                _ => Vec::new(),
-            };
-            self.context.tail.witness.absent.lock().clone_from(&absent);
             match step {
-                _ if !absent.is_empty() => self.wait_for(absence(&absent) + &disks).await,
                 None => self.wait_for_more(&recovery, &reports, &disks).await,
                 Some(RecoveryStep::Draw(version)) => {
                     let cluster = ClusterId(self.context.env.random());
@@ -110,6 +109,35 @@ impl Voter {
         };
         self.end_recovery();
         best
+    }
+
+    /// Decides what follows a round. If the roll call holds that up, it also returns the nodes that are absent.
+    async fn next_step(
+        &self,
+        recovery: &mut Recovery,
+        request: RecoveryRequest,
+        reports: &VoterReports,
+        call: &mut RollCall,
+    ) -> (Option<RecoveryStep>, Option<Vec<NodeId>>) {
+        let if_vouched_for = Recovery { is_vouched_for: true, ..recovery.clone() }.next(request, reports);
+        match (request, if_vouched_for) {
+            (RecoveryRequest::Survey, Some(RecoveryStep::Ask(_))) => {
+                match self.call_roll(call, reports).await {
+                    Attendance::Lacking(absent) => return (recovery.next(request, reports), Some(absent)),
+                    attendance => recovery.is_vouched_for = attendance == Attendance::Sufficient,
+                }
+            }
+            (RecoveryRequest::Survey, _) | (_, None) => {}
+            // A voter may have restarted or failed since the survey, and then only a roll call lets the rest go on.
+            _ if self.has_come_to_need(call, reports)
+                || recovery.next(request, reports).is_none() && self.needs_roll_call(reports) =>
+            {
+                *call = RollCall::default();
+                return (Some(RecoveryStep::Ask(RecoveryRequest::Survey)), None);
+            }
+            _ => {}
+        }
+        (recovery.next(request, reports), None)
     }
 
     fn new_recovery(&self) -> Recovery {
@@ -213,8 +241,7 @@ impl Voter {
                 continue;
             }
             self.context.learn_members(&reply.membership);
-            call.note_answer(node);
-            call.hear_of(reply.roll);
+            call.hear(node, &reply);
             reports.insert(node, reply.report);
             // Any node that is still to answer may be the only one that remembers the last entries. After the
             // survey that is true only of voters, and only a forced round goes on without some of those.
@@ -362,7 +389,7 @@ impl Voter {
         match request {
             _ if self.is_misplaced() => return None,
             RecoveryRequest::Survey if self.store.bootstrap_state().get().is_some() => {
-                return Some(RecoveryReply { roll: self.roll(), ..self.report() });
+                return Some(self.report_with_roll());
             }
             // The founders go on as soon as all report the first entries, so those must be durable before this
             // node reports them.
@@ -398,7 +425,13 @@ impl Voter {
         raft.vote(VoteRequest { vote, last_log_id, leadership_transfer_from }).await.ok().map(drop)
     }
 
+    pub(super) fn report_with_roll(&self) -> RecoveryReply {
+        let (report, (roll, is_roll_whole)) = (self.report(), self.roll());
+        RecoveryReply { roll, is_roll_whole, ..report }
+    }
+
     pub(super) fn report(&self) -> RecoveryReply {
+        let newest_note = self.context.replicas().map_or(Some(Default::default()), |it| it.newest_note());
         let (witnessed, forgotten) = (self.witnessed(), self.store.forgotten());
         let state = self.state.lock();
         let report = self.store.read(|image| {
@@ -426,6 +459,9 @@ impl Voter {
             membership: self.latest_membership(),
             cluster: self.context.tail.cluster_id(),
             roll: None,
+            is_roll_whole: false,
+            newest_note: newest_note.unwrap_or_default(),
+            is_reading_notes: newest_note.is_none(),
         }
     }
 }

@@ -1,15 +1,20 @@
 //! Voters that have all restarted may all have gone back, marks included, and then only another node knows of the
-//! later writes. So unless enough voters kept running, a recovery waits until every node has answered its survey.
+//! later writes. So unless enough voters kept running, a recovery waits for the other nodes to answer its survey, and
+//! compares their commit notes with the best log. [`Roll`] says when it may go on without some of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tideline_model::NodeId;
+use tideline_state::{LogPlace, Roll, RollAnswers};
+use tokio::time::Instant;
 
 use super::Voter;
-use crate::recovery::{Tip, VoterReports, is_conclusive};
+use crate::liveness::CUT_OFF_AFTER;
+use crate::message::RecoveryReply;
+use crate::recovery::{Era, Integrity, Tip, VoterReports, best_log, best_tip, is_conclusive};
+use crate::store::marks::Objection;
 use crate::types::members;
-use crate::witness::Roll;
 
 /// How many of the absent nodes one survey asks, so that a large cluster needs no burst of connections.
 const ASKED_AT_ONCE: usize = 128;
@@ -18,41 +23,64 @@ const ASKED_AT_ONCE: usize = 128;
 #[derive(Default)]
 pub struct RollCall {
     roll: Arc<Roll>,
-    answered: BTreeSet<NodeId>,
+    answers: RollAnswers,
+    /// Each member's last roll, and whether it was of that member's whole log.
+    rolls: BTreeMap<NodeId, (Arc<Roll>, bool)>,
     /// The last node that was asked. The next survey goes on from there, so that dead nodes crowd no others out.
     asked_last: NodeId,
-    /// Whether the last survey had to wait for absent nodes.
-    is_open: bool,
+    /// Since when the surveys have needed a roll call, and the best log that the last one found.
+    open: Option<(Instant, Option<Tip>)>,
+    /// A commit that this node has noted, and that the best log lacked in the last survey.
+    pub lost: Option<(NodeId, LogPlace)>,
+}
+
+/// What a roll call says about a survey.
+#[derive(PartialEq)]
+pub enum Attendance {
+    /// Every node that is needed has answered.
+    Full,
+    /// The survey may end without the absent nodes.
+    Sufficient,
+    /// It must wait for these nodes or, if there are none, for the comparison of a note with the best log.
+    Lacking(Vec<NodeId>),
 }
 
 impl RollCall {
-    pub fn hear_of(&mut self, roll: Option<Arc<Roll>>) {
-        if let Some(roll) = roll.filter(|roll| roll.at > self.roll.at) {
-            self.roll = roll;
+    pub fn hear(&mut self, node: NodeId, reply: &RecoveryReply) {
+        let roll = reply.roll.clone().unwrap_or_default();
+        if roll.at > self.roll.at {
+            self.roll = roll.clone();
+        }
+        self.rolls.insert(node, (roll, reply.is_roll_whole));
+        if !reply.is_reading_notes {
+            self.answers.insert(node, reply.newest_note);
         }
     }
 
-    pub fn note_answer(&mut self, node: NodeId) {
-        self.answered.insert(node);
-    }
-
     fn absent(&self) -> Vec<NodeId> {
-        self.roll.nodes.keys().filter(|node| !self.answered.contains(node)).copied().collect()
+        self.roll.nodes.keys().filter(|node| !self.answers.contains_key(node)).copied().collect()
     }
 }
 
 impl Voter {
-    /// The latest roll that this node has, if it is a member of the Raft group.
-    pub(super) fn roll(&self) -> Option<Arc<Roll>> {
-        let is_member = self.store.read(|image| members(&image.membership()).contains(&self.context.me));
-        let tail = &self.context.tail;
-        let applied = is_member.then(|| Roll::of(tail.committed_since_start(), &tail.cluster_state()))?;
-        let replayed = self.state.lock().replayed_roll.clone();
-        Some(replayed.filter(|roll| roll.at > applied.at).unwrap_or_else(|| Arc::new(applied)))
+    /// The latest roll that this node has, if it is a member of the Raft group, and whether that is of its whole log.
+    pub(super) fn roll(&self) -> (Option<Arc<Roll>>, bool) {
+        if !self.store.read(|image| members(&image.membership()).contains(&self.context.me)) {
+            return (None, false);
+        }
+        let (tail, has_leader) =
+            (&self.context.tail, self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some());
+        // A working log needs no roll call, so its voters are spared reading every shard.
+        let roll_of = if has_leader { Roll::of_nodes } else { Roll::of };
+        let applied = roll_of(tail.committed_since_start().map_or(0, |tip| tip.term), &tail.cluster_state());
+        match self.state.lock().replayed_roll.clone().filter(|(_, roll)| roll.at >= applied.at) {
+            Some((tip, roll)) => (Some(roll), Some(tip) == self.last_entry().map(Tip::from)),
+            None => (Some(Arc::new(applied)), false),
+        }
     }
 
     /// Whether voters that gave these reports can't tell alone whether they have lost entries.
-    fn needs_roll_call(&self, reports: &VoterReports) -> bool {
+    pub(super) fn needs_roll_call(&self, reports: &VoterReports) -> bool {
         // An earlier recovery counts only once the log has reached its target, since those who had more may have
         // gone back meanwhile. A forced one also counts for as long as some voter has the log that it accepted.
         let is_settled = {
@@ -64,37 +92,68 @@ impl Voter {
         !is_settled && !stays_alone && !is_conclusive(reports)
     }
 
-    /// Whether a voter that spared the survey its roll call has restarted since, and so may have gone back.
+    /// Whether a voter that spared the survey its roll call, or that had the best log then, may have gone back since.
     pub(super) fn has_come_to_need(&self, call: &RollCall, reports: &VoterReports) -> bool {
-        !call.is_open && self.needs_roll_call(reports)
+        call.open.is_none_or(|(_, best)| best_tip(reports) < best) && self.needs_roll_call(reports)
     }
 
-    /// The nodes that must still answer before a survey with these reports may end.
-    pub(super) async fn absent_nodes(&self, call: &mut RollCall, reports: &VoterReports) -> Vec<NodeId> {
-        call.is_open = self.needs_roll_call(reports);
-        if !call.is_open {
-            return Vec::new();
-        }
+    /// Judges a survey that enough voters have answered. If every node has, and the log has lost a commit, it objects.
+    pub(super) async fn call_roll(&self, call: &mut RollCall, reports: &VoterReports) -> Attendance {
+        let since = call.open.map_or_else(Instant::now, |(since, _)| since);
+        call.open = self.needs_roll_call(reports).then(|| (since, best_tip(reports)));
+        let Some((_, tip)) = call.open else { return Attendance::Full };
         self.replay_roll().await;
-        call.hear_of(self.roll());
-        call.absent()
+        call.hear(self.context.me, &self.report_with_roll());
+        let voters: BTreeSet<_> =
+            best_log(reports).iter().flat_map(|it| &it.configs).flatten().copied().collect();
+        let silent = voters.iter().filter(|voter| !reports.contains_key(voter)).copied();
+        let absent: BTreeSet<_> = silent.chain(call.absent()).collect();
+        let logs = || voters.iter().filter_map(|voter| reports.get(voter).zip(call.rolls.get(voter)));
+        let roll = logs().map(|(_, (roll, _))| roll.clone()).max_by_key(|roll| roll.at).unwrap_or_default();
+        let best_logs = || logs().filter(|(report, _)| report.tip == tip);
+        let is_whole = best_logs().any(|(_, &(_, is_whole))| is_whole);
+        // A voter that kept running sends only what it has applied. Its log may have more.
+        let is_running = best_logs().any(|(report, _)| report.integrity == Integrity::Verified);
+        let lacked = roll.lost_commit(Era::of(roll.at.0).lineage(), &call.answers);
+        let lost_before = std::mem::replace(&mut call.lost, lacked.filter(|_| is_whole));
+        // A log may begin to work between two answers, so only the next survey can tell a loss.
+        if let Some((node, place)) = call.lost.filter(|_| call.lost == lost_before && absent.is_empty()) {
+            self.context.tail.witness.hear_of(Objection { lineage: place.lineage, node });
+        }
+        let is_overdue = since.elapsed() >= self.context.config.settings.roll_call_grace;
+        if absent.is_empty() && (lacked.is_none() || is_running && !is_whole) {
+            Attendance::Full
+        } else if lacked.is_none()
+            && (self.is_excused(&absent) || is_overdue && roll.is_quorate(&voters, &call.answers))
+        {
+            tracing::warn!(?absent, "going on without the nodes that have missed the roll call");
+            Attendance::Sufficient
+        } else {
+            Attendance::Lacking(Vec::from_iter(absent))
+        }
+    }
+
+    fn is_excused(&self, absent: &BTreeSet<NodeId>) -> bool {
+        let excused = self.context.tail.witness.excused.lock();
+        excused.as_ref().is_some_and(|(nodes, until)| Instant::now() < *until && absent.is_subset(nodes))
     }
 
     /// Finds the roll at the end of this node's log. Raft applies nothing until the recovery is over, and the
     /// marks name only a few nodes, and may be gone.
     async fn replay_roll(&self) {
-        let tip = self.store.read(|image| image.last()).map(Tip::from);
-        if tip > Some(Tip::FOUNDED) && self.state.lock().replayed_roll.is_none() {
+        let replayed = self.state.lock().replayed_roll.as_ref().map(|(tip, _)| *tip);
+        if let Some(tip) =
+            self.last_entry().map(Tip::from).filter(|&tip| tip > Tip::FOUNDED && Some(tip) != replayed)
+        {
             // A snapshot that can't be decoded also keeps Raft from starting, which reports it.
             let cluster_state = self.store.replay().await.unwrap_or_default();
-            let roll = Roll::of(tip, &cluster_state);
-            self.state.lock().replayed_roll = Some(Arc::new(roll));
+            self.state.lock().replayed_roll = Some((tip, Arc::new(Roll::of(tip.term, &cluster_state))));
         }
     }
 
     /// Chooses the absent nodes that the next survey asks, and tells the network where they are.
     pub(super) fn next_to_call(&self, call: &mut RollCall) -> Vec<NodeId> {
-        let mut nodes = if call.is_open { call.absent() } else { Vec::new() };
+        let mut nodes = if call.open.is_some() { call.absent() } else { Vec::new() };
         let asked = nodes.partition_point(|node| *node <= call.asked_last);
         nodes.rotate_left(asked);
         nodes.truncate(ASKED_AT_ONCE);

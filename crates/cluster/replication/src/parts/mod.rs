@@ -25,9 +25,9 @@ use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, Ide
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
 pub(crate) use files::{FOLDER, KEPT, Purges, Record, kept_files_on, records_on};
 pub use lease::Lease;
-pub use note::LogPlace;
 pub(crate) use note::Note;
 pub(crate) use store::PartStore;
+pub(crate) use tideline_state::LogPlace;
 
 /// One shard's share of a write, as it is sent and stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

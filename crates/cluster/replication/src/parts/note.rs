@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionUid, Digest, Lineage};
-use tideline_state::{ChainLink, ClusterId, Moment, ShardRef};
+use tideline_model::{CollectionUid, Digest};
+use tideline_state::{ChainLink, LogPlace, ShardRef};
 
 use super::Part;
 
@@ -22,14 +22,6 @@ pub(crate) struct Note {
     pub after: ChainLink,
     pub write: ChainLink,
     pub commit: LogPlace,
-}
-
-/// A position in one history of one cluster's log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LogPlace {
-    pub cluster: Option<ClusterId>,
-    pub lineage: Lineage,
-    pub moment: Moment,
 }
 
 impl Note {

@@ -21,7 +21,7 @@ use tideline_model::{
     CollectionId, CollectionUid, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot,
 };
 use tideline_runtime::{Charge, Disk};
-use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardState};
+use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardState, Size};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -254,12 +254,14 @@ impl Replica {
         if self.goal().is_some_and(is_moving_here) && self.owes_a_checkpoint() {
             return None;
         }
+        let memory_bytes = self.memory.lock().bytes();
         let state = self.state.borrow();
         let index = state.index.as_ref().filter(|_| state.phase == ReplicaPhase::Serving)?;
         Some(CheckpointProgress {
             shard: self.shard_ref,
             since: state.since?,
             durable: index.erased_through(),
+            size: Some(Size { disk_bytes: index.stored_bytes(), memory_bytes }),
         })
     }
 

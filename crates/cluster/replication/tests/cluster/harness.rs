@@ -200,10 +200,13 @@ impl Cluster {
             network_state: self.network_state.clone(),
             is_dead: is_dead.clone(),
         });
+        let usual = tideline_consensus::Settings::default();
         let settings = tideline_consensus::Settings {
+            // A test that stages its own moves must not have them redirected after a few seconds.
+            majority_wait: if self.concurrent_moves == 0 { Duration::MAX } else { usual.majority_wait },
             concurrent_moves: self.concurrent_moves,
             versions: self.versions,
-            ..Default::default()
+            ..usual
         };
         let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
         let seeds = [(NodeId(VOTER), String::new())].into();

@@ -458,7 +458,8 @@ impl World {
         // before any write.
         let matters = durable > Snapshot(0)
             || self.shard().moving.is_some_and(|it| it.through == durable && it.from != Some(id));
-        let progress = CheckpointProgress { shard: SHARD, since: self.shard().holder(id)?.since, durable };
+        let progress =
+            CheckpointProgress { shard: SHARD, since: self.shard().holder(id)?.since, durable, size: None };
         matters.then_some((id, node.incarnation?, progress))
     }
 

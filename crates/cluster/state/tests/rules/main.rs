@@ -108,8 +108,12 @@ impl Story {
     fn report_of(&self, node: u32, durable: Snapshot, keep: Backlog) -> Command {
         let node = NodeId(node);
         let shard = self.shard_ref();
-        let progress =
-            vec![CheckpointProgress { shard, since: self.shard().holder(node).unwrap().since, durable }];
+        let progress = vec![CheckpointProgress {
+            shard,
+            since: self.shard().holder(node).unwrap().since,
+            durable,
+            size: None,
+        }];
         Command::Report { node, incarnation: self.state.incarnation(node).unwrap(), progress, keep }
     }
 
