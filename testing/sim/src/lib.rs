@@ -83,6 +83,10 @@ pub enum Scenario {
     LateWitness,
     /// The logs and all marks go back, and a salvage must return every acknowledged write.
     LostLog,
+    /// Some machines stay down after a power cut, and another may have gone back. Later all logs go back.
+    PowerCut,
+    /// A zone is away and returns, and then another.
+    LostZones,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -107,6 +111,8 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::AbsentWitness => incidents::absent_witness(seed),
         Scenario::LateWitness => incidents::late_witness(seed),
         Scenario::LostLog => incidents::lost_log(seed),
+        Scenario::PowerCut => incidents::power_cut(seed),
+        Scenario::LostZones => incidents::lost_zones(seed),
         Scenario::Shortages => simulate_random_faults(seed, scenario, shortages::limited_cluster(rng())),
         _ => simulate_random_faults(seed, scenario, Cluster::new(rng(), Settings::small())),
     }

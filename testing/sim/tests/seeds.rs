@@ -83,6 +83,16 @@ fn a_salvage_returns_every_acknowledged_write_that_the_log_has_lost_and_no_purge
 }
 
 #[test]
+fn after_a_power_cut_the_cluster_goes_on_without_a_few_nodes_but_never_without_a_write() {
+    pass_first_seeds(Scenario::PowerCut);
+}
+
+#[test]
+fn a_zone_can_be_lost_after_another_has_returned() {
+    pass_first_seeds(Scenario::LostZones);
+}
+
+#[test]
 fn a_copy_of_a_part_that_was_erased_for_want_of_its_note_hides_no_intact_one() {
     run(7_700_127, Scenario::LostLog).unwrap();
 }

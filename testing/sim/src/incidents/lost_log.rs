@@ -94,7 +94,7 @@ fn create_collection(run: &mut Run, replicas: u32) -> Outcome {
     run.command("nothing is created", create, |node| node.log.cluster_state().collection(COLLECTION).is_ok())
 }
 
-fn put_log_back(run: &mut Run, id: NodeId, old: &Folders) {
+pub(super) fn put_log_back(run: &mut Run, id: NodeId, old: &Folders) {
     let data = run.folders(id).data;
     data.remove("log").expect("the disk has no fault");
     for (path, _) in old.data.files().into_iter().filter(|(path, _)| path.starts_with("log/")) {

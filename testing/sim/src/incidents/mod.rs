@@ -7,6 +7,7 @@ mod disks;
 mod forced;
 mod founding;
 mod lost_log;
+mod outages;
 mod run;
 mod voters;
 
@@ -14,4 +15,5 @@ pub use disks::{absent_witness, foreign_disks};
 pub use forced::{found_disks, late_witness};
 pub use founding::founding;
 pub use lost_log::lost_log;
+pub use outages::{lost_zones, power_cut};
 pub use voters::{former_voters, shrinking};

@@ -43,6 +43,10 @@ impl Shape {
     fn voters(self) -> usize {
         self.seeds.max(3) as usize
     }
+
+    fn final_voters(self) -> usize {
+        if self.nodes >= 10 { 5 } else { self.voters().min(self.nodes as usize) }
+    }
 }
 
 pub struct Run {
@@ -91,7 +95,7 @@ impl Run {
                 let log = process.node.log.clone();
                 process.runtime.spawn(async move { log.found().await });
             }
-            run.clients.created && run.voters().len() == shape.voters().min(shape.nodes as usize)
+            run.clients.created && run.voters().len() == shape.final_voters()
         })?;
         self.settle()
     }
