@@ -19,6 +19,10 @@ const TOKENIZER: &str = "every_word";
 
 /// Indexes each line of `texts` as a document, with positions.
 pub fn index(texts: &Path, folder: &Path) -> Result<Value> {
+    index_texts(std::fs::read_to_string(texts)?.lines(), folder)
+}
+
+pub fn index_texts<'a>(texts: impl Iterator<Item = &'a str>, folder: &Path) -> Result<Value> {
     let mut schema = Schema::builder();
     let indexing = TextFieldIndexing::default()
         .set_tokenizer(TOKENIZER)
@@ -30,7 +34,7 @@ pub fn index(texts: &Path, folder: &Path) -> Result<Value> {
     index.tokenizers().register(TOKENIZER, analyzer);
     let mut writer: IndexWriter = index.writer_with_num_threads(4, WRITER_BYTES)?;
     writer.set_merge_policy(Box::new(tantivy::indexer::NoMergePolicy));
-    for line in std::fs::read_to_string(texts)?.lines() {
+    for line in texts {
         writer.add_document(doc!(TEXT => line))?;
     }
     writer.commit()?;
@@ -44,7 +48,8 @@ pub fn search(folder: &Path, searches: &Path) -> Result<Value> {
     let searcher = Index::open_in_dir(folder)?.reader()?.searcher();
     let searches: Vec<Value> = serde_json::from_slice(&std::fs::read(searches)?)?;
     let run = |search: &Value| {
-        let query = query_of(search)?;
+        let words: Vec<String> = serde_json::from_value(search["words"].clone())?;
+        let query = query_of(search["form"].as_str().context("a search has a form")?, &words)?;
         Ok(match search["count"] == true {
             true => searcher.search(&query, &Count)?,
             false => searcher.search(&query, &TopDocs::with_limit(10).order_by_score())?.len(),
@@ -57,11 +62,10 @@ pub fn search(folder: &Path, searches: &Path) -> Result<Value> {
     Ok(json!({"found": found, "ms": start.elapsed().as_secs_f64() * 1e3 / searches.len() as f64}))
 }
 
-fn query_of(search: &Value) -> Result<Box<dyn Query>> {
-    let words: Vec<String> = serde_json::from_value(search["words"].clone())?;
+pub fn query_of(form: &str, words: &[String]) -> Result<Box<dyn Query>> {
     let terms = words.iter().map(|word| Term::from_field_text(TEXT, word));
     let alone = |term| Box::new(TermQuery::new(term, IndexRecordOption::WithFreqs)) as Box<dyn Query>;
-    Ok(match search["form"].as_str().context("a search has a form")? {
+    Ok(match form {
         "and" => Box::new(BooleanQuery::intersection(terms.map(alone).collect())),
         "or" => Box::new(BooleanQuery::union(terms.map(alone).collect())),
         "phrase" => Box::new(PhraseQuery::new(terms.collect())),

@@ -3,6 +3,7 @@
 mod boolean;
 mod ceiling;
 mod corpus;
+mod keywords;
 mod searches;
 mod text;
 
@@ -49,6 +50,8 @@ enum Command {
     IndexLines { texts: PathBuf, folder: PathBuf },
     /// Time a file of Boolean searches on that index
     Boolean { folder: PathBuf, searches: PathBuf },
+    /// Time OR, AND and phrase searches of real text beside tantivy, in this process
+    Keywords(keywords::Arguments),
     /// The most that this core can get from an exact 8-bit scan
     Ceiling,
 }
@@ -67,6 +70,7 @@ async fn main() -> Result<()> {
         Command::Text { shard, tantivy } => text::compare(&corpus, shard, &tantivy).await?,
         Command::IndexLines { texts, folder } => boolean::index(&texts, &folder)?,
         Command::Boolean { folder, searches } => boolean::search(&folder, &searches)?,
+        Command::Keywords(arguments) => keywords::compare(arguments).await?,
         Command::Ceiling => ceiling::measure(documents as usize)?,
     };
     println!("{figures}");
