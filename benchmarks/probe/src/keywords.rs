@@ -114,7 +114,13 @@ fn load(shard: &ShardStore, texts: &[&str]) -> Result<()> {
 }
 
 /// The words of some searches. They come from the texts, so common words are common in them.
-fn draw(texts: &[&str], words: usize, step: usize, are_common: bool, rng: &mut SeededRng) -> Vec<Vec<String>> {
+fn draw(
+    texts: &[&str],
+    words: usize,
+    step: usize,
+    are_common: bool,
+    rng: &mut SeededRng,
+) -> Vec<Vec<String>> {
     let attempts = std::iter::repeat_with(|| {
         let tokens = analyzer::tokens(texts[rng.below(texts.len() as u64) as usize]);
         let start = rng.below(tokens.len().checked_sub(20)? as u64 + 8) as usize;

@@ -1,266 +1,254 @@
-//! A cursor over one query term's posting list, which MaxScore advances one window of ordinals at a
-//! time.
+//! Reads one query term's posting list for MaxScore, or looks candidates up in it.
+//!
+//! Both first find all the blocks that they need and prefetch them, and only then decode any. A large shard's lists
+//! are seldom in the cache, and this way the misses overlap.
 
 use std::ops::Range;
 
-use tideline_kernels::Isa;
-use tideline_model::score::{Bm25, UNITS_PER_POINT};
-
 use crate::DocSet;
-use crate::lengths::Lengths;
-use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
+use crate::block_bounds::BlockBounds;
+use crate::candidates::Candidates;
+use crate::list::{BLOCK, DecodedBlock, List};
+use crate::selecting::places_where;
+use crate::weight::TermWeight;
 
-/// If a window spans more blocks than this, it is bounded by the blocks' groups instead, which is
-/// looser but quicker.
-const MOST_BLOCKS_BOUNDED_SINGLY: usize = 8;
+/// What a block needs is worked out from the blocks beside it in this many of the next lists, unless those have over
+/// so many times the postings. The best of many blocks is hardly below the best of all.
+const NEIGHBOURING_LISTS: usize = 3;
+const MOST_NEIGHBOURING_BLOCKS: usize = 32;
+/// With this many candidates in a block, it is quicker to enter its postings in a table than to search for each.
+const LEAST_CANDIDATES_FOR_TABLE: usize = 16;
+const TABLE_SLOTS: usize = 1 << 16;
 
-/// A position in the posting list of one query term, which advances a window of ordinals at a time.
-pub struct Cursor<'a> {
-    block: DecodedBlock<'a>,
-    scorer: TermScorer<'a>,
-    window: Range<u32>,
-    /// The blocks that may hold an ordinal of the current window.
-    blocks: Range<usize>,
-    /// An upper bound on the units that the term adds to any document in the current window.
+/// A term, as MaxScore sees it in one segment.
+#[derive(Clone, Copy)]
+pub struct RankedTerm {
+    pub weight: TermWeight,
+    /// See [`BlockBounds::scale`].
+    pub scale: f32,
+    /// The most units that it adds to any document, and to one that holds it once.
     pub bound: u64,
+    pub bound_of_one: u64,
+    /// The sum of the bounds of all later terms.
+    pub later: u64,
+    pub is_required: bool,
+}
+
+/// A position in the posting list of one query term.
+pub struct Cursor<'a> {
+    pub term: &'a RankedTerm,
+    block: DecodedBlock<'a>,
+    bounds: &'a BlockBounds,
+    documents: u32,
+    /// The list's blocks for each 2^32 ordinals.
+    density: i64,
+    /// The ordinal that was last sought, and its block.
+    sought: (u32, usize),
+}
+
+/// Scratch space, whose contents don't matter between calls.
+pub struct CursorBuffers {
+    /// Blocks to read, each with the units that a posting needs there.
+    reads: Vec<(usize, u64)>,
+    /// Blocks to look into, each with its candidates.
+    runs: Vec<(usize, Range<usize>)>,
+    places: Vec<u32>,
+    /// By an ordinal's low bits, its place in the block, if it is there at all.
+    table: Box<[u8; TABLE_SLOTS]>,
+}
+
+impl Default for CursorBuffers {
+    fn default() -> Self {
+        Self { reads: Vec::new(), runs: Vec::new(), places: Vec::new(), table: Box::new([0; _]) }
+    }
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(list: List<'a>, scorer: TermScorer<'a>) -> Self {
-        Self { block: DecodedBlock::new(list), scorer, window: 0..0, blocks: 0..0, bound: 0 }
+    pub fn new(list: List<'a>, bounds: &'a BlockBounds, term: &'a RankedTerm, documents: u32) -> Self {
+        let density = ((list.blocks() as i64) << 32) / i64::from(documents.max(1));
+        Self { term, block: DecodedBlock::new(list), bounds, documents, density, sought: (0, 0) }
     }
 
     pub fn postings(&self) -> usize {
         self.block.list.postings()
     }
 
-    pub fn most_in_window(&self) -> usize {
-        self.postings().min(self.blocks.len() * BLOCK)
+    /// An upper bound on the units that the term adds to any document of the block.
+    #[inline(always)]
+    pub fn block_bound(&self, block: usize) -> u64 {
+        self.term.weight.damped(self.term.scale * self.bounds.damping_of(block))
     }
 
-    /// Moves to a window, which must not be empty. Returns false if the term certainly does not
-    /// occur in it.
-    pub fn enter(&mut self, window: Range<u32>, buffers: &mut ScoreBuffers) -> bool {
-        let first = self.block.list.find_block(window.start, self.blocks.end.saturating_sub(1));
-        let blocks =
-            first..self.block.list.blocks().min(self.block.list.find_block(window.end - 1, first) + 1);
-        if blocks != self.blocks && self.block.list.has_frontiers() {
-            self.bound = self.bound_of(blocks.clone());
-        }
-        self.window = window;
-        self.blocks = blocks;
-        if self.blocks.len() != 1 {
-            return !self.blocks.is_empty();
-        }
-        // A rare term's block spans many windows, and most of those hold none of its postings, so
-        // it pays to look inside.
-        self.block.load(first);
-        let part = self.block.rank(self.window.start)..self.block.rank(self.window.end);
-        if !part.is_empty() && !self.block.list.has_frontiers() {
-            let (ordinals, frequencies) = self.block.postings();
-            let units =
-                self.scorer.units(&ordinals[part.clone()], &frequencies[part.clone()], &mut buffers.units);
-            self.bound = units.iter().copied().max().unwrap_or(0);
-        }
-        !part.is_empty()
-    }
-
-    fn bound_of(&self, blocks: Range<usize>) -> u64 {
-        let bound = if blocks.len() <= MOST_BLOCKS_BOUNDED_SINGLY {
-            blocks.map(|block| self.block_bound(block)).max()
-        } else {
-            let groups = blocks.start / BLOCKS_PER_GROUP..blocks.end.div_ceil(BLOCKS_PER_GROUP);
-            groups
-                .map(|group| self.block.list.group_frontier(group).bound(self.scorer.bm25, self.scorer.term))
-                .max()
-        };
-        bound.unwrap_or(0)
-    }
-
-    fn block_bound(&self, block: usize) -> u64 {
-        self.block.list.block_frontier(block).bound(self.scorer.bm25, self.scorer.term)
-    }
-
-    /// Visits each allowed document of the window that holds the term, with the term's units.
-    /// Blocks whose bound is below `least` are skipped.
-    #[inline]
-    pub fn score(
+    /// Appends to `candidates` the postings within the bounds of `part`, but for some that even the later terms
+    /// can't lift to `least`. `share` is about how many of those ordinals are members. Returns whether it has left out
+    /// all that are not.
+    #[inline(always)]
+    pub fn read(
         &mut self,
-        allowed: &DocSet,
+        part: &DocSet,
+        share: f64,
         least: u64,
-        buffers: &mut ScoreBuffers,
-        mut visit: impl FnMut(u32, u64),
-    ) {
-        self.score_blocks(allowed, least, buffers, |ordinals, units| {
-            ordinals.iter().zip(units).for_each(|(&ordinal, &units)| visit(ordinal, units));
-        });
-    }
-
-    /// Like [`Self::score`], but visits a whole block at a time.
-    #[inline]
-    pub fn score_blocks(
-        &mut self,
-        allowed: &DocSet,
-        least: u64,
-        buffers: &mut ScoreBuffers,
-        mut visit: impl FnMut(&[u32], &[u64]),
-    ) {
-        for index in self.blocks.clone() {
-            if least > 0 && self.blocks.len() > 1 && self.block_bound(index) < least {
-                continue;
-            }
+        later: &mut [Self],
+        candidates: &mut Candidates,
+        CursorBuffers { reads, places, .. }: &mut CursorBuffers,
+    ) -> bool {
+        let is_sparse = !part.is_range() && self.block.list.outnumbers(share, self.documents);
+        self.plan_reads(part, is_sparse, least, later, reads);
+        for &(index, needed) in &*reads {
+            let Some(least_frequency) = self.least_frequency(index, needed) else { continue };
             self.block.load(index);
-            let is_inner = self.blocks.start < index && index + 1 < self.blocks.end;
-            let part = if is_inner {
-                0..BLOCK
+            let inside = if is_sparse {
+                self.block.find_members(part, true, places);
+                0..self.block.ordinals().len()
             } else {
-                self.block.rank(self.window.start)..self.block.rank(self.window.end)
+                self.block.part_within(part.bounds())
             };
             let (ordinals, frequencies) = self.block.postings();
-            let mut ordinals = &ordinals[part.clone()];
-            let mut frequencies = &frequencies[part];
-            if !allowed.is_range() {
-                let mut kept = 0;
-                for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
-                    buffers.ordinals[kept] = ordinal;
-                    buffers.frequencies[kept] = frequency;
-                    kept += usize::from(allowed.contains(ordinal));
-                }
-                ordinals = &buffers.ordinals[..kept];
-                frequencies = &buffers.frequencies[..kept];
+            let (ordinals, frequencies) = (&ordinals[inside.clone()], &frequencies[inside]);
+            if is_sparse {
+                candidates.extend_from_places(ordinals, frequencies, places);
+            } else if least_frequency > 1 {
+                places_where(frequencies, places, |frequency| frequency >= least_frequency);
+                candidates.extend_from_places(ordinals, frequencies, places);
+            } else {
+                candidates.extend(ordinals, frequencies);
             }
-            visit(ordinals, self.scorer.units(ordinals, frequencies, &mut buffers.units));
+        }
+        is_sparse || part.is_range()
+    }
+
+    #[inline(always)]
+    fn plan_reads(
+        &mut self,
+        part: &DocSet,
+        is_sparse: bool,
+        least: u64,
+        later: &mut [Self],
+        reads: &mut Vec<(usize, u64)>,
+    ) {
+        reads.clear();
+        let window = part.bounds();
+        let mut blocks = self.blocks_of(window.clone());
+        let needed = least.saturating_sub(self.term.later);
+        loop {
+            if is_sparse {
+                blocks.start = self.block.list.next_block_of(part, blocks.start).unwrap_or(blocks.end);
+            }
+            let Some(index) = blocks.next() else { return };
+            let mut needed = needed;
+            if needed > 0 {
+                let bound = self.block_bound(index);
+                for other in later.iter_mut().take(NEIGHBOURING_LISTS) {
+                    if bound < needed || other.postings() > MOST_NEIGHBOURING_BLOCKS * self.postings() {
+                        break;
+                    }
+                    let span = self.block.list.span_of(index);
+                    needed += other.shortfall(span.start.max(window.start)..span.end.min(window.end));
+                }
+                if bound < needed {
+                    continue;
+                }
+            }
+            self.block.list.prefetch(index);
+            reads.push((index, needed));
         }
     }
 
-    /// Adds the term's units to each candidate that holds it. The candidates must be in ascending
-    /// order.
-    pub fn add_to(&mut self, mut candidates: &mut [Scored], buffers: &mut ScoreBuffers) {
-        let mut index = self.blocks.start;
-        while let Some(first) = candidates.first() {
-            index = self.block.list.find_block(first.ordinal, index);
-            if index == self.block.list.blocks() {
+    /// By how much the term stays below its bound in all of these documents.
+    #[inline(always)]
+    fn shortfall(&mut self, ordinals: Range<u32>) -> u64 {
+        let blocks = self.blocks_of(ordinals);
+        self.term.bound - self.term.weight.damped(self.term.scale * self.bounds.least_damping_in(blocks))
+    }
+
+    /// No posting of the block with a lower frequency gets `needed` units. `None` if none at all does.
+    #[inline(always)]
+    fn least_frequency(&self, block: usize, needed: u64) -> Option<u32> {
+        let (list, weight) = (&self.block.list, self.term.weight);
+        if needed == 0 {
+            return Some(1);
+        } else if !list.has_frontiers() {
+            return Some(weight.least_frequency(0, needed));
+        }
+        // A posting that gets them is matched or beaten by a pair that does, and so is no shorter than the first such pair.
+        let mut pairs = list.block_frontier(block).pairs();
+        let (_, length) = pairs.find(|&(frequency, length)| weight.units(frequency, length) >= needed)?;
+        Some(weight.least_frequency(length, needed))
+    }
+
+    /// Sets each candidate's frequency to this term's, which is 0 if the document doesn't hold it.
+    #[inline(always)]
+    pub fn look_up(
+        &mut self,
+        candidates: &mut Candidates,
+        CursorBuffers { runs, table, .. }: &mut CursorBuffers,
+    ) {
+        let Candidates { ordinals, frequencies, .. } = candidates;
+        frequencies.clear();
+        frequencies.resize(ordinals.len(), 0);
+        self.plan_runs(ordinals, runs);
+        for (index, run) in runs.drain(..) {
+            self.block.load(index);
+            let span = self.block.list.span_of(index);
+            let uses_table = run.len() >= LEAST_CANDIDATES_FOR_TABLE && span.len() <= TABLE_SLOTS;
+            if uses_table {
+                (0..)
+                    .zip(self.block.ordinals())
+                    .for_each(|(place, &it)| table[it as usize % TABLE_SLOTS] = place);
+            }
+            let (held, counts) = self.block.padded_postings();
+            let at =
+                |place: usize, ordinal| counts[place % BLOCK] * u32::from(held[place % BLOCK] == ordinal);
+            let pairs = frequencies[run.clone()].iter_mut().zip(&ordinals[run]);
+            if uses_table {
+                pairs.for_each(|(found, &it)| *found = at(table[it as usize % TABLE_SLOTS].into(), it));
+            } else {
+                pairs.for_each(|(found, &it)| *found = at(held.partition_point(|&held| held < it), it));
+            }
+        }
+    }
+
+    /// Divides ascending ordinals among the blocks that may hold them.
+    #[inline(always)]
+    fn plan_runs(&mut self, ordinals: &[u32], runs: &mut Vec<(usize, Range<usize>)>) {
+        runs.clear();
+        if let [first, .., last] = *ordinals
+            && ordinals.len() < self.guess_block(last) - self.guess_block(first)
+        {
+            ordinals.iter().for_each(|&ordinal| self.block.list.prefetch_entry(self.guess_block(ordinal)));
+        }
+        let mut start = 0;
+        while let Some(&first) = ordinals.get(start) {
+            let index = self.seek(first);
+            let list = &self.block.list;
+            if index == list.blocks() {
                 return;
             }
-            self.block.load(index);
-            let last = self.block.list.last_ordinal(index);
-            let mut passed = 0;
-            let mut held = 0;
-            for candidate in candidates.iter().take_while(|candidate| candidate.ordinal <= last) {
-                let rank = self.block.rank(candidate.ordinal);
-                buffers.ordinals[held] = candidate.ordinal;
-                buffers.frequencies[held] = rank as u32;
-                buffers.owners[held] = passed;
-                held += usize::from(self.block.ordinals().get(rank) == Some(&candidate.ordinal));
-                passed += 1;
-            }
-            if held > 0 {
-                let frequencies = self.block.postings().1;
-                buffers.frequencies[..held].iter_mut().for_each(|rank| *rank = frequencies[*rank as usize]);
-                let units = self.scorer.units(
-                    &buffers.ordinals[..held],
-                    &buffers.frequencies[..held],
-                    &mut buffers.units,
-                );
-                for (&owner, units) in buffers.owners.iter().zip(units) {
-                    candidates[owner].units = (candidates[owner].units & !Scored::UNMATCHED) + units;
-                }
-            }
-            candidates = &mut candidates[passed..];
+            list.prefetch(index);
+            let last = list.last_ordinal(index);
+            let end = start + ordinals[start..].iter().take_while(|&&ordinal| ordinal <= last).count();
+            runs.push((index, start..end));
+            start = end;
         }
     }
-}
 
-/// Scratch space for one block's postings. It has one extra slot, because a branchless filter
-/// writes each posting before it decides whether to keep it.
-pub struct ScoreBuffers {
-    ordinals: [u32; BLOCK + 1],
-    frequencies: [u32; BLOCK + 1],
-    owners: [usize; BLOCK + 1],
-    units: Units,
-}
-
-struct Units {
-    parts: [f32; BLOCK],
-    units: [u64; BLOCK],
-}
-
-impl Default for ScoreBuffers {
-    fn default() -> Self {
-        Self {
-            ordinals: [0; _],
-            frequencies: [0; _],
-            owners: [0; _],
-            units: Units { parts: [0.0; _], units: [0; _] },
-        }
+    /// The blocks that may hold one of the ordinals, of which there must be some.
+    #[inline(always)]
+    fn blocks_of(&mut self, ordinals: Range<u32>) -> Range<usize> {
+        self.seek(ordinals.start)..self.block.list.blocks().min(self.seek(ordinals.end - 1) + 1)
     }
-}
 
-/// Computes one term's BM25 contribution for a block of postings.
-#[derive(Clone, Copy)]
-pub struct TermScorer<'a> {
-    pub bm25: &'a Bm25,
-    pub term: usize,
-    pub lengths: &'a Lengths,
-    pub isa: Isa,
-}
-
-impl TermScorer<'_> {
-    /// Computes [`Bm25::units`] for each posting, in loops that the compiler vectorizes. The bits
-    /// are the same: each lane does the same IEEE operations in the same order, and scaling by a
-    /// power of two is exact in f32 too.
-    #[inline]
-    fn units<'u>(&self, ordinals: &[u32], frequencies: &[u32], room: &'u mut Units) -> &'u [u64] {
-        let weight = self.bm25.weights[self.term];
-        let &Bm25 { norm_base, norm_per_token, .. } = self.bm25;
-        let parts = &mut room.parts[..ordinals.len()];
-        let units = &mut room.units[..ordinals.len()];
-        for (length, &ordinal) in parts.iter_mut().zip(ordinals) {
-            *length = self.lengths.get(ordinal) as f32;
-        }
-        self.isa.vectorize(
-            #[inline(always)]
-            || {
-                for (part, &frequency) in parts.iter_mut().zip(frequencies) {
-                    let norm = norm_base + norm_per_token * *part;
-                    *part = weight / (1.0 + norm / frequency as f32) * UNITS_PER_POINT as f32;
-                }
-                units.iter_mut().zip(&*parts).for_each(|(units, &part)| *units = truncate(part));
-            },
-        );
-        units
+    #[inline(always)]
+    fn seek(&mut self, ordinal: u32) -> usize {
+        self.sought = (ordinal, self.block.list.find_block(ordinal, self.guess_block(ordinal)));
+        self.sought.1
     }
-}
 
-/// Equals `value as u64` for values below 2^63, but uses only operations that vectorize, which that
-/// cast does not.
-#[inline(always)]
-fn truncate(value: f32) -> u64 {
-    let bits = u64::from(if value > 0.0 { value.to_bits() } else { 0 });
-    let exponent = bits >> 23;
-    let digits = bits & 0x7f_ffff | 0x80_0000;
-    digits << 39 >> 189u64.saturating_sub(exponent).min(63)
-}
-
-#[cfg(test)]
-proptest::proptest! {
-    #[test]
-    fn truncating_equals_the_cast(bits: u32) {
-        let value = f32::from_bits(bits);
-        assert!(value >= 2f32.powi(63) || truncate(value) == value as u64);
+    /// The ordinal's block if the postings were evenly spread from the last one sought.
+    #[inline(always)]
+    fn guess_block(&self, ordinal: u32) -> usize {
+        let (known, block) = self.sought;
+        let ahead = ((i64::from(ordinal) - i64::from(known)) * self.density + (1 << 31)) >> 32;
+        block.saturating_add_signed(ahead as isize)
     }
-}
-
-/// A document and its text score so far.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Scored {
-    pub ordinal: u32,
-    /// The exact sum that [`score::text`](tideline_model::score::text) turns into the score.
-    pub units: u64,
-}
-
-impl Scored {
-    /// A flag in a candidate's units that stays set until the candidate is found in some list. Zero
-    /// can't serve for that, because a match may be worth 0 units.
-    pub(crate) const UNMATCHED: u64 = 1 << 63;
 }

@@ -80,6 +80,16 @@ impl DocSet {
             && self.unmasked_word(ordinal / WORD_BITS) >> (ordinal % WORD_BITS) & 1 == 1
     }
 
+    /// Like [`Self::contains`], but quicker, for ordinals that lie within the bounds.
+    #[inline(always)]
+    pub(crate) fn test_within_bounds(&self) -> impl Fn(u32) -> bool {
+        let (first, words) = self.bits.as_ref().map_or((0, &[][..]), |it| (it.first_word, &it.words[..]));
+        move |ordinal| {
+            let word = words.get((ordinal / WORD_BITS - first) as usize);
+            word.is_none_or(|word| word >> (ordinal % WORD_BITS) & 1 == 1)
+        }
+    }
+
     /// Bit `i` says whether ordinal `64 * index + i` is a member.
     #[inline]
     pub fn word(&self, index: u32) -> u64 {
@@ -349,7 +359,7 @@ impl DocSetBuilder {
 
 /// The indexes of those `ordinals` that lie in `range`. The ordinals must be in ascending order.
 #[inline]
-fn part_within(ordinals: &[u32], range: &Range<u32>) -> Range<usize> {
+pub(crate) fn part_within(ordinals: &[u32], range: &Range<u32>) -> Range<usize> {
     let rank = |limit: u32| match ordinals {
         [first, ..] if limit <= *first => 0,
         [.., last] if *last < limit => ordinals.len(),

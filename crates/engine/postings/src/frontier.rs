@@ -9,8 +9,6 @@
 //! largest possible. Both raise the bound, which is the safe direction: an overestimate costs time,
 //! but an underestimate would lose a hit.
 
-use tideline_model::score::Bm25;
-
 use crate::packing::{put_varint, take, take_varint};
 
 const USUAL_FREQUENCIES: usize = 32;
@@ -77,16 +75,16 @@ impl<'a> Frontier<'a> {
         Self(take(bytes, pairs * 4).as_chunks().0)
     }
 
-    /// An upper bound on the units that the term adds to any document that this frontier covers.
-    pub fn bound(self, bm25: &Bm25, term: usize) -> u64 {
-        let units = self.0.iter().map(|&[f0, f1, l0, l1]| {
+    /// Each pair's frequency and length. Both ascend.
+    #[inline]
+    pub fn pairs(self) -> impl Iterator<Item = (u32, u32)> {
+        self.0.iter().map(|&[f0, f1, l0, l1]| {
             let frequency = match u16::from_le_bytes([f0, f1]) {
                 u16::MAX => u32::MAX,
                 exact => exact.into(),
             };
-            bm25.units(term, frequency, u16::from_le_bytes([l0, l1]).into())
-        });
-        units.max().unwrap_or(0)
+            (frequency, u16::from_le_bytes([l0, l1]).into())
+        })
     }
 }
 

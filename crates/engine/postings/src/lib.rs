@@ -7,7 +7,9 @@
 //! expression selects, in [`Steps`] that can be paused. A [`DocSet`] says which documents take part
 //! in either.
 
+mod block_bounds;
 mod build;
+mod candidates;
 mod check;
 mod common_terms;
 mod cursor;
@@ -24,19 +26,23 @@ mod merge;
 mod packing;
 mod pages;
 mod postings;
+mod query_lists;
 mod runs;
-mod sums;
+mod selecting;
 mod term;
 mod term_table;
 #[cfg(test)]
 mod tests;
+mod union;
+mod weight;
 
 pub use build::{add_attribute, build};
-pub use cursor::Scored;
+pub use candidates::Scored;
 pub use doc_set::{DocSet, DocSetBuilder};
 pub use matching::{Condition, Matcher};
-pub use max_score::{Scorer, WINDOW, least_units};
+pub use max_score::{Scorer, least_units};
 pub use merge::{DROPPED, merge, merge_in_pieces};
 pub use postings::{Layout, Postings};
+pub use query_lists::QueryLists;
 pub use term::{Term, TermLocation, look_up, look_up_some_for_lists};
 pub use tideline_model::{Pacer, Steps, run_steps};

@@ -19,8 +19,10 @@ use tideline_kernels::{LINE_BYTES, prefetch};
 
 use crate::DocSet;
 use crate::dictionary::TermEntry;
+use crate::doc_set::part_within;
 use crate::frontier::Frontier;
 use crate::packing::{self, CHUNK, PackedGaps};
+use crate::selecting::push_ones;
 
 pub const BLOCK: usize = CHUNK;
 pub const BLOCKS_PER_GROUP: usize = 16;
@@ -28,6 +30,8 @@ pub const BLOCK_ENTRY_BYTES: usize = 16;
 pub const GROUP_ENTRY_BYTES: usize = 4;
 /// A block usually fits in this many cache lines.
 const PREFETCHED_LINES: usize = 4;
+/// Looking one document up in a block costs about as much as testing this many postings in sequence.
+const POSTINGS_PER_PROBE: f64 = 16.0;
 
 type BlockEntry = [u8; BLOCK_ENTRY_BYTES];
 
@@ -67,6 +71,17 @@ impl<'a> List<'a> {
         self.postings.div_ceil(BLOCK)
     }
 
+    /// Whether it is quicker to look a set's members up in the list than to test the list's postings against the
+    /// set, if that has this `share` of the segment's `documents`.
+    pub fn outnumbers(&self, share: f64, documents: u32) -> bool {
+        share * f64::from(documents) * POSTINGS_PER_PROBE < self.postings as f64
+    }
+
+    /// Its bytes, unless they are borrowed from the index.
+    pub fn into_copy(self) -> Option<Vec<u8>> {
+        if let Cow::Owned(copy) = self.bytes { Some(copy) } else { None }
+    }
+
     pub fn has_frontiers(&self) -> bool {
         self.postings > BLOCK
     }
@@ -83,17 +98,27 @@ impl<'a> List<'a> {
         self.block_table().get(block).map_or(u32::MAX - 1, last_ordinal)
     }
 
+    /// The ordinals that can only be in this block.
+    #[inline]
+    pub fn span_of(&self, block: usize) -> Range<u32> {
+        block.checked_sub(1).map_or(0, |before| self.last_ordinal(before) + 1)..self.last_ordinal(block) + 1
+    }
+
     /// The first block that may hold `ordinal` or a later one, or `blocks()` if there is none. It
-    /// gallops from `hint`, so it is quickest when the answer is at or shortly after that.
+    /// gallops from `hint`, so it is quickest when the answer is near that.
     #[inline]
     pub fn find_block(&self, ordinal: u32, hint: usize) -> usize {
         let table = self.block_table();
         let is_before = |entry: &BlockEntry| last_ordinal(entry) < ordinal;
         let (behind, ahead) = table.split_at(hint.min(table.len()));
-        if !behind.last().is_none_or(is_before) {
-            return behind.partition_point(is_before);
-        }
         let mut reach = 1;
+        if !behind.last().is_none_or(is_before) {
+            while reach < behind.len() && !is_before(&behind[behind.len() - reach]) {
+                reach *= 2;
+            }
+            let start = behind.len().saturating_sub(reach);
+            return start + behind[start..].partition_point(is_before);
+        }
         while ahead.get(reach - 1).is_some_and(is_before) {
             reach *= 2;
         }
@@ -116,11 +141,18 @@ impl<'a> List<'a> {
         Frontier::take(&mut &self.bytes[frontier_offset(&self.block_table()[block])..])
     }
 
-    /// The frontier of one group of blocks. The list must [have frontiers](Self::has_frontiers).
-    #[inline]
+    /// The frontier of one group of blocks. The list must [have frontiers](Self::has_frontiers). Only
+    /// release 0.6.0 and earlier ones search by these.
+    #[cfg(test)]
     pub fn group_frontier(&self, group: usize) -> Frontier<'_> {
         let offset = u32::from_le_bytes(self.bytes[self.block_table_bytes..].as_chunks().0[group]);
         Frontier::take(&mut &self.bytes[offset as usize..])
+    }
+
+    /// Prefetches the block's entry in the table, if it has one.
+    #[inline]
+    pub fn prefetch_entry(&self, block: usize) {
+        self.block_table().get(block).into_iter().for_each(prefetch);
     }
 
     /// Prefetches the block's ordinals.
@@ -280,10 +312,43 @@ impl<'a> DecodedBlock<'a> {
         (&self.ordinals[..self.size], &self.frequencies[..self.size])
     }
 
+    /// Like [`Self::postings`], for the whole arrays. Ordinals past the block's end are `u32::MAX`.
+    #[inline]
+    pub fn padded_postings(&mut self) -> (&[u32; BLOCK], &[u32; BLOCK]) {
+        self.postings();
+        (&self.ordinals, &self.frequencies)
+    }
+
+    /// The indexes of the postings whose ordinals lie in `range`.
+    #[inline]
+    pub fn part_within(&self, range: Range<u32>) -> Range<usize> {
+        part_within(self.ordinals(), &range)
+    }
+
     /// How many of the block's ordinals are less than `ordinal`.
     #[inline]
     pub fn rank(&self, ordinal: u32) -> usize {
         self.ordinals.partition_point(|&held| held < ordinal)
+    }
+
+    /// Fills `places` with the indexes of the postings whose documents are in `set`. `is_sparse` says whether the
+    /// list [outnumbers](List::outnumbers) the set.
+    #[inline(always)]
+    pub fn find_members(&self, set: &DocSet, is_sparse: bool, places: &mut Vec<u32>) {
+        let ordinals = self.ordinals();
+        places.clear();
+        if is_sparse {
+            let mut from = ordinals[0];
+            while let Some(ordinal) = set.next_among(from..ordinals[ordinals.len() - 1] + 1) {
+                let rank = self.rank(ordinal);
+                places.extend((ordinals[rank] == ordinal).then_some(rank as u32));
+                from = ordinal + 1;
+            }
+        } else {
+            let members = set.members_among(ordinals);
+            push_ones(places, members as u64, 0);
+            push_ones(places, (members >> 64) as u64, 64);
+        }
     }
 
     /// The range that the block's positions occupy in the section of positions.

@@ -1,44 +1,49 @@
-//! Ranks documents by BM25 with block-max MaxScore, one window of ordinals at a time. It follows
-//! Turtle and Flood (1995) and Lucene's `MaxScoreBulkScorer`.
+//! Ranks documents by BM25 with block-max MaxScore (Turtle and Flood, 1995), one window of ordinals at a time,
+//! and within a window one term at a time.
 //!
-//! In each window, there are some terms that even together can't lift a document to the threshold.
-//! These are *optional*, and the others are *essential*: only a document that holds an essential
-//! term can reach the threshold. So the essential lists are scored in bulk, and the optional lists
-//! are consulted only for candidates that could still reach it.
+//! The terms are in a fixed order, with those first that have the fewest postings for what they can add. A
+//! document is found through the first term that it holds. So a list is *read* only if its term and all later ones
+//! together can reach the threshold, and only for the postings that could do so with those terms' help. These
+//! are the candidates. They are then *looked up* in each later list, and dropped as soon as they fall short.
+//! Neighbouring lists of like length are read together, as a [`Union`].
 //!
-//! Scores, bounds and thresholds are all integer units. No sum is rounded, so the order in which
-//! terms are visited can't change a bit, and a bound needs no safety margin.
+//! Scores, bounds and thresholds are all integer units. No sum is rounded, so the order in which terms are
+//! visited can't change a bit.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ops::Range;
 
 use tideline_kernels::Isa;
-use tideline_model::score::{self, Bm25};
-use tideline_model::{Result, Score, TextQuery};
+use tideline_model::{Result, Score, score};
 
-use crate::cursor::{Cursor, ScoreBuffers, Scored, TermScorer};
-use crate::sums::Sums;
-use crate::{DocSet, Postings, Term, look_up};
+use crate::candidates::{Candidates, Scored};
+use crate::cursor::{Cursor, CursorBuffers};
+use crate::union::Union;
+use crate::{DocSet, Postings, QueryLists};
 
-/// The most ordinals in one window, chosen so that their sums fit in the second-level cache.
-pub const WINDOW: u32 = 32_768;
-const SHORTEST_WINDOW: u32 = 2_048;
-/// The number of postings that a window should have. Each window costs a seek and a bound for every
-/// term, but the threshold can rise only between windows.
-const POSTINGS_PER_WINDOW: u64 = 2_048;
-/// With at least one posting for this many ordinals, a pass over all of a window's sums is cheaper
-/// than tracking which ones were touched.
-const ORDINALS_PER_DENSE_POSTING: usize = 16;
-/// Looking one document up in a list costs about as much as reading this many postings in sequence.
-const POSTINGS_PER_PROBE: usize = 8;
+/// The most ordinals in one window, chosen so that a byte for each fits in the second-level cache.
+pub(crate) const WINDOW: u32 = 1 << 17;
+/// How many postings a window should read. Longer ones let more cache misses overlap, but the threshold can rise
+/// only between windows. So they begin short, and double.
+const FIRST_WINDOW_POSTINGS: usize = 256;
+const WINDOW_POSTINGS: usize = 16_384;
+/// A window costs each term a seek, which is worth about this many postings.
+const POSTINGS_PER_SEEK: usize = 64;
+/// A window is halved if a union would hold more postings than this. One document has fewer for any query.
+pub(crate) const MOST_UNITED_POSTINGS: usize = 1 << 17;
+/// Reading this many postings for a union costs about as much as scoring one candidate and looking it up.
+const POSTINGS_PER_CANDIDATE: usize = 4;
 
 thread_local! {
-    /// Kept for reuse, because zeroing new sums would cost a rare word more than its postings do.
-    /// They are all zero between uses.
-    static SUMS: Cell<Sums> = Cell::default();
-    /// These are reused too. A search has a scorer for each segment, and most scorers do so little
-    /// work that allocating new buffers would be a large part of it.
-    static BUFFERS: RefCell<ScoreBuffers> = RefCell::default();
+    /// Kept for reuse. Most scorers do so little work that allocating these would be a large part of it.
+    static BUFFERS: Cell<Option<Box<Buffers>>> = Cell::default();
+}
+
+#[derive(Default)]
+struct Buffers {
+    candidates: Candidates,
+    cursor: CursorBuffers,
+    union: Union,
 }
 
 /// The fewest units that give at least this score. Many sums round to the same score, so this is
@@ -56,246 +61,217 @@ pub fn least_units(score: Score) -> u64 {
     low
 }
 
-/// Scores one query on one segment.
+/// Scores some documents of one segment for one query.
 pub struct Scorer<'a> {
+    postings: &'a Postings,
     cursors: Vec<Cursor<'a>>,
-    /// The indexes of the cursors whose terms occur in the current window, divided into optional
-    /// and essential ones.
-    optional: Vec<usize>,
-    essential: Vec<usize>,
-    documents: u32,
+    /// The documents that hold each required term that is common. Testing these only saves look-ups.
+    holders: Vec<&'a DocSet>,
+    allowed: &'a DocSet,
+    /// The share of the ordinals within its bounds that are in `allowed`.
+    share: f64,
+    /// The ordinals that [`Self::next_window`] has yet to cover, and the postings that it last meant to read.
+    rest: Range<u32>,
+    window_postings: usize,
     isa: Isa,
-    /// Only a prefix of this is in use. The spare room lets branchless filters write a candidate
-    /// before they decide whether to keep it.
-    candidates: Vec<Scored>,
+    found: Vec<Scored>,
 }
 
 impl<'a> Scorer<'a> {
-    pub fn new(postings: &'a Postings, query: &TextQuery, bm25: &'a Bm25) -> Result<Self> {
-        Self::of_terms(postings, look_up(query.terms.iter().map(|it| (postings, &*it.term))), bm25)
-    }
-
-    /// Like [`Self::new`], for terms that have already been looked up in `postings`. They must be
-    /// in the query's order.
-    pub fn of_terms(
+    /// `lists` must have been opened in `postings`. `members` is about how many documents are `allowed`.
+    pub fn new(
+        isa: Isa,
         postings: &'a Postings,
-        terms: impl Iterator<Item = Term<'a>>,
-        bm25: &'a Bm25,
+        lists: &'a QueryLists,
+        allowed: &'a DocSet,
+        members: u32,
     ) -> Result<Self> {
-        let mut cursors = Vec::new();
-        let isa = Isa::best();
-        for (term, found) in terms.enumerate() {
-            let scorer = TermScorer { bm25, term, lengths: postings.lengths(), isa };
-            if let Some(list) = found.list()? {
-                // A cursor is large, so nothing is allocated until a term is found. Then there is
-                // room for all the remaining terms, so that the vector never grows again.
-                cursors.reserve_exact(bm25.weights.len() - term);
-                cursors.push(Cursor::new(list, scorer));
-            }
-        }
         Ok(Self {
-            cursors,
-            optional: Vec::new(),
-            essential: Vec::new(),
-            documents: postings.documents(),
+            postings,
+            cursors: lists.cursors(postings)?,
+            holders: lists.holders_of_required(postings)?,
+            allowed,
+            share: f64::from(members) / allowed.bounds().len().max(1) as f64,
+            rest: allowed.bounds(),
+            window_postings: WINDOW_POSTINGS,
             isa,
-            candidates: Vec::new(),
+            found: Vec::new(),
         })
     }
 
-    /// Whether the segment holds none of the terms.
-    pub fn matches_nothing(&self) -> bool {
-        self.cursors.is_empty()
-    }
-
-    /// A good length for the next window: the fewer postings there are to score, the longer.
-    /// `allowed_share` is about the fraction of its documents that will be allowed.
-    pub fn good_window(&self, least: u64, allowed_share: f64) -> u32 {
-        let all: usize = self.cursors.iter().map(Cursor::postings).sum();
-        let skipped = self.optional.iter().filter(|_| least > 0).map(|&term| self.cursors[term].postings());
-        let probes = allowed_share * f64::from(self.documents) * self.cursors.len() as f64;
-        let scored = (all - skipped.sum::<usize>()).min(probes as usize * POSTINGS_PER_PROBE).max(1) as u64;
-        (POSTINGS_PER_WINDOW * u64::from(self.documents) / scored)
-            .clamp(SHORTEST_WINDOW.into(), WINDOW.into()) as u32
-    }
-
-    /// Exactly those allowed documents of the window that match with at least `least` units, in
-    /// ascending order. If `least` is 0 that is every match, including those that are worth 0
-    /// units.
-    ///
-    /// A window may be at most [`WINDOW`] long. Windows may be asked for in any order, but
-    /// ascending order is quickest.
-    pub fn reaching(&mut self, allowed: &DocSet, window: Range<u32>, least: u64) -> &[Scored] {
-        self.find(allowed, window, least, true)
-    }
-
-    /// Like [`Self::reaching`], but the result is in no particular order. That is quicker when many
-    /// documents reach the threshold.
-    pub fn reaching_in_any_order(&mut self, allowed: &DocSet, window: Range<u32>, least: u64) -> &[Scored] {
-        self.find(allowed, window, least, false)
-    }
-
-    fn find(&mut self, allowed: &DocSet, window: Range<u32>, least: u64, must_ascend: bool) -> &[Scored] {
-        assert!(window.len() <= WINDOW as usize, "a window fits its sums");
-        let allowed = allowed.within(window);
-        if allowed.is_empty() {
-            return &[];
+    /// The next window, and exactly those of its allowed documents that match with at least `least` units, in
+    /// ascending order. If `least` is 0 that is every match, including those that are worth
+    /// 0 units. A document matches if it holds some term, and all that are required.
+    pub fn next_window(&mut self, least: u64) -> Option<(Range<u32>, &[Scored])> {
+        if self.rest.is_empty() {
+            return None;
         }
-        let count =
-            BUFFERS.with_borrow_mut(|buffers| self.find_candidates(&allowed, least, must_ascend, buffers));
-        &self.candidates[..count]
+        self.window_postings =
+            if least == 0 { FIRST_WINDOW_POSTINGS } else { WINDOW_POSTINGS.min(2 * self.window_postings) };
+        let window =
+            self.rest.start..self.rest.end.min(self.rest.start.saturating_add(self.good_length(least)));
+        self.rest.start = window.end;
+        Some((window.clone(), self.reaching(window, least)))
     }
 
-    /// Makes a candidate of each allowed document that gets at least `least` units, and returns how
-    /// many there are.
-    fn find_candidates(
+    /// The fewer postings there are to read, the longer a window.
+    fn good_length(&self, least: u64) -> u32 {
+        let read = &self.cursors[..lists_to_read(&self.cursors, least)];
+        let documents = self.postings.documents();
+        let postings = read.iter().map(|it| it.postings() as f64).sum::<f64>() * self.share;
+        let wanted = self.window_postings.max(POSTINGS_PER_SEEK * read.len()).min(MOST_UNITED_POSTINGS / 2);
+        ((wanted as f64 * f64::from(documents) / postings.max(1.0)) as u32).clamp(1, WINDOW)
+    }
+
+    /// Like [`Self::next_window`], for any window of at most [`WINDOW`] ordinals.
+    pub(crate) fn reaching(&mut self, window: Range<u32>, least: u64) -> &[Scored] {
+        assert!(window.len() <= WINDOW as usize, "a window fits its buffers");
+        self.found.clear();
+        let mut buffers = BUFFERS.take().unwrap_or_default();
+        let mut rest = self.allowed.within(window).bounds();
+        let mut length = rest.len() as u32;
+        while !rest.is_empty() {
+            let part = self.allowed.within(rest.start..rest.end.min(rest.start.saturating_add(length)));
+            let before = self.found.len();
+            let has_room = self.isa.vectorize(
+                #[inline(always)]
+                || self.find(&part, least, &mut buffers),
+            );
+            if has_room {
+                rest.start = part.bounds().end;
+            } else {
+                self.found.truncate(before);
+                length = length.div_ceil(2);
+            }
+        }
+        BUFFERS.set(Some(buffers));
+        &self.found
+    }
+
+    /// Appends the documents of `part` that reach `least`. Returns false if a union had no room for its postings.
+    #[inline(always)]
+    fn find(&mut self, part: &DocSet, least: u64, buffers: &mut Buffers) -> bool {
+        let before = self.found.len();
+        let end = lists_to_read(&self.cursors, least);
+        let mut first = 0;
+        while first < end {
+            let read = first..first + lists_to_unite(&self.cursors[first..], least);
+            first = read.end;
+            if read.len() == 1 {
+                self.read_alone(read.start, part, least, buffers);
+            } else if !self.read_together(read, part, least, buffers) {
+                return false;
+            }
+            look_up(&mut self.cursors[first..], least, buffers);
+            buffers.candidates.merge_into(&mut self.found, before);
+        }
+        true
+    }
+
+    /// Makes a candidate of each posting of one list that the later terms could lift to `least`.
+    #[inline(always)]
+    fn read_alone(&mut self, place: usize, part: &DocSet, least: u64, buffers: &mut Buffers) {
+        let Buffers { candidates, cursor: room, .. } = buffers;
+        let (cursor, later) = self.cursors[place..].split_first_mut().expect("it is a cursor's place");
+        candidates.clear();
+        let is_filtered = cursor.read(part, self.share, least, later, candidates, room);
+        let (weight, needed) = (cursor.term.weight, least.saturating_sub(cursor.term.later));
+        for set in (!is_filtered).then_some(part).into_iter().chain(self.holders.iter().copied()) {
+            candidates.keep_members(set);
+        }
+        candidates.begin_scores(self.postings.lengths());
+        candidates.add(0..candidates.len(), weight);
+        candidates.keep_reaching(needed);
+    }
+
+    /// Like [`Self::read_alone`], for several lists. Returns false if they have too many postings.
+    #[inline(always)]
+    fn read_together(
         &mut self,
-        allowed: &DocSet,
+        places: Range<usize>,
+        part: &DocSet,
         least: u64,
-        must_ascend: bool,
-        buffers: &mut ScoreBuffers,
-    ) -> usize {
-        let mut unscored = self.split_terms(allowed.bounds(), least, buffers);
-        let must_ascend = must_ascend || !self.optional.is_empty();
-        let mut count = match self.is_probing_quicker(allowed) {
-            true => self.probe_essential_terms(allowed, least - unscored, buffers),
-            false => self.score_essential_terms(allowed, least - unscored, must_ascend, buffers),
+        buffers: &mut Buffers,
+    ) -> bool {
+        let Buffers { candidates, cursor: room, union } = buffers;
+        let needed = least.saturating_sub(self.cursors[places.end - 1].term.later);
+        let mut is_filtered = true;
+        candidates.clear();
+        union.begin(part.bounds());
+        for cursor in &mut self.cursors[places] {
+            is_filtered &= cursor.read(part, self.share, 0, &mut [], candidates, room);
+            union.end_list(cursor.term, candidates.len());
+            if candidates.len() > MOST_UNITED_POSTINGS && part.bounds().len() > 1 {
+                return false;
+            }
+        }
+        union.keep_promising(candidates, needed);
+        if !is_filtered {
+            union.note_kept(candidates.keep_members(part));
+        }
+        union.score(candidates, self.postings.lengths(), needed);
+        true
+    }
+}
+
+impl QueryLists {
+    /// Those of some ascending ordinals that get at least `least` units. A document that holds no term gets 0.
+    pub fn score(&self, isa: Isa, postings: &Postings, ordinals: &[u32], least: u64) -> Result<Vec<Scored>> {
+        let mut cursors = self.cursors(postings)?;
+        let mut buffers = BUFFERS.take().unwrap_or_default();
+        let mut found = Vec::new();
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                buffers.candidates.clear();
+                buffers.candidates.ordinals.extend_from_slice(ordinals);
+                buffers.candidates.begin_scores(postings.lengths());
+                look_up(&mut cursors, least, &mut buffers);
+                buffers.candidates.keep_reaching(least);
+                buffers.candidates.merge_into(&mut found, 0);
+            },
+        );
+        BUFFERS.set(Some(buffers));
+        Ok(found)
+    }
+}
+
+/// Adds each term's units to the candidates, and keeps those that match and reach `least`.
+#[inline(always)]
+fn look_up(cursors: &mut [Cursor], least: u64, Buffers { candidates, cursor: room, .. }: &mut Buffers) {
+    for cursor in cursors {
+        if candidates.len() == 0 {
+            return;
+        }
+        cursor.look_up(candidates, room);
+        if cursor.term.is_required {
+            candidates.keep_holders();
+        }
+        candidates.add(0..candidates.len(), cursor.term.weight);
+        candidates.keep_reaching(least.saturating_sub(cursor.term.later));
+    }
+}
+
+/// A document that is in none of the first so many lists falls short of `least`, or lacks a required term.
+fn lists_to_read(cursors: &[Cursor], least: u64) -> usize {
+    let essential = cursors.partition_point(|it| it.term.bound + it.term.later >= least);
+    cursors[..essential].iter().position(|it| it.term.is_required).map_or(essential, |place| place + 1)
+}
+
+/// How many of the first lists to read together. Any number gives the same result.
+///
+/// While a single occurrence of one term is enough to make a candidate, nearly every posting becomes one. So the next
+/// list joins, unless reading it costs more than those candidates do.
+fn lists_to_unite(cursors: &[Cursor], least: u64) -> usize {
+    let (mut budget, mut single) = (0, 0);
+    let joining = cursors.array_windows().take_while(|[last, next]| {
+        single = last.term.bound_of_one.max(single);
+        budget = match last.term.bound + last.term.later >= least {
+            true => budget + POSTINGS_PER_CANDIDATE * last.postings(),
+            false => budget - last.postings(),
         };
-        for &term in &self.optional {
-            let cursor = &mut self.cursors[term];
-            let candidates = &mut self.candidates[..count];
-            cursor.add_to(candidates, buffers);
-            unscored -= cursor.bound;
-            count = keep_reaching(candidates, least - unscored);
-        }
-        count
-    }
-
-    /// Divides the terms into optional and essential ones. The terms with the most postings for
-    /// their bound become optional first. Returns the sum of the optional terms' bounds, which is
-    /// below `least` unless there are none.
-    fn split_terms(&mut self, window: Range<u32>, least: u64, buffers: &mut ScoreBuffers) -> u64 {
-        let cursors = &mut self.cursors;
-        self.essential.clear();
-        self.essential
-            .extend((0..cursors.len()).filter(|&term| cursors[term].enter(window.clone(), buffers)));
-        self.essential.sort_unstable_by(|&a, &b| {
-            let weigh = |a: usize, b: usize| u128::from(cursors[a].bound) * cursors[b].postings() as u128;
-            weigh(a, b).cmp(&weigh(b, a))
-        });
-        let mut sum = 0;
-        self.optional.clear();
-        self.essential.retain(|&term| {
-            let is_optional = sum + cursors[term].bound < least;
-            if is_optional {
-                sum += cursors[term].bound;
-                self.optional.push(term);
-            }
-            !is_optional
-        });
-        // Try first the terms that can add the most and cost the least, since they rule candidates
-        // out soonest.
-        self.optional.reverse();
-        sum
-    }
-
-    fn is_probing_quicker(&self, allowed: &DocSet) -> bool {
-        let postings: usize = self.essential.iter().map(|&term| self.cursors[term].most_in_window()).sum();
-        // Counting the allowed documents takes a pass over their bitset, so first check that there
-        // are enough postings to be worth that.
-        !allowed.is_range()
-            && postings > allowed.bounds().len() / 64
-            && allowed.len() as usize * self.essential.len() * POSTINGS_PER_PROBE < postings
-    }
-
-    /// Like [`Self::score_essential_terms`], but looks each allowed document up in the lists
-    /// instead of reading the lists through.
-    fn probe_essential_terms(&mut self, allowed: &DocSet, least: u64, buffers: &mut ScoreBuffers) -> usize {
-        self.candidates.clear();
-        self.candidates.extend(allowed.iter().map(|ordinal| Scored { ordinal, units: Scored::UNMATCHED }));
-        for &term in &self.essential {
-            self.cursors[term].add_to(&mut self.candidates, buffers);
-        }
-        self.candidates.retain(|candidate| (least..Scored::UNMATCHED).contains(&candidate.units));
-        self.candidates.len()
-    }
-
-    /// Makes a candidate of each document that gets at least `least` units from the essential
-    /// terms, and returns how many there are.
-    fn score_essential_terms(
-        &mut self,
-        allowed: &DocSet,
-        least: u64,
-        must_ascend: bool,
-        buffers: &mut ScoreBuffers,
-    ) -> usize {
-        let Self { cursors, essential, .. } = self;
-        let sizes = essential.iter().map(|&term| (cursors[term].most_in_window(), term));
-        let Some((most, longest)) = sizes.clone().max() else { return 0 };
-        let window = allowed.bounds();
-        let postings = sizes.map(|(size, _)| size).sum::<usize>();
-        if self.candidates.len() < postings.min(window.len()) {
-            self.candidates.resize(postings.min(window.len()), Scored::default());
-        }
-        let mut passed = CandidateSink { candidates: &mut self.candidates, count: 0, least };
-        if essential.len() == 1 {
-            cursors[longest].score(allowed, least, buffers, |ordinal, units| passed.offer(ordinal, units));
-            return passed.count;
-        }
-        let is_dense = |postings: usize| postings * ORDINALS_PER_DENSE_POSTING > window.len();
-        let mut sums = SUMS.take();
-        sums.cover(allowed.bounds());
-        if !must_ascend && !is_dense(postings - most) {
-            // The longest list often has most of the postings. Scoring it last lets its postings
-            // go straight to the candidates, without passing through the sums.
-            for &term in essential.iter().filter(|&&term| term != longest) {
-                cursors[term]
-                    .score_blocks(allowed, 0, buffers, |ordinals, units| sums.add_listing(ordinals, units));
-            }
-            cursors[longest].score_blocks(allowed, 0, buffers, |ordinals, units| {
-                sums.take(ordinals, units, |ordinal, units| passed.offer(ordinal, units));
-            });
-            sums.drain_listed(|ordinal, units| passed.offer(ordinal, units));
-        } else if is_dense(postings) {
-            for &term in essential.iter() {
-                cursors[term].score(allowed, 0, buffers, |ordinal, units| sums.add(ordinal, units));
-            }
-            sums.note_reaching(least, self.isa);
-            sums.drain(|ordinal, units| passed.offer(ordinal, units));
-            sums.clear();
-        } else {
-            for &term in essential.iter() {
-                cursors[term].score(allowed, 0, buffers, |ordinal, units| sums.add_noting(ordinal, units));
-            }
-            sums.drain(|ordinal, units| passed.offer(ordinal, units));
-        }
-        SUMS.set(sums);
-        passed.count
-    }
-}
-
-/// Collects candidates without branching. The first `count` of them have at least `least` units.
-struct CandidateSink<'a> {
-    candidates: &'a mut [Scored],
-    count: usize,
-    least: u64,
-}
-
-impl CandidateSink<'_> {
-    #[inline]
-    fn offer(&mut self, ordinal: u32, units: u64) {
-        self.candidates[self.count] = Scored { ordinal, units };
-        self.count += usize::from(units >= self.least);
-    }
-}
-
-/// Moves the candidates with at least `least` units to the front, and returns how many they are.
-fn keep_reaching(candidates: &mut [Scored], least: u64) -> usize {
-    let mut kept = 0;
-    for index in 0..candidates.len() {
-        let candidate = candidates[index];
-        candidates[kept] = candidate;
-        kept += usize::from(candidate.units >= least);
-    }
-    kept
+        let is_required = last.term.is_required || next.term.is_required;
+        !is_required && single + last.term.later >= least && next.postings() <= budget
+    });
+    1 + joining.count()
 }

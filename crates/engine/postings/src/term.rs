@@ -150,6 +150,10 @@ impl<'a> Term<'a> {
         Ok(())
     }
 
+    pub(crate) fn entry(&self) -> Option<&TermEntry> {
+        self.entry.as_ref()
+    }
+
     pub(crate) fn list(&self) -> Result<Option<List<'a>>> {
         self.entry.as_ref().map(|entry| self.postings.list_of(entry)).transpose()
     }

@@ -1,8 +1,7 @@
 //! Cuts a search into slices that can be scanned in any order, on any thread.
 
 use tideline_index::{SegmentView, View};
-use tideline_model::score::Bm25;
-use tideline_model::{Error, Ranking, Result, ShardQuery, Sort, TextQuery};
+use tideline_model::{Error, Ranking, Result, ShardQuery, Sort};
 use tideline_postings::DocSet;
 
 use crate::filtering::Passing;
@@ -18,7 +17,6 @@ pub struct Plan {
     pub slices: Vec<Slice>,
     /// The number of documents in all slices.
     pub documents: u64,
-    pub bm25: Bm25,
 }
 
 /// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
@@ -76,8 +74,7 @@ impl Plan {
         // Ties are not broken by the segment's identity, since that is an address and the simulation must replay.
         slices.sort_by_key(|slice| slice.position.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
-        let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
-        Ok(Self { slices, documents, bm25 })
+        Ok(Self { slices, documents })
     }
 }
 

@@ -57,6 +57,11 @@ pub fn estimate(survivor: &Survivor, dimensions: usize) -> f32 {
 }
 
 impl Speculation {
+    /// Takes an estimate that more than the limit of the documents are known to reach, before any slice is swept.
+    pub fn begin_at(&mut self, estimate: f32) {
+        self.reached = Some(estimate);
+    }
+
     /// For a slice that would hold `expected_hits` if all were alike. `threshold` is a true cutoff.
     pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
         let is_off = self.is_suspended || expected_hits < MIN_EXPECTED_HITS;

@@ -14,15 +14,13 @@ use crate::doc_set::{DocSetBuilder, ones};
 use crate::list::{BLOCK, DecodedBlock};
 use crate::packing::RunReader;
 use crate::pages::PageBuffer;
+use crate::selecting::push_ones;
 use crate::{DocSet, Pacer, Postings};
 
 /// The efforts of looking into a block and of reading one posting's positions, in the units of
 /// [`Pacer::spend`].
 const BLOCK_EFFORT: usize = 200;
 const POSTING_EFFORT: usize = 8;
-/// Looking one document up in a block costs about as much as testing this many postings in
-/// sequence.
-const POSTINGS_PER_PROBE: f64 = 16.0;
 const DOCUMENTS_AT_ONCE: usize = 256;
 /// A posting's positions are processed in groups of this many, so that most postings need only one
 /// group.
@@ -203,15 +201,14 @@ impl<'a> CandidateBatch<'a> {
         let Buffers { lists, positions, totals, found, hits, starts, first_places } = buffers;
         let mut block = DecodedBlock::new(self.postings.list_in(entry, lists)?);
         let mut effort = LIST_EFFORT;
-        let is_sparse =
-            wanted.share * self.postings.documents() as f64 * POSTINGS_PER_PROBE < entry.postings as f64;
+        let is_sparse = block.list.outnumbers(wanted.share, self.postings.documents());
         let wanted = wanted.documents;
         let mut next = block.list.next_block_of(wanted, 0);
         while let Some(index) = next {
             next = block.list.next_block_of(wanted, index + 1);
             next.into_iter().for_each(|next| self.postings.prefetch_block(&block.list, next));
             block.load(index);
-            find_wanted(&block, wanted, is_sparse, hits);
+            block.find_members(wanted, is_sparse, hits);
             effort += BLOCK_EFFORT + POSTING_EFFORT * hits.len();
             if hits.is_empty() {
                 continue;
@@ -247,26 +244,6 @@ impl<'a> CandidateBatch<'a> {
     }
 }
 
-/// Fills `hits` with the indexes of the block's postings that belong to wanted documents.
-#[inline(always)]
-fn find_wanted(block: &DecodedBlock, wanted: &DocSet, is_sparse: bool, hits: &mut Vec<u32>) {
-    let ordinals = block.ordinals();
-    hits.clear();
-    if is_sparse {
-        let mut from = ordinals[0];
-        let last = ordinals[ordinals.len() - 1];
-        while let Some(ordinal) = wanted.next_among(from..last + 1) {
-            let rank = block.rank(ordinal);
-            hits.extend((ordinals[rank] == ordinal).then_some(rank as u32));
-            from = ordinal + 1;
-        }
-    } else {
-        let members = wanted.members_among(ordinals);
-        push_ones(hits, members as u64, 0);
-        push_ones(hits, (members >> 64) as u64, 64);
-    }
-}
-
 /// Writes one posting's places to `found` from the index `at` on, followed by some garbage. It
 /// writes whole groups, because a loop of exactly `frequency` steps would end in a mispredicted
 /// branch for every posting, which costs more than the extra writes.
@@ -283,19 +260,4 @@ fn write_places(found: &mut Vec<u32>, at: usize, first_place: u32, totals: &[u32
         found[at + written..][..LANES].copy_from_slice(&lanes.map(|total| total.wrapping_add(offset)));
         written += LANES;
     }
-}
-
-/// Appends the positions of a word's set bits, each added to `base`. It takes four at a time and
-/// then cuts off the excess, to mispredict fewer branches.
-#[inline(always)]
-fn push_ones(out: &mut Vec<u32>, mut word: u64, base: u32) {
-    let end = out.len() + word.count_ones() as usize;
-    while word != 0 {
-        out.extend([(); 4].map(|()| {
-            let place = base.wrapping_add(word.trailing_zeros());
-            word &= word.wrapping_sub(1);
-            place
-        }));
-    }
-    out.truncate(end);
 }

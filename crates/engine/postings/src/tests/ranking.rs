@@ -3,14 +3,19 @@
 use proptest::prelude::ProptestConfig;
 use proptest::proptest;
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use tideline_kernels::Isa;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{Score, Statistics, TextQuery};
 
 use super::{Corpus, WORDS, random_set, seeded};
+use crate::block_bounds::BlockBounds;
+use crate::frontier::Frontier;
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
-use crate::{DocSet, Scored, Scorer, WINDOW, least_units};
+use crate::max_score::{MOST_UNITED_POSTINGS, WINDOW};
+use crate::weight::{Norm, TermWeight};
+use crate::{DocSet, QueryLists, Scored, Scorer, least_units};
 
 /// A random query, scored under statistics that have nothing to do with the segment's own.
 fn random_query(rng: &mut ChaCha8Rng) -> (TextQuery, Bm25) {
@@ -34,6 +39,11 @@ fn score_everything(corpus: &Corpus, query: &TextQuery, bm25: &Bm25) -> Vec<Scor
     scored.collect()
 }
 
+fn open(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, required: &[usize]) -> QueryLists {
+    let terms = Vec::from_iter(crate::look_up(query.terms.iter().map(|it| (&corpus.postings, &*it.term))));
+    QueryLists::open(&corpus.postings, &terms, bm25, required).unwrap()
+}
+
 /// Compares each frontier's bound with the best score that it covers. The bound must never be less,
 /// and must be equal unless a length or a frequency was capped.
 fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64, &u64) -> bool) {
@@ -43,6 +53,12 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
             continue;
         };
         let mut block = DecodedBlock::new(list);
+        let bound = |it: Frontier| {
+            it.pairs().map(|(frequency, length)| bm25.units(term, frequency, length)).max().unwrap()
+        };
+        let weight = TermWeight { weight: bm25.weights[term], norm: Norm::of(bm25) };
+        let bounds = BlockBounds::of(&block.list, &corpus.postings);
+        let scale = BlockBounds::scale(&corpus.postings, weight.norm);
         let mut best_of_blocks = Vec::new();
         for index in 0..block.list.blocks() {
             block.load(index);
@@ -50,10 +66,11 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
                 bm25.units(term, corpus.frequency(ordinal, &text.term), corpus.postings.length(ordinal))
             });
             best_of_blocks.push(units.max().unwrap());
-            assert!(holds(&block.list.block_frontier(index).bound(bm25, term), &best_of_blocks[index]));
+            assert!(weight.damped(scale * bounds.damping_of(index)) >= best_of_blocks[index]);
+            assert!(holds(&bound(block.list.block_frontier(index)), &best_of_blocks[index]));
         }
         for (group, best) in best_of_blocks.chunks(BLOCKS_PER_GROUP).enumerate() {
-            assert!(holds(&block.list.group_frontier(group).bound(bm25, term), best.iter().max().unwrap()));
+            assert!(holds(&bound(block.list.group_frontier(group)), best.iter().max().unwrap()));
         }
     }
 }
@@ -61,14 +78,22 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
 /// The thresholds are actual scores, so that a single unit decides, and most of them are the best
 /// score in the window.
 fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25: &Bm25) {
-    let everything = score_everything(corpus, query, bm25);
+    let share_required = *[0.0, 0.0, 0.2, 0.6].choose(rng).unwrap();
+    let required = Vec::from_iter((0..query.terms.len()).filter(|_| rng.random_bool(share_required)));
+    let mut everything = score_everything(corpus, query, bm25);
+    check_look_ups(rng, corpus, &open(corpus, query, bm25, &[]), &everything);
+    everything
+        .retain(|hit| required.iter().all(|&it| corpus.frequency(hit.ordinal, &query.terms[it].term) > 0));
     let allowed = random_set(rng, corpus.all());
     let size = *[WINDOW, 4096, 1000, 128, 37].choose(rng).unwrap();
     let mut starts: Vec<u32> = corpus.all().step_by(size as usize).collect();
     if rng.random() {
         starts.shuffle(rng);
     }
-    let mut scorer = Scorer::new(&corpus.postings, query, bm25).unwrap();
+    let (lists, isa) = (open(corpus, query, bm25, &required), Isa::available().choose(rng).unwrap());
+    // The number of members is only a hint, by which the scorer chooses its way.
+    let members = *[allowed.len(), 1, corpus.all().end].choose(rng).unwrap();
+    let mut scorer = Scorer::new(isa, &corpus.postings, &lists, &allowed, members).unwrap();
     for window in starts.into_iter().map(|start| start..start + size) {
         let inside = allowed.within(window.clone());
         let matches = Vec::from_iter(everything.iter().copied().filter(|hit| inside.contains(hit.ordinal)));
@@ -76,11 +101,25 @@ fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25:
         let any = matches.choose(rng).map_or(0, |hit| hit.units);
         for least in [best, best + 1, any, any + 1, 0, 1, best - best / 10] {
             let expected = Vec::from_iter(matches.iter().copied().filter(|hit| hit.units >= least));
-            assert!(scorer.reaching(&allowed, window.clone(), least) == expected, "{window:?} at {least}");
-            let mut found = scorer.reaching_in_any_order(&allowed, window.clone(), least).to_vec();
-            found.sort_by_key(|hit| hit.ordinal);
-            assert!(found == expected, "{window:?} at {least}, in any order");
+            assert!(scorer.reaching(window.clone(), least) == expected, "{window:?} at {least}");
         }
+    }
+    let least = everything.choose(rng).map_or(0, |hit| hit.units);
+    let found = std::iter::from_fn(|| Some(scorer.next_window(least)?.1.to_vec())).flatten();
+    assert!(
+        found.eq(everything.into_iter().filter(|hit| hit.units >= least && allowed.contains(hit.ordinal)))
+    );
+}
+
+fn check_look_ups(rng: &mut ChaCha8Rng, corpus: &Corpus, lists: &QueryLists, everything: &[Scored]) {
+    let ordinals = Vec::from_iter(random_set(rng, corpus.all()).iter());
+    let score = |&ordinal: &u32| match everything.binary_search_by_key(&ordinal, |hit| hit.ordinal) {
+        Ok(place) => everything[place],
+        Err(_) => Scored { ordinal, units: 0 },
+    };
+    for least in [0, 1, everything.choose(rng).map_or(0, |hit| hit.units)] {
+        let found = lists.score(Isa::best(), &corpus.postings, &ordinals, least).unwrap();
+        assert!(found.into_iter().eq(ordinals.iter().map(score).filter(|hit| hit.units >= least)));
     }
 }
 
@@ -107,6 +146,16 @@ let (query, bm25) = random_query(rng);
 }
 
 proptest! {
+    #[test]
+    fn a_posting_has_the_least_frequency_for_its_own_units(seed: u64, frequency: u32, length: u32, shifts in [0..32u32, 0..32u32]) {
+        let (frequency, length) = ((frequency >> shifts[0]).max(1), length >> shifts[1]);
+        let bm25 = random_query(&mut seeded(seed)).1;
+        let weight = TermWeight { weight: bm25.weights[0], norm: Norm::of(&bm25) };
+        let units = bm25.units(0, frequency, length);
+        assert_eq!(weight.units(frequency, length), units);
+        assert!(weight.least_frequency(length, units) <= frequency);
+    }
+
     #[test]
     fn a_threshold_keeps_every_sum_that_ties_and_no_other(units in 0..1u64 << 53, shift in 0..53) {
         let score = score::text(units >> shift);
@@ -148,23 +197,22 @@ fn a_match_worth_no_units_is_still_a_match() {
     let everywhere =
         Statistics { documents: 1 << 33, tokens: 1 << 33, holding: vec![1 << 33; 2], related: 0 };
     let bm25 = Bm25::new(&query, &everywhere);
-    let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
-    assert_eq!(scorer.reaching(&DocSet::range(0..2), 0..2, 0), [Scored { ordinal: 0, units: 0 }]);
+    let (lists, all) = (open(&corpus, &query, &bm25, &[]), DocSet::range(0..2));
+    let mut scorer = Scorer::new(Isa::best(), &corpus.postings, &lists, &all, 2).unwrap();
+    assert_eq!(scorer.reaching(0..2, 0), [Scored { ordinal: 0, units: 0 }]);
 }
 
 #[test]
-fn a_window_is_longer_the_fewer_postings_it_must_score() {
-    let texts = (0..8192).map(|ordinal| if ordinal % 4 == 0 { "a b" } else { "a" }.to_owned());
+fn a_window_with_too_many_postings_is_scored_in_parts() {
+    let words = Vec::from_iter((0..150).map(|number| format!("w{number}")));
+    let texts = (0..2500)
+        .map(|ordinal| words[ordinal % 20..].join(" ") + if ordinal % 500 == 0 { " rare" } else { "" });
     let corpus = Corpus::of(texts.collect());
-    let query = TextQuery::new("a b");
-    let bm25 = Bm25::new(
-        &query,
-        &Statistics { documents: 8192, tokens: 10_240, holding: vec![8192, 2048], related: 0 },
-    );
-    let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
-    let least = bm25.units(1, 1, 2);
-    assert_eq!(scorer.reaching(&DocSet::range(0..8192), 0..64, least).len(), 16);
-    // With no threshold both terms are scored, and with this threshold only the rarer one is.
-    assert_eq!([0, least].map(|least| scorer.good_window(least, 1.0)), [2048, 8192]);
-    assert_eq!(scorer.good_window(0, 0.001), crate::WINDOW);
+    assert!(corpus.postings.tokens() > 2 * MOST_UNITED_POSTINGS as u64);
+    let query = TextQuery::new(&corpus.texts[0]);
+    let holding = vec![1000; query.terms.len()];
+    let bm25 = Bm25::new(&query, &Statistics { documents: 5000, tokens: 500_000, holding, related: 0 });
+    let (lists, all) = (open(&corpus, &query, &bm25, &[]), DocSet::range(corpus.all()));
+    let mut scorer = Scorer::new(Isa::best(), &corpus.postings, &lists, &all, all.len()).unwrap();
+    assert!(scorer.reaching(corpus.all(), 0) == score_everything(&corpus, &query, &bm25));
 }

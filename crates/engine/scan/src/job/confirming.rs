@@ -2,7 +2,8 @@
 //!
 //! Reading a document's positions costs far more than scoring it. So the plan holds candidates, which
 //! only have the right words. They are scored first and confirmed best first, in batches. Each batch
-//! raises the cutoff, and the positions of a candidate that falls below it are never read.
+//! raises the cutoff, and the positions of a candidate that falls below it are never read. Until there is a
+//! cutoff, a slice that one batch would take whole is confirmed first, and only its matches are scored.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,12 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tideline_index::SegmentView;
-use tideline_model::{RankKey, Result, Score, TextQuery, score};
-use tideline_postings::{DocSet, Matcher, Pacer, Scorer, Steps, least_units};
+use tideline_model::{RankKey, Result, Score, score};
+use tideline_postings::{DocSet, Matcher, Pacer, Steps, least_units};
 
 use super::Job;
 use super::collector::Collector;
-use super::listing;
+use super::{listing, text};
 use crate::filtering::{Passing, STEPS_PER_TURN};
 use crate::plan::Slice;
 
@@ -44,7 +45,13 @@ struct SliceScan {
     rest: Range<u32>,
     contenders: Vec<Contender>,
     /// The batch that is being confirmed, and the work of doing so.
-    batch: Option<(Vec<Contender>, Steps<Result<DocSet>>)>,
+    batch: Option<(Batch, Steps<Result<DocSet>>)>,
+}
+
+enum Batch {
+    Scored(Vec<Contender>),
+    /// The number of its candidates.
+    Unscored(u32),
 }
 
 impl Confirming {
@@ -83,10 +90,9 @@ impl Confirming {
         ((f64::from(limit) * checked_per_match) as usize).max(LEAST_BATCH)
     }
 
-    fn confirm(&self, job: &Job, segment: u32, batch: &[Contender]) -> Steps<Result<DocSet>> {
+    fn confirm(&self, job: &Job, segment: u32, candidates: DocSet) -> Steps<Result<DocSet>> {
         let shards = job.shards.clone();
         let matcher = self.matchers[segment as usize].clone();
-        let candidates: DocSet = batch.iter().map(|&(ordinal, _)| ordinal).collect();
         let mut pace = Pacer::within(&job.room);
         Steps::new(async move {
             let Some(matcher) = matcher else { return Ok(candidates) };
@@ -105,23 +111,57 @@ impl SliceScan {
     fn step(&mut self, shared: &Confirming, job: &Job) -> Result<bool> {
         let mut collector = Collector::new(job, job.segments(), self.slice.segment);
         if self.batch.is_none() {
-            let batch = self.next_batch(job, &collector, shared.batch_size(job.query.limit))?;
-            if !batch.is_empty() {
-                let work = shared.confirm(job, self.slice.segment, &batch);
-                self.batch = Some((batch, work));
-            }
+            self.begin_batch(shared, job, &collector)?;
         }
         if let Some((batch, work)) = &mut self.batch
             && let Some(matching) = work.step().transpose()?
         {
-            shared.checked.fetch_add(batch.len() as u64, Relaxed);
-            shared.confirmed.fetch_add(matching.len().into(), Relaxed);
-            collector.offer_all(batch.drain(..).filter(|&(ordinal, _)| matching.contains(ordinal)));
+            let (segment, confirmed) = (self.slice.segment, matching.len());
+            let checked = match batch {
+                Batch::Scored(batch) => {
+                    collector
+                        .offer_all(batch.iter().copied().filter(|&(ordinal, _)| matching.contains(ordinal)));
+                    batch.len() as u64
+                }
+                &mut Batch::Unscored(candidates) => {
+                    let lists = job.lists_of(segment)?;
+                    text::offer_scores(job.scorer(segment, &lists, &matching, confirmed)?, &mut collector)?;
+                    candidates.into()
+                }
+            };
+            shared.checked.fetch_add(checked, Relaxed);
+            shared.confirmed.fetch_add(confirmed.into(), Relaxed);
             collector.refresh()?;
             job.tightest_cutoff();
             self.batch = None;
         }
         Ok(self.batch.is_some() || !self.contenders.is_empty() || !self.rest.is_empty())
+    }
+
+    fn begin_batch(&mut self, shared: &Confirming, job: &Job, collector: &Collector) -> Result<()> {
+        let size = shared.batch_size(job.query.limit);
+        let is_unbounded = job.query.ranking.text().is_some() && collector.least_score() <= Score::ZERO;
+        if is_unbounded
+            && self.contenders.is_empty()
+            && self.candidates_left() as usize <= size.saturating_mul(2)
+        {
+            let candidates = self.slice.passing.within(std::mem::take(&mut self.rest));
+            self.batch = Some((
+                Batch::Unscored(candidates.len()),
+                shared.confirm(job, self.slice.segment, candidates),
+            ));
+        } else if let batch = self.next_batch(job, collector, size)?
+            && !batch.is_empty()
+        {
+            let work = shared.confirm(job, self.slice.segment, batch.iter().map(|it| it.0).collect());
+            self.batch = Some((Batch::Scored(batch), work));
+        }
+        Ok(())
+    }
+
+    /// About how many candidates have yet to be looked at.
+    fn candidates_left(&self) -> u32 {
+        (self.slice.share_passing() * self.rest.len() as f64) as u32
     }
 
     /// Takes the best `size` of the contenders, or all if few would be left.
@@ -130,9 +170,7 @@ impl SliceScan {
         self.contenders.retain(|&(ordinal, score)| collector.admits(ordinal, score));
         if self.contenders.is_empty() && !self.rest.is_empty() {
             match job.query.ranking.text() {
-                Some(text) => {
-                    self.score_more(job, text, collector, size.saturating_mul(CONTENDERS_PER_BATCH))?
-                }
+                Some(_) => self.score_more(job, collector, size.saturating_mul(CONTENDERS_PER_BATCH))?,
                 None => self.list_more(segment, collector, size),
             }
         }
@@ -148,23 +186,15 @@ impl SliceScan {
         Ok(self.contenders.split_off(left))
     }
 
-    fn score_more(
-        &mut self,
-        job: &Job,
-        text: &TextQuery,
-        collector: &Collector,
-        enough: usize,
-    ) -> Result<()> {
-        let postings = job.segments()[self.slice.segment as usize].postings();
-        let mut scorer = Scorer::new(postings, text, &job.plan().bm25)?;
-        let threshold = least_units(collector.least_score());
-        while !self.rest.is_empty() && self.contenders.len() < enough {
-            let length = scorer.good_window(threshold, self.slice.share_passing());
-            let end = self.rest.end.min(self.rest.start.saturating_add(length));
-            let scored = scorer.reaching_in_any_order(&self.slice.passing, self.rest.start..end, threshold);
+    fn score_more(&mut self, job: &Job, collector: &Collector, enough: usize) -> Result<()> {
+        let (lists, rest) = (job.lists_of(self.slice.segment)?, self.slice.passing.within(self.rest.clone()));
+        let mut scorer = job.scorer(self.slice.segment, &lists, &rest, self.candidates_left())?;
+        while self.contenders.len() < enough
+            && let Some((window, scored)) = scorer.next_window(least_units(collector.least_score()))
+        {
             let scored = scored.iter().map(|found| (found.ordinal, score::text(found.units)));
             self.contenders.extend(scored.filter(|&(ordinal, score)| collector.wants(ordinal, score)));
-            self.rest.start = end;
+            self.rest.start = window.end;
         }
         Ok(())
     }

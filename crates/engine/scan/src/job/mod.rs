@@ -2,11 +2,13 @@
 //!
 //! The submodules scan a slice for each kind of ranking, and hand what they find to a `Collector`.
 
+mod best_texts;
 mod collector;
 mod confirming;
 mod exact;
 mod listing;
 mod parking;
+mod required;
 mod rescore;
 mod sorted;
 mod sweep;
@@ -19,9 +21,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
 use tideline_model::{
-    Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, Room, ShardHits, ShardQuery, TextQuery,
+    Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, Room, ShardHits, ShardQuery,
 };
-use tideline_postings::Scorer;
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_vectors::RotatedQueries;
 use tokio::runtime::Handle;
@@ -32,12 +33,15 @@ use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
 use crate::settings::Settings;
 use crate::shards::{Segments, Shards};
 use crate::top::{Found, Top};
+use best_texts::{BestTextSearch, BestTexts};
 use collector::Collector;
 use confirming::Confirming;
 use parking::Parking;
+use required::Required;
 use rescore::RescoreQueue;
 use sorted::SortedTop;
 pub use sweep::sweep;
+use text::TextSide;
 
 const SMALL_SLICES_AT_ONCE: usize = 16;
 /// A search within all of the `TINY` limits runs on the caller's thread.
@@ -67,6 +71,7 @@ pub struct Outcome {
 }
 
 pub struct Job {
+    /// Its filter lacks the terms that are [`Required`] of the scorer instead.
     pub query: Arc<ShardQuery>,
     pub shards: Arc<Shards>,
     pub settings: Settings,
@@ -82,6 +87,10 @@ pub struct Job {
     place: OwnedSemaphorePermit,
     reply: oneshot::Sender<Result<Outcome>>,
     filtering: Filtering,
+    text_side: TextSide,
+    /// A weighted sum finds these after its filter, and before its plan.
+    best_text_search: OnceLock<BestTextSearch>,
+    best_texts: OnceLock<BestTexts>,
     plan: OnceLock<Plan>,
     /// It is set before the plan if the plan's slices hold only candidates for the filter, and then scans them.
     confirming: OnceLock<Confirming>,
@@ -109,8 +118,14 @@ impl Job {
         reply: oneshot::Sender<Result<Outcome>>,
     ) -> Self {
         let shards = Arc::new(shards);
-        let query = Arc::new(query);
+        let (query, required) = match Required::of(&query) {
+            Some(Required { terms, rest }) => (Arc::new(ShardQuery { filter: rest, ..query }), terms),
+            None => (Arc::new(query), Vec::new()),
+        };
         Self {
+            text_side: TextSide::new(&query, required, &room),
+            best_text_search: OnceLock::new(),
+            best_texts: OnceLock::new(),
             filtering: Filtering::new(shards.clone(), query.clone(), settings, room.clone()),
             rescore_queue: Mutex::new(RescoreQueue::new(query.limit)),
             rotated: RotatedQueries::default(),
@@ -277,7 +292,7 @@ impl Job {
     fn work(&self) -> Result<Next> {
         self.check_wanted()?;
         if self.plan.get().is_none() {
-            let passing = match self.filtering.take_turn()? {
+            let passing = match self.prepare()? {
                 Progress::Turns(turns) => return Ok(Next::Turns(turns)),
                 Progress::Done(passing) => passing,
             };
@@ -285,6 +300,9 @@ impl Job {
                 assert!(self.confirming.set(confirming).is_ok(), "one turn ends the filtering");
             }
             let mut plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
+            if let Some(cutoff) = self.best_texts.get().and_then(|texts| sweep::first_cutoff(self, texts)) {
+                self.speculate(cutoff);
+            }
             // A predicted cutoff relies on each node's beginning at a random slice.
             let first = self.advisor.seed() as usize % plan.slices.len().max(1);
             plan.slices.rotate_left(first);
@@ -317,6 +335,20 @@ impl Job {
             }
         }
         Ok(Next::Turns(self.slices_left() + self.rescore_queue.lock().turns_due()))
+    }
+
+    /// A turn of the work that comes before the plan.
+    fn prepare(&self) -> Result<Progress> {
+        if let Some(search) = self.best_text_search.get() {
+            return search.take_turn(self);
+        }
+        match (self.filtering.take_turn()?, &self.query.ranking) {
+            (Progress::Done(passing), Ranking::Sum { .. }) => {
+                let search = || BestTextSearch::new(passing, self.settings.slice_rows, &self.room);
+                self.best_text_search.get_or_init(search).take_turn(self)
+            }
+            (progress, _) => Ok(progress),
+        }
     }
 
     fn take_slice(&self) -> Option<&Slice> {
@@ -367,26 +399,6 @@ impl Job {
             }),
             Ranking::Text(text) => self.scan_texts(text, slices),
         }
-    }
-
-    fn scan_texts(&self, text: &TextQuery, slices: &[Slice]) -> Result<()> {
-        let postings = |slice: &Slice| self.segments()[slice.segment as usize].postings();
-        let mut terms = self.segments().terms(slices.iter().map(|slice| slice.segment), text).into_iter();
-        slices.iter().try_for_each(|slice| {
-            let scorer =
-                Scorer::of_terms(postings(slice), terms.by_ref().take(text.terms.len()), &self.plan().bm25)?;
-            // Most small segments hold none of the terms.
-            if scorer.matches_nothing() {
-                self.count_scanned(slice, 0);
-                self.report_progress();
-                return Ok(());
-            }
-            self.collect(slice, |segment, collector| {
-                text::scan(scorer, slice, collector)?;
-                let count = || segment.postings().holding_any(text, &slice.passing);
-                Ok(if self.query.count { count()?.len().into() } else { 0 })
-            })
-        })
     }
 
     /// `scan` offers the slice's documents, and returns how many match.

@@ -44,8 +44,6 @@ pub struct RescoreQueue {
     readers: usize,
     /// The number of survivors in all rounds so far.
     taken: usize,
-    /// In a weighted sum, a text score that few documents exceed. See `sweep::sum`.
-    ordinary_text: Score,
 }
 
 impl RescoreQueue {
@@ -53,17 +51,7 @@ impl RescoreQueue {
         let (speculation, due, missed, readers, taken) = Default::default();
         let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
         let limit = limit as usize;
-        Self {
-            stage: Stage::Sweeping,
-            limit,
-            waiting,
-            speculation,
-            due,
-            missed,
-            readers,
-            taken,
-            ordinary_text: Score::ZERO,
-        }
+        Self { stage: Stage::Sweeping, limit, waiting, speculation, due, missed, readers, taken }
     }
 
     pub fn taken(&self) -> usize {
@@ -150,17 +138,13 @@ impl Job {
         )
     }
 
-    fn estimate(&self, survivor: &Survivor) -> f32 {
+    pub(super) fn estimate(&self, survivor: &Survivor) -> f32 {
         estimate(survivor, self.vector().len())
     }
 
-    pub fn ordinary_text(&self) -> Score {
-        self.rescore_queue.lock().ordinary_text
-    }
-
-    pub fn raise_ordinary_text(&self, text: Score) {
-        let mut rescore_queue = self.rescore_queue.lock();
-        rescore_queue.ordinary_text = rescore_queue.ordinary_text.max(text);
+    /// Sets a speculative cutoff before the first slice.
+    pub(super) fn speculate(&self, cutoff: f32) {
+        self.rescore_queue.lock().speculation.begin_at(cutoff);
     }
 
     fn expected_hits(&self, slice: &Slice) -> f64 {

@@ -1,19 +1,112 @@
-//! Scans a slice by its text.
+//! Opens the posting lists of a job's ranking, and scans slices by their text.
 
-use tideline_model::{Result, score};
-use tideline_postings::{Scorer, least_units};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use tideline_model::score::{self, Bm25};
+use tideline_model::{Held, Result, Room, ShardQuery, TextQuery};
+use tideline_postings::{DocSet, QueryLists, Scorer, Term, least_units};
+
+use super::Job;
 use super::collector::Collector;
 use crate::plan::Slice;
 
-pub fn scan(mut scorer: Scorer, slice: &Slice, collector: &mut Collector) -> Result<()> {
-    let mut rest = slice.passing.bounds();
-    while !rest.is_empty() {
-        let threshold = least_units(collector.least_score());
-        let length = scorer.good_window(threshold, slice.share_passing());
-        let window = rest.start..rest.end.min(rest.start.saturating_add(length));
-        rest.start = window.end;
-        let scored = scorer.reaching_in_any_order(&slice.passing, window, threshold);
+/// What a job needs in order to score texts.
+pub struct TextSide {
+    bm25: Bm25,
+    /// The places of the terms that every match must hold.
+    required: Vec<usize>,
+    /// The lists of those segments that have several slices, and their memory. Opening a short list means reading and
+    /// checking all of it, which can cost more than a slice's scan.
+    kept: Mutex<(BTreeMap<u32, Arc<QueryLists>>, Held)>,
+}
+
+impl TextSide {
+    pub fn new(query: &ShardQuery, required: Vec<usize>, room: &Room) -> Self {
+        let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
+        Self { bm25, required, kept: Mutex::new((BTreeMap::new(), room.held())) }
+    }
+}
+
+impl Job {
+    /// The ranking's lists in a segment.
+    pub(super) fn lists_of(&self, segment: u32) -> Result<Arc<QueryLists>> {
+        let text = self.query.ranking.text().expect("only a ranking by text has lists");
+        let open = || self.open_lists(segment, &self.segments().terms(std::iter::once(segment), text));
+        self.kept_lists(segment).map_or_else(open, Ok)
+    }
+
+    fn kept_lists(&self, segment: u32) -> Option<Arc<QueryLists>> {
+        self.keeps_lists(segment).then(|| self.text_side.kept.lock().0.get(&segment).cloned())?
+    }
+
+    fn keeps_lists(&self, segment: u32) -> bool {
+        self.segments()[segment as usize].rows() > self.settings.slice_rows && !self.has_many_terms()
+    }
+
+    fn open_lists(&self, segment: u32, terms: &[Term]) -> Result<Arc<QueryLists>> {
+        let TextSide { bm25, required, kept } = &self.text_side;
+        let lists =
+            Arc::new(QueryLists::open(self.segments()[segment as usize].postings(), terms, bm25, required)?);
+        if self.keeps_lists(segment) {
+            let (kept, held) = &mut *kept.lock();
+            // Without room they are opened again for the next slice.
+            if held.add(lists.heap_bytes()).is_ok() {
+                kept.insert(segment, lists.clone());
+            }
+        }
+        Ok(lists)
+    }
+
+    /// A scorer of about so many `members` of a segment.
+    pub(super) fn scorer<'a>(
+        &'a self,
+        segment: u32,
+        lists: &'a QueryLists,
+        documents: &'a DocSet,
+        members: u32,
+    ) -> Result<Scorer<'a>> {
+        Scorer::new(
+            self.settings.isa,
+            self.segments()[segment as usize].postings(),
+            lists,
+            documents,
+            members,
+        )
+    }
+
+    pub(super) fn scan_texts(&self, text: &TextQuery, slices: &[Slice]) -> Result<()> {
+        if let [slice] = slices {
+            return self.scan_text(text, slice, &*self.lists_of(slice.segment)?);
+        }
+        // Small segments have their terms looked up together, so that the cache misses overlap.
+        let terms = self.segments().terms(slices.iter().map(|slice| slice.segment), text);
+        slices.iter().enumerate().try_for_each(|(place, slice)| {
+            let open =
+                || self.open_lists(slice.segment, &terms[place * text.terms.len()..][..text.terms.len()]);
+            self.scan_text(text, slice, &*self.kept_lists(slice.segment).map_or_else(open, Ok)?)
+        })
+    }
+
+    fn scan_text(&self, text: &TextQuery, slice: &Slice, lists: &QueryLists) -> Result<()> {
+        // Most small segments hold none of the terms.
+        if lists.match_nothing() {
+            self.count_scanned(slice, 0);
+            self.report_progress();
+            return Ok(());
+        }
+        self.collect(slice, |segment, collector| {
+            offer_scores(self.scorer(slice.segment, lists, &slice.passing, slice.documents)?, collector)?;
+            let count = || segment.postings().holding_any(text, &slice.passing);
+            Ok(if self.query.count { count()?.len().into() } else { 0 })
+        })
+    }
+}
+
+/// Offers every match that the cutoff may admit.
+pub fn offer_scores(mut scorer: Scorer, collector: &mut Collector) -> Result<()> {
+    while let Some((_, scored)) = scorer.next_window(least_units(collector.least_score())) {
         collector.offer_all(scored.iter().map(|found| (found.ordinal, score::text(found.units))));
         collector.refresh()?;
     }

@@ -4,15 +4,16 @@ mod sum;
 
 use tideline_index::SegmentView;
 use tideline_kernels::Isa;
-use tideline_model::{Ranking, Result, Score};
-use tideline_postings::{DocSet, Scorer};
+use tideline_model::{Result, Score};
+use tideline_postings::DocSet;
 use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
 
 use super::Job;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
 use crate::top::reaches;
-use sum::VectorBounds;
+use sum::SumScan;
+pub use sum::first_cutoff;
 
 /// One job's part in the sweep of one slice.
 pub struct SweepQuery<'a> {
@@ -29,14 +30,13 @@ pub struct SweepQuery<'a> {
 }
 
 /// What a sweep finds for one query.
-pub struct SweepOutput {
+pub struct SweepOutput<'a> {
     shortlist: Shortlist,
-    /// For a weighted sum, whose text is scored after the sweep.
-    vector_bounds: Option<VectorBounds>,
+    sum: Option<SumScan<'a>>,
 }
 
 /// All the slices have the same position. The caller must then [deliver](SweepQuery::deliver) each output.
-pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput)> {
+pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput<'a>)> {
     let queries: Vec<SweepQuery> = slices.iter().map(|&(job, slice)| SweepQuery::new(job, slice)).collect();
     let Some(first) = queries.first() else { return Vec::new() };
     let mut outputs: Vec<SweepOutput> = queries.iter().map(SweepQuery::empty_output).collect();
@@ -49,21 +49,21 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepO
     first.block.sweep(first.isa, &Vec::from_iter(requests), |place, uppers| {
         let query = &queries[place];
         let output = &mut outputs[place];
-        match &mut output.vector_bounds {
+        match &mut output.sum {
             None => uppers.reaching(output.shortlist.threshold(), |row, upper| {
                 query.consider(query.base + row, Score::ZERO, upper, &mut output.shortlist);
             }),
-            Some(bounds) => bounds.take(&uppers, query),
+            Some(sum) => sum.take(&uppers, query, &mut output.shortlist),
         }
         output.threshold()
     });
     queries.into_iter().zip(outputs).collect()
 }
 
-impl SweepOutput {
+impl SweepOutput<'_> {
     /// The sweep may leave out a vector that scores below this.
     fn threshold(&self) -> f32 {
-        self.vector_bounds.as_ref().map_or(self.shortlist.threshold(), VectorBounds::threshold)
+        self.sum.as_ref().map_or(self.shortlist.threshold(), SumScan::vector_needed)
     }
 }
 
@@ -88,11 +88,10 @@ impl<'a> SweepQuery<'a> {
         }
     }
 
-    fn empty_output(&self) -> SweepOutput {
-        let shortlist = self.job.shortlist_for(self.slice);
-        let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
-        let vector_bounds = is_sum.then(|| VectorBounds::new(self, shortlist.threshold()));
-        SweepOutput { shortlist, vector_bounds }
+    fn empty_output(&self) -> SweepOutput<'a> {
+        let mut shortlist = self.job.shortlist_for(self.slice);
+        let sum = self.job.best_texts.get().map(|texts| SumScan::begin(texts, self, &mut shortlist));
+        SweepOutput { shortlist, sum }
     }
 
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
@@ -121,12 +120,10 @@ impl<'a> SweepQuery<'a> {
         shortlist.push(Survivor { lower, upper, text, segment, ordinal });
     }
 
-    /// Completes the shortlist. For a weighted sum, that means scoring the slice's text.
-    pub fn finish(&self, SweepOutput { mut shortlist, vector_bounds }: SweepOutput) -> Result<Shortlist> {
-        if let (Some(text), Some(bounds)) = (self.job.query.ranking.text(), vector_bounds) {
-            let terms = self.job.segments().terms(std::iter::once(self.slice.segment), text);
-            let scorer = Scorer::of_terms(self.segment.postings(), terms.into_iter(), &self.job.plan().bm25)?;
-            sum::scan(scorer, bounds, self, &mut shortlist);
+    /// Completes the shortlist. For a weighted sum, that means looking up the text of what the sweep has kept.
+    pub fn finish(&self, SweepOutput { mut shortlist, sum }: SweepOutput) -> Result<Shortlist> {
+        if let Some(sum) = sum {
+            sum.finish(self, &mut shortlist)?;
         }
         Ok(shortlist)
     }
@@ -137,9 +134,12 @@ impl<'a> SweepQuery<'a> {
         self.job.shortlist(self.slice, matches.into(), self.finish(output)?)
     }
 
+    fn with_vector(&self) -> DocSet {
+        DocSet::from_words(self.slice.passing.bounds(), |word| self.wanted[(word - self.base / 64) as usize])
+    }
+
     fn matches(&self) -> Result<u32> {
-        let word = |word: u32| self.wanted[(word - self.base / 64) as usize];
-        let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
+        let with_vector = self.with_vector();
         let Some(text) = self.job.query.ranking.text() else { return Ok(with_vector.len()) };
         Ok(self.segment.postings().holding_any(text, &self.slice.passing)?.or(&with_vector).len())
     }

@@ -1,219 +1,162 @@
-//! Scans a slice by the weighted sum of its text and vector scores.
+//! Scans a slice by the weighted sum of its text and vector scores, after Fagin's threshold algorithm.
 //!
 //! The sum never falls as either side rises, since the weights are positive and rounding is monotone. So
 //! bounds on the two sides give bounds on the sum.
 //!
-//! With whole codes, the sweep bounds every document's vector. The best bound in a window of documents then
-//! says how much text a document needs there, and the postings skip those that cannot have it.
-//!
-//! A sweep by prefixes needs a threshold for the vector score, which depends on a text score that is not known
-//! yet. So it assumes an *ordinary* text score, one that few documents exceed. The few documents that it
-//! keeps have their text looked up. Of the others we know only that they lie below that threshold, so any
-//! whose text turns out to be better than ordinary are swept again.
+//! The job has already found its [best texts](crate::job::best_texts), and those documents have their vectors bounded
+//! one by one. Any other has at most an *ordinary* text score. So it can reach the shortlist's threshold only if its
+//! vector reaches one threshold, the same for all, and a plain sweep finds the few that do. Only they have their text
+//! looked up. A document without a vector scores 0 on that side, and joins them if that is enough.
 
-use std::ops::Range;
-
-use tideline_model::{Score, score};
-use tideline_postings::{DocSet, Scored, Scorer, least_units};
-use tideline_vectors::{Request, UpperBounds};
+use tideline_model::{Result, Score, score};
+use tideline_postings::{DocSet, Scored, least_units};
+use tideline_vectors::{BLOCK_ROWS, UpperBounds};
 
 use super::SweepQuery;
-use crate::shortlist::{Shortlist, nth_highest};
+use crate::job::Job;
+use crate::job::best_texts::{BestText, BestTexts};
+use crate::shortlist::{Shortlist, Survivor, nth_highest};
 
-/// A window with more documents would have a higher best bound, and so skip less.
-const WINDOW_DOCUMENTS: u32 = 4096;
-/// The ordinary text score is raised if more than one document in so many must be swept again.
-const DOCUMENTS_PER_SECOND_SWEEP: u32 = 512;
+/// The first cutoff is guessed from this many of the best texts for each hit, unless that would be more than so many.
+const GUESSING_TEXTS_PER_HIT: usize = 16;
+const MAX_GUESSING_TEXTS: usize = 1024;
 
-/// What a sweep has shown of the vector scores of a slice.
-pub enum VectorBounds {
-    /// By ordinal from the slice's first. Minus infinity where there is no wanted vector, and past the end.
-    All(Vec<f32>),
-    /// Some ordinals with their bounds. Any other vector scores `dropped` at most, which is not negative.
-    Some { kept: Vec<(u32, f32)>, dropped: f32 },
+/// A slice's scan, from before its sweep until after it.
+pub struct SumScan<'a> {
+    /// The best texts within the slice's bounds.
+    best: &'a [BestText],
+    ordinary: Option<Score>,
+    /// The lowest vector score that lifts an ordinary text to `threshold`, which the shortlist has had.
+    vector_needed: f32,
+    threshold: f32,
+    /// The other documents that the sweep has kept, each with the upper bound of its vector's score.
+    kept: Vec<(u32, f32)>,
 }
 
-impl VectorBounds {
-    /// Empty bounds for a sweep that is about to begin, in which a sum must reach `threshold`.
-    pub fn new(query: &SweepQuery, threshold: f32) -> Self {
-        let needed =
-            query.block.is_pruned().then(|| vector_needed(query, query.job.ordinary_text(), threshold));
-        match needed.flatten() {
-            Some(needed) => Self::Some { kept: Vec::new(), dropped: needed.next_down() },
-            None => Self::All(Vec::with_capacity(query.slice.passing.bounds().len())),
+impl<'a> SumScan<'a> {
+    /// Shortlists the slice's best texts. They come first, because they are the likeliest to raise the threshold.
+    pub fn begin(texts: &'a BestTexts, query: &SweepQuery, shortlist: &mut Shortlist) -> Self {
+        let passing = &query.slice.passing;
+        let best = texts.within(query.slice.segment, passing.bounds());
+        // A slice that is swept again lacks the documents that it has already listed.
+        for it in best.iter().filter(|it| passing.contains(it.ordinal)) {
+            query.consider(it.ordinal, score::text(it.units), f32::INFINITY, shortlist);
         }
+        let (vector_needed, threshold) = (f32::NEG_INFINITY, f32::NEG_INFINITY);
+        let mut scan = Self { best, ordinary: texts.ordinary(), vector_needed, threshold, kept: Vec::new() };
+        scan.follow(query.job, shortlist);
+        scan
     }
 
     /// The sweep may leave out a vector that scores below this.
-    pub fn threshold(&self) -> f32 {
-        match self {
-            Self::All(_) => f32::NEG_INFINITY,
-            Self::Some { dropped, .. } => dropped.next_up(),
+    pub fn vector_needed(&self) -> f32 {
+        self.vector_needed
+    }
+
+    fn follow(&mut self, job: &Job, shortlist: &Shortlist) {
+        if shortlist.threshold() > self.threshold {
+            self.threshold = shortlist.threshold();
+            let text = self.ordinary.unwrap_or(Score::ZERO);
+            self.vector_needed = least_enough(|vector| job.blend(text, vector).value() >= self.threshold);
         }
     }
 
-    pub fn take(&mut self, uppers: &UpperBounds, query: &SweepQuery) {
-        let threshold = self.threshold();
-        match self {
-            Self::All(all) => uppers.copy_to(all, query.slice.passing.bounds().start - query.base),
-            Self::Some { kept, .. } => {
-                uppers.reaching(threshold, |row, upper| kept.push((query.base + row, upper)))
+    pub fn take(&mut self, uppers: &UpperBounds, query: &SweepQuery, shortlist: &mut Shortlist) {
+        uppers.reaching(self.vector_needed, |row, upper| match query.base + row {
+            ordinal if self.is_best(ordinal) => {}
+            ordinal if self.ordinary.is_none() => query.consider(ordinal, Score::ZERO, upper, shortlist),
+            ordinal => self.kept.push((ordinal, upper)),
+        });
+        self.follow(query.job, shortlist);
+    }
+
+    fn is_best(&self, ordinal: u32) -> bool {
+        self.best.binary_search_by_key(&ordinal, |it| it.ordinal).is_ok()
+    }
+
+    /// Shortlists the other documents that may win.
+    pub fn finish(mut self, query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
+        self.look_up_kept(query, shortlist)?;
+        if self.ordinary.is_some_and(|text| query.job.blend(text, 0.0).value() >= shortlist.threshold()) {
+            self.scan_without_vectors(query, shortlist)?;
+        }
+        Ok(())
+    }
+
+    fn look_up_kept(&mut self, query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
+        let Some(highest) = self.kept.iter().map(|&(_, upper)| upper).reduce(f32::max) else { return Ok(()) };
+        self.kept.sort_unstable_by_key(|&(ordinal, _)| ordinal);
+        let ordinals = Vec::from_iter(self.kept.iter().map(|&(ordinal, _)| ordinal));
+        let needed = units_needed(query.job, highest, shortlist);
+        let lists = query.job.lists_of(query.slice.segment)?;
+        let mut kept = self.kept.iter();
+        for Scored { ordinal, units } in
+            lists.score(query.isa, query.segment.postings(), &ordinals, needed)?
+        {
+            let &(_, upper) = kept.find(|it| it.0 == ordinal).expect("both ascend");
+            query.consider(ordinal, score::text(units), upper, shortlist);
+        }
+        Ok(())
+    }
+
+    fn scan_without_vectors(&self, query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
+        let SweepQuery { job, slice, .. } = query;
+        let documents: DocSet = slice.passing.and_not(&query.with_vector());
+        if documents.is_empty() {
+            return Ok(());
+        }
+        let lists = job.lists_of(slice.segment)?;
+        let mut scorer = job.scorer(slice.segment, &lists, &documents, documents.len())?;
+        while let Some((_, scored)) = scorer.next_window(units_needed(job, 0.0, shortlist)) {
+            for it in scored.iter().filter(|it| !self.is_best(it.ordinal)) {
+                query.consider(it.ordinal, score::text(it.units), 0.0, shortlist);
             }
         }
+        Ok(())
     }
 }
 
-/// Scores the text of a slice whose vectors have been swept, and shortlists the documents that may win.
-pub fn scan(mut scorer: Scorer, bounds: VectorBounds, query: &SweepQuery, shortlist: &mut Shortlist) {
-    match bounds {
-        VectorBounds::All(mut uppers) => {
-            let Range { start: first, end } = query.slice.passing.bounds();
-            let length = (end - first).div_ceil(query.slice.documents.div_ceil(WINDOW_DOCUMENTS));
-            let windows = (first..end).step_by(length as usize).map(|start| start..end.min(start + length));
-            uppers.resize((end - first) as usize, f32::NEG_INFINITY);
-            for (window, uppers) in windows.zip(uppers.chunks(length as usize)) {
-                scan_window(&mut scorer, window, uppers, query, shortlist);
-            }
-        }
-        VectorBounds::Some { mut kept, dropped } => {
-            kept.sort_unstable_by_key(|&(ordinal, _)| ordinal);
-            scan_kept(&mut scorer, &kept, query, shortlist);
-            let undecided = scan_dropped(&mut scorer, &kept, dropped, query, shortlist);
-            sweep_again(undecided, query, shortlist);
-        }
+/// A score that more than the job's limit of its very best texts probably reach. Most of a sum's hits are among
+/// those, so as a speculative cutoff this spares the first slices the cost of a low threshold.
+pub fn first_cutoff(job: &Job, texts: &BestTexts) -> Option<f32> {
+    let limit = job.query.limit as usize;
+    let count = GUESSING_TEXTS_PER_HIT * (limit + 1);
+    // Each of them is bounded again with its slice, so they must be a small part of all.
+    if count > MAX_GUESSING_TEXTS.min(texts.documents.len() / 4) {
+        return None;
     }
-}
-
-/// `uppers` are by ordinal from the window's first.
-fn scan_window(
-    scorer: &mut Scorer,
-    window: Range<u32>,
-    uppers: &[f32],
-    query: &SweepQuery,
-    shortlist: &mut Shortlist,
-) {
-    let threshold = shortlist.threshold();
-    let ceiling = query.isa.vectorize(
-        #[inline(always)]
-        || highest_or_zero(uppers),
-    );
-    let needed = text_needed(query, ceiling, threshold);
-    let texts = scorer.reaching(&query.slice.passing, window.clone(), least_units(needed));
-    let mut consider = |ordinal: u32, text| {
-        let upper = uppers[(ordinal - window.start) as usize];
-        query.consider(ordinal, text, if upper > f32::NEG_INFINITY { upper } else { 0.0 }, shortlist);
+    let mut best = texts.documents.clone();
+    best.select_nth_unstable_by_key(count, |it| std::cmp::Reverse(it.units));
+    let estimate = |&BestText { segment, ordinal, units }: &BestText| {
+        let block = job.segments()[segment as usize].codes()?.block(ordinal / BLOCK_ROWS);
+        let coded = block.code_query(job.settings.isa, job.vector(), &job.rotated);
+        let text = score::text(units);
+        let [lower, upper] =
+            block.close_bounds(&coded, ordinal % BLOCK_ROWS).map(|it| job.blend(text, it).value());
+        let is_on_this_page = job.query.after.as_ref().is_none_or(|after| upper < after.score.value());
+        is_on_this_page.then(|| job.estimate(&Survivor { lower, upper, text, segment, ordinal }))
     };
-    texts.iter().for_each(|&Scored { ordinal, units }| consider(ordinal, score::text(units)));
-    // A document that the scorer leaves out falls short, unless no text is needed: then it has none.
-    if needed == Score::ZERO {
-        let mut texts = texts.iter().peekable();
-        query.isa.reaching(
-            uppers,
-            vector_needed(query, Score::ZERO, threshold).unwrap_or(f32::MIN),
-            |place| {
-                let ordinal = window.start + place as u32;
-                while texts.next_if(|text| text.ordinal < ordinal).is_some() {}
-                if texts.peek().is_none_or(|text| text.ordinal != ordinal) {
-                    consider(ordinal, Score::ZERO);
-                }
-            },
-        );
-    }
+    let mut estimates = Vec::from_iter(best[..count].iter().filter_map(estimate));
+    (limit < estimates.len()).then(|| nth_highest(&mut estimates, limit))
 }
 
-/// Looks up the text of the few documents that the sweep kept. They ascend.
-///
-/// They need less text than the others, or none. Scoring the whole slice down to their need would read
-/// most of its postings, also those of stop words.
-fn scan_kept(scorer: &mut Scorer, kept: &[(u32, f32)], query: &SweepQuery, shortlist: &mut Shortlist) {
-    let Some(ceiling) = kept.iter().map(|&(_, upper)| upper).reduce(f32::max) else { return };
-    let needed = text_needed(query, ceiling, shortlist.threshold());
-    let documents: DocSet = kept.iter().map(|&(ordinal, _)| ordinal).collect();
-    let texts = scorer.reaching(&documents, documents.bounds(), least_units(needed));
-    for &(ordinal, upper) in kept {
-        // A document that the scorer leaves out falls short, unless no text is needed: then it has none.
-        match texts.binary_search_by_key(&ordinal, |text| text.ordinal) {
-            Ok(place) => query.consider(ordinal, score::text(texts[place].units), upper, shortlist),
-            Err(_) if needed == Score::ZERO => query.consider(ordinal, Score::ZERO, upper, shortlist),
-            Err(_) => {}
-        }
-    }
+/// The fewest units of text whose sum with `vector` reaches the shortlist's threshold.
+fn units_needed(job: &Job, vector: f32, shortlist: &Shortlist) -> u64 {
+    let is_enough = |text| job.blend(Score::new(text), vector).value() >= shortlist.threshold();
+    least_units(Score::new(least_enough(is_enough)))
 }
 
-/// Returns the documents that the sweep dropped and whose text may still save them, each with its text score.
-fn scan_dropped(
-    scorer: &mut Scorer,
-    kept: &[(u32, f32)],
-    dropped: f32,
-    query: &SweepQuery,
-    shortlist: &mut Shortlist,
-) -> Vec<(u32, Score)> {
-    let needed = least_units(text_needed(query, dropped, shortlist.threshold()));
-    let passing = &query.slice.passing;
-    let mut undecided = Vec::new();
-    for &Scored { ordinal, units } in scorer.reaching(passing, passing.bounds(), needed) {
-        if !query.block.has_vector(ordinal - query.base) {
-            query.consider(ordinal, score::text(units), 0.0, shortlist);
-        } else if kept.binary_search_by_key(&ordinal, |it| it.0).is_err() {
-            undecided.push((ordinal, score::text(units)));
-        }
-    }
-    undecided
-}
-
-/// Sweeps the documents that the first sweep dropped too early. They ascend, and each has its text score.
-fn sweep_again(undecided: Vec<(u32, Score)>, query: &SweepQuery, shortlist: &mut Shortlist) {
-    let Some(best_text) = undecided.iter().map(|&(_, text)| text).max() else { return };
-    let allowed = (query.slice.documents / DOCUMENTS_PER_SECOND_SWEEP) as usize;
-    if undecided.len() > allowed.max(1) {
-        let mut texts: Vec<f32> = undecided.iter().map(|(_, text)| text.value()).collect();
-        query.job.raise_ordinary_text(Score::new(nth_highest(&mut texts, allowed.max(1))));
-    }
-    let mut wanted = vec![0; query.wanted.len()];
-    for row in undecided.iter().map(|(ordinal, _)| ordinal - query.base) {
-        wanted[row as usize / 64] |= 1 << (row % 64);
-    }
-    let threshold = vector_needed(query, best_text, shortlist.threshold()).unwrap_or(f32::NEG_INFINITY);
-    query.block.sweep(
-        query.isa,
-        &[Request { coded: &query.coded, wanted: &wanted, threshold }],
-        |_, uppers| {
-            uppers.reaching(threshold, |row, upper| {
-                let (ordinal, text) = undecided[undecided.partition_point(|it| it.0 < query.base + row)];
-                query.consider(ordinal, text, upper, shortlist);
-            });
-            threshold
-        },
-    );
-}
-
-/// The lowest text score whose sum with `vector` reaches `threshold`.
-fn text_needed(query: &SweepQuery, vector: f32, threshold: f32) -> Score {
-    least_enough(|text| query.job.blend(text, vector).value() >= threshold)
-}
-
-/// The lowest vector score whose sum with `text` reaches `threshold`. `None` if 0 would do.
-fn vector_needed(query: &SweepQuery, text: Score, threshold: f32) -> Option<f32> {
-    let is_enough = |vector: Score| query.job.blend(text, vector.value()).value() >= threshold;
-    (!is_enough(Score::ZERO)).then(|| least_enough(is_enough).value())
-}
-
-/// 0 is the vector score of a document that has none. Values from 0 up order as their bits do.
-#[inline(always)]
-fn highest_or_zero(values: &[f32]) -> f32 {
-    f32::from_bits(values.iter().fold(0, |highest, value| highest.max(value.to_bits() as i32)) as u32)
-}
-
-/// The lowest score from 0 up that is enough.
-fn least_enough(is_enough: impl Fn(Score) -> bool) -> Score {
-    let score = |bits| Score::new(f32::from_bits(bits));
-    let mut low = 0;
-    let mut high = f32::MAX.to_bits();
+/// The lowest finite value that is enough, or the highest if none is. Any value above one that is enough must be too.
+fn least_enough(is_enough: impl Fn(f32) -> bool) -> f32 {
+    // The magnitudes of floats order as their bits do.
+    let value = |rank: i64| f32::from_bits(rank.unsigned_abs() as u32).copysign(rank as f32);
+    let mut high = i64::from(f32::MAX.to_bits());
+    let mut low = -high;
     while low < high {
-        let middle = low.midpoint(high);
-        if is_enough(score(middle)) { high = middle } else { low = middle + 1 }
+        let middle = (low + high) >> 1;
+        if is_enough(value(middle)) { high = middle } else { low = middle + 1 }
     }
-    score(low)
+    value(low)
 }
 
 #[cfg(test)]
@@ -222,8 +165,8 @@ mod tests {
 
     #[test]
     fn the_least_that_is_enough_is_found_to_the_bit() {
-        for threshold in [0.0, 0f32.next_up(), 0.3, 7.0, f32::MAX].map(Score::new) {
-            assert_eq!(least_enough(|score| score >= threshold), threshold);
+        for threshold in [f32::MIN, -0.3, 0f32.next_down(), 0.0, 0f32.next_up(), 0.3, 7.0, f32::MAX] {
+            assert_eq!(least_enough(|value| value >= threshold), threshold);
         }
     }
 }
