@@ -13,11 +13,10 @@ use futures::channel::oneshot;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tideline_scheduler::{FairQueue, Length, RequestContext};
 
-use super::ring::Ring;
+use super::ring::{READS_PER_PIECE, Read, Ring};
 use super::{DiskReads, RealFile};
 use crate::pages::AlignedBuffer;
 
-pub const READS_PER_PIECE: usize = 16;
 /// This keeps a device with a latency of 1 ms at 64,000 reads a second. On one that does only 3,000, a newcomer
 /// waits 21 ms behind a user who has filled the queue.
 const MOST_READS_IN_FLIGHT: usize = 64;
@@ -46,14 +45,6 @@ struct Piece {
     length: Length,
     requests: Vec<Request>,
     reply: oneshot::Sender<Vec<io::Result<Bytes>>>,
-}
-
-/// A read that has its memory.
-pub struct Read {
-    pub file: Arc<RealFile>,
-    pub range: Range<usize>,
-    pub buffer: AlignedBuffer,
-    pub is_done: bool,
 }
 
 /// Reads ranges that are within their files and not empty.

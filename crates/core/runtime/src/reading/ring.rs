@@ -1,6 +1,20 @@
 //! Sends a piece's reads to the kernel with one system call, where io_uring exists and is allowed.
 
-use super::readers::Read;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::RealFile;
+use crate::pages::AlignedBuffer;
+
+pub const READS_PER_PIECE: usize = 16;
+
+/// A read that has its memory.
+pub struct Read {
+    pub file: Arc<RealFile>,
+    pub range: Range<usize>,
+    pub buffer: AlignedBuffer,
+    pub is_done: bool,
+}
 
 #[cfg(target_os = "linux")]
 pub struct Ring(io_uring::IoUring);
@@ -11,11 +25,7 @@ impl Ring {
     pub fn new() -> Option<Self> {
         // With these flags the thread wakes once for a piece, and not once for each of its reads.
         let mut builder = io_uring::IoUring::builder();
-        let ring = builder
-            .setup_single_issuer()
-            .setup_defer_taskrun()
-            .build(super::readers::READS_PER_PIECE as u32)
-            .ok()?;
+        let ring = builder.setup_single_issuer().setup_defer_taskrun().build(READS_PER_PIECE as u32).ok()?;
         // A filter may allow the call that makes a ring, and forbid the one that uses it.
         ring.submit().is_ok().then_some(Self(ring))
     }
