@@ -46,7 +46,7 @@ const MAX_CANCELLED_UNSEEN: usize = 1024;
 /// acknowledge it.
 const CLOSE_WITHIN: Duration = Duration::from_millis(500);
 
-/// How long a request waited for an async thread after its headers had been decoded.
+/// How long a request waited for async threads, to have its headers decoded and then to begin.
 #[derive(Clone, Copy)]
 pub(crate) struct ThreadWait(pub Duration);
 
@@ -155,10 +155,10 @@ impl Connection {
         let watched = (!is_multiplexed && !is_write(&request)).then(|| socket.clone());
         let request = (reservation.is_some() || !must_reserve).then_some(request);
         let (router, streams) = (self.router.clone(), streams.clone());
-        let decoded_at = Instant::now();
+        let arrived_at = Instant::now() - intake.waker.last_wait();
         async move {
             let mut request = request.ok_or(h2::Reason::REFUSED_STREAM)?;
-            request.extensions_mut().insert(ThreadWait(decoded_at.elapsed()));
+            request.extensions_mut().insert(ThreadWait(arrived_at.elapsed()));
             // The request is now counted or refused, so the next ones may be decoded.
             drop(pause);
             let stranger = streams.stranger.clone();

@@ -20,6 +20,7 @@ use tideline_runtime::Memory;
 use super::buffers::Buffers;
 use super::trailers::Found;
 use super::unread::UnreadBodies;
+use super::waking::TimedWaker;
 use crate::budget::{Budget, Portion};
 
 /// The limit on concurrent requests on one connection. It lets a proxy or a load generator send all
@@ -50,6 +51,7 @@ pub(super) struct Intake {
     memory: RequestMemory,
     state: Mutex<State>,
     unread: Mutex<UnreadBodies>,
+    pub waker: Arc<TimedWaker>,
 }
 
 struct State {
@@ -90,12 +92,13 @@ impl Intake {
             requests: 0,
             trailers: memory.budget.nothing(),
         };
-        Arc::new(Self { memory, state: Mutex::new(state), unread: Mutex::new(UnreadBodies::new(buffers)) })
+        let unread = Mutex::new(UnreadBodies::new(buffers));
+        Arc::new(Self { memory, state: Mutex::new(state), unread, waker: Arc::default() })
     }
 
     /// Runs a connection, and gives it one turn after another while it has more to read.
     pub fn drive<F: Future>(&self, mut connection: Pin<&mut F>) -> impl Future<Output = F::Output> {
-        poll_fn(move |cx| self.poll_in_turns(connection.as_mut(), cx))
+        poll_fn(move |cx| self.waker.stand_in(cx, |cx| self.poll_in_turns(connection.as_mut(), cx)))
     }
 
     fn poll_in_turns<F: Future>(&self, mut connection: Pin<&mut F>, cx: &mut Context) -> Poll<F::Output> {

@@ -9,6 +9,7 @@ mod stranger;
 mod streams;
 mod trailers;
 mod unread;
+mod waking;
 
 use std::io;
 use std::net::SocketAddr;

@@ -128,7 +128,6 @@ async fn searches_are_refused_once_they_keep_waiting_for_an_async_thread() {
 /// Each search needs the one async thread ten times, and a refusal three times. The clock counts whole
 /// milliseconds, so the goal is long.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "were answered late")]
 async fn an_overload_of_the_async_threads_is_refused_from_its_start() {
     const TURN: Duration = Duration::from_millis(3);
     let goal = 30_000 * TURN;

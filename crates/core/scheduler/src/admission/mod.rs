@@ -71,8 +71,7 @@ impl Admission {
         let context = RequestContext::current();
         let request = Request { account: context.account, demand: Demand::Read, number: 0 };
         let mut policy = self.lock_and_review();
-        policy.threads.note_wait(context.time_in(Phase::Admission), Instant::now());
-        let decision = policy.decide(request, Instant::now());
+        let decision = policy.decide_on_arrival(request, context.time_in(Phase::Admission), Instant::now());
         drop(policy);
         match decision {
             Decision::Run | Decision::Wait => Ok(()),

@@ -56,7 +56,10 @@ impl Occupancy {
     /// Under fair shares, a user's n-th request waits for at most n of each other user's. So someone
     /// who has hundreds in flight counts for few in the way of someone who has none.
     pub fn has_room(&self, account: Account, limit: f64) -> bool {
-        f64::from(self.total) < limit || self.ahead_of(account, (limit * CHANCE_SHARE) as u32) < limit
+        // Each user of the same key has one ahead, so a crowd needs no count.
+        let users = || self.keys.get(&account.key).map_or(0, |key| key.users.len()) as f64;
+        f64::from(self.total) < limit
+            || (users() < limit && self.ahead_of(account, (limit * CHANCE_SHARE) as u32) < limit)
     }
 
     /// Each other user of the same key counts with up to `allowance` more requests than fair shares would put first.

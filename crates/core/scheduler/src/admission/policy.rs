@@ -22,6 +22,8 @@ use crate::fair_queue::{FairQueue, Length, MAX_LEAD, Place};
 /// more slack, since a lasting overload must also survive a node that fails.
 const QUEUEING_TARGET: f64 = 0.9;
 const QUEUEING_TARGET_WHILE_SHEDDING: f64 = 0.7;
+/// While the async threads are behind, refusals may soon take half of their time from the searches that run.
+const QUEUEING_TARGET_WHILE_BEHIND: f64 = 0.55;
 /// So many searches may always run in the whole cluster, however slow they are.
 const LEAST_SEARCHES: usize = 16;
 /// No more than so many run in the whole cluster, unless more than that end within the target. Otherwise
@@ -30,9 +32,6 @@ const UNPROVEN_SEARCHES: f64 = 1600.0;
 /// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
 /// long by nature. It no longer counts against the limit.
 const LEASE_GOALS: u32 = 2;
-/// While the async threads are overloaded, only as many searches run as end in this share of the goal. Most of a
-/// search's time then passes before it is admitted and after it has ended.
-const RUNNING_GOALS_WHILE_BEHIND: f64 = 0.15;
 
 /// A queue is an overload once the backlog's lateness, times how long the queue has lasted, passes this. Both
 /// count in goals. So a large excess is shed at once, and a small one only if it stays.
@@ -104,7 +103,7 @@ pub(super) enum Decision {
 pub(super) struct Policy<W> {
     pub load: Load,
     pub usage: Usage,
-    pub threads: Threads,
+    threads: Threads,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
     goal: Duration,
@@ -205,6 +204,16 @@ impl<W> Policy<W> {
         }
     }
 
+    /// Decides on a search that has just had its first turn of an async thread, after `thread_wait`.
+    pub fn decide_on_arrival(&mut self, request: Request, thread_wait: Duration, now: Instant) -> Decision {
+        self.threads.note_wait(thread_wait, now);
+        let is_overloaded = self.threads.are_overloaded(self.is_shedding(request.account, now), now);
+        if is_overloaded && !self.reads.running.has_room(request.account, LEAST_SEARCHES as f64) {
+            return Decision::Refuse;
+        }
+        self.decide(request, now)
+    }
+
     pub fn decide(&self, request: Request, now: Instant) -> Decision {
         if self.may_run(request, now) {
             Decision::Run
@@ -229,22 +238,16 @@ impl<W> Policy<W> {
 
     /// How many searches may be running ahead of this account's next one.
     fn search_limit(&self, account: Account, now: Instant) -> f64 {
-        let target =
-            if self.is_shedding(account, now) { QUEUEING_TARGET_WHILE_SHEDDING } else { QUEUEING_TARGET };
+        let target = match (self.threads.are_behind(now), self.is_shedding(account, now)) {
+            (true, _) => QUEUEING_TARGET_WHILE_BEHIND,
+            (_, true) => QUEUEING_TARGET_WHILE_SHEDDING,
+            _ => QUEUEING_TARGET,
+        };
         let mean_target = target / self.load.tail_factor(now);
         let concurrency = self.load.concurrency_for(self.wait_of(account, now), mean_target, now);
         let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
-        let most = if self.are_threads_overloaded(account, now) {
-            RUNNING_GOALS_WHILE_BEHIND * self.load.served_per_goal(now)
-        } else {
-            proven.max(UNPROVEN_SEARCHES / self.coordinators as f64)
-        };
+        let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
         (concurrency * self.usage.limit_factor(account, now)).min(most).max(self.least_searches() as f64)
-    }
-
-    /// Whether the async threads have been behind for too long to be working off a burst.
-    fn are_threads_overloaded(&self, account: Account, now: Instant) -> bool {
-        self.threads.behind_for(now).is_some_and(|time| time > self.goal || self.is_shedding(account, now))
     }
 
     fn least_searches(&self) -> usize {
@@ -253,7 +256,6 @@ impl<W> Policy<W> {
 
     fn may_wait(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
         match demand {
-            Demand::Read if self.are_threads_overloaded(account, now) => false,
             Demand::Read => !self.is_shedding(account, now) && !self.has_standing_queue(account, now),
             Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
         }
