@@ -89,7 +89,8 @@ pub async fn search(
     let window = request.fusion_window();
     let options = Options { timeout, request_id, is_watched, grant: caller.confinement(), is_rerun: false };
     let candidates = app.responses.reserve(&search)?;
-    let mut answer = app.node.searcher.search(&name, search, options).await?;
+    // This future is large. Boxed, it isn't copied by each layer above, and costs a refusal nothing.
+    let mut answer = Box::pin(app.node.searcher.search(&name, search, options)).await?;
     if asked.profile {
         answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
     }
