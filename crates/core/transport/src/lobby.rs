@@ -16,6 +16,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+/// The connection that makes way is chosen among so many of the oldest. That is done for each new connection
+/// of a flood, and a look at all would keep the others locked out.
+pub(crate) const CANDIDATES: usize = 64;
+
 /// The connections of one port that have shown no key or certificate.
 pub struct Lobby {
     pub(crate) limit_bytes: u64,
@@ -65,13 +69,12 @@ impl Lobby {
         newcomers.map(|guest| guest.address).collect()
     }
 
-    /// Evicts the oldest connection, unless it is a newcomer.
-    pub(crate) fn evict_oldest(&self) {
-        let mut seats = self.seats.lock();
-        let oldest = seats.guests.first_key_value().filter(|(_, guest)| Instant::now() >= guest.is_new_until);
-        if let Some(guest) = oldest.map(|(&number, _)| number).and_then(|number| seats.remove(number)) {
-            guest.evicted.cancel();
-        }
+    /// Evicts one of the oldest connections, and returns whether there was one.
+    pub(crate) fn evict_oldest(&self, may_be_new: bool) -> bool {
+        let (mut seats, now) = (self.seats.lock(), Instant::now());
+        let oldest = seats.guests.iter().take_while(|(_, guest)| may_be_new || now >= guest.is_new_until);
+        let chosen = first_to_go(oldest.map(|(&number, guest)| (number, guest.address)));
+        chosen.and_then(|number| seats.remove(number)).map(|guest| guest.evicted.cancel()).is_some()
     }
 
     /// Seats a connection that is taken to hold `seat_bytes`, and evicts others if there is no room.
@@ -86,6 +89,19 @@ impl Lobby {
         seats.guests.insert(number, guest);
         Seat { lobby: self.clone(), number, evicted }
     }
+}
+
+/// Of the first few of these numbered connections, the address with the most loses its oldest.
+pub(crate) fn first_to_go(oldest_first: impl Iterator<Item = (u64, IpAddr)> + Clone) -> Option<u64> {
+    let candidates = oldest_first.take(CANDIDATES);
+    let counts = count(candidates.clone().map(|(_, address)| address));
+    candidates.max_by_key(|(number, address)| (counts[address], Reverse(*number))).map(|(number, _)| number)
+}
+
+pub(crate) fn count(addresses: impl Iterator<Item = IpAddr>) -> BTreeMap<IpAddr, usize> {
+    let mut counts = BTreeMap::new();
+    addresses.for_each(|address| *counts.entry(address).or_default() += 1);
+    counts
 }
 
 impl Guest {

@@ -4,6 +4,9 @@
 //! others waited in the kernel, they would be accepted in order, and each would wait for all the idle ones
 //! before it. So all are accepted at once, and wait here, where they have no buffers. One that has sent
 //! nothing needs no seat. The others are seated by a fair share for each address, and the newest first.
+//!
+//! In a flood, newcomers can't each have their grace, or most would never be read. So once many have used it
+//! to show no key, each new one takes the place of an old one at once.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use crate::lobby::{CANDIDATES, count, first_to_go};
 use crate::{Lobby, Seat};
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -24,9 +28,6 @@ const WAITER_BYTES: u64 = 2 << 10;
 const NEWCOMERS_EIGHTHS: u64 = 4;
 /// One more eighth is kept for addresses that have no newcomer.
 const FIRST_COMERS_EIGHTHS: u64 = 5;
-/// The one to send away is chosen among so many of the oldest. That is done for each new connection
-/// of a flood, and a look at all would keep the porch locked.
-const CANDIDATES: usize = 64;
 /// Fewer silent connections than this are no flood. So many more come before a client's turn to be sent away.
 const LEAST_FLOOD: usize = 4 * CANDIDATES;
 
@@ -47,7 +48,7 @@ struct Waiters {
     asking: BTreeMap<u64, Waiter>,
     /// Whether a task is seating them.
     is_served: bool,
-    /// How many silent ones have been sent away without a break, and when the last was.
+    /// How many idle ones have been closed without a break, and when the last was.
     dismissed: Option<(usize, Instant)>,
 }
 
@@ -87,20 +88,47 @@ impl Porch {
     /// Closes one connection, here or in the lobby, if some have had their time and have shown no key.
     pub fn make_way(&self) {
         if !self.send_one_away() {
-            self.lobby.evict_oldest();
+            let mut waiters = self.waiters.lock();
+            if self.lobby.evict_oldest(waiters.is_flood(self.lobby.grace)) {
+                waiters.note_dismissal(self.lobby.grace);
+            }
         }
     }
 
-    /// Those that need a seat are spared unless the lobby is filling with idle connections. Otherwise
-    /// they are a burst of honest clients, whose turn will come.
+    /// Makes room on the porch. Those that need a seat keep waiting unless the lobby is filling with idle
+    /// connections. Otherwise they are a burst of honest clients, whose turn will come.
     fn send_one_away(&self) -> bool {
-        let mut waiters = self.waiters.lock();
-        let is_flooded = || {
-            let newcomers_bytes = self.lobby.newcomers().len() as u64 * self.seat_bytes;
-            self.lobby.bytes().saturating_sub(newcomers_bytes) > self.lobby.limit_bytes / 4
-        };
-        waiters.remove_silent(self.lobby.grace)
-            || (is_flooded() && remove_overdue(&mut waiters.asking, self.lobby.grace))
+        let (mut waiters, grace) = (self.waiters.lock(), self.lobby.grace);
+        if waiters.remove_silent(grace) {
+            return true;
+        }
+        let is_overdue = waiters.asking.values().next().is_some_and(|oldest| oldest.came.elapsed() >= grace);
+        if !waiters.is_flood(grace) && is_overdue && self.has_many_idle_guests() {
+            waiters.dismissed = Some((LEAST_FLOOD, Instant::now()));
+        }
+        waiters.is_flood(grace) && self.displace_for_oldest(&mut waiters)
+    }
+
+    fn has_many_idle_guests(&self) -> bool {
+        let newcomers_bytes = self.lobby.newcomers().len() as u64 * self.seat_bytes;
+        self.lobby.bytes().saturating_sub(newcomers_bytes) > self.lobby.limit_bytes / 4
+    }
+
+    /// Returns whether any needed a seat.
+    fn displace_for_oldest(&self, waiters: &mut Waiters) -> bool {
+        waiters.asking.pop_first().map(|(_, oldest)| self.displace_for(oldest, waiters)).is_some()
+    }
+
+    /// Seats a connection in the place of an older one, although that may not have had its grace.
+    fn displace_for(&self, waiter: Waiter, waiters: &mut Waiters) {
+        while !self.has_free_seat() && self.lobby.evict_oldest(true) {
+            waiters.note_dismissal(self.lobby.grace);
+        }
+        self.seat(waiter);
+    }
+
+    fn has_free_seat(&self) -> bool {
+        self.lobby.bytes() <= self.lobby.limit_bytes / 8 * NEWCOMERS_EIGHTHS
     }
 
     /// Whether so many newcomers leave room for one more, if they may take `eighths` of the lobby.
@@ -112,8 +140,9 @@ impl Porch {
     fn ask(self: &Arc<Self>, number: u64) -> u64 {
         let mut waiters = self.waiters.lock();
         let Some(waiter) = waiters.silent.remove(&number) else { return number };
-        if !waiters.is_served && self.lobby.bytes() <= self.lobby.limit_bytes / 8 * NEWCOMERS_EIGHTHS {
-            self.seat(waiter);
+        if waiters.is_flood(self.lobby.grace) || !waiters.is_served && self.has_free_seat() {
+            self.displace_for_oldest(&mut waiters);
+            self.displace_for(waiter, &mut waiters);
             return number;
         }
         let number = waiters.next_number();
@@ -162,13 +191,26 @@ impl Waiters {
     /// If each silent one had its `grace`, a flood would fill the kernel's backlog, which drops clients too. So they
     /// lose it once many have stayed silent through theirs, as a burst of slow clients doesn't.
     fn remove_silent(&mut self, grace: Duration) -> bool {
-        let dismissed = self.dismissed.filter(|(_, at)| at.elapsed() < grace).map_or(0, |(count, _)| count);
-        let is_flood = self.silent.len() >= LEAST_FLOOD && dismissed >= self.silent.len() / 4;
-        let has_removed = remove_overdue(&mut self.silent, if is_flood { Duration::ZERO } else { grace });
-        if has_removed {
-            self.dismissed = Some((dismissed + 1, Instant::now()));
-        }
-        has_removed
+        let is_flood = self.silent.len() >= LEAST_FLOOD && self.dismissals(grace) >= self.silent.len() / 4;
+        let overdue = self.silent.iter().take_while(|(_, waiter)| is_flood || waiter.came.elapsed() >= grace);
+        let Some(number) = first_to_go(overdue.map(|(&number, waiter)| (number, waiter.address))) else {
+            return false;
+        };
+        self.silent.remove(&number);
+        self.note_dismissal(grace);
+        true
+    }
+
+    fn dismissals(&self, grace: Duration) -> usize {
+        self.dismissed.filter(|(_, at)| at.elapsed() < grace).map_or(0, |(count, _)| count)
+    }
+
+    fn note_dismissal(&mut self, grace: Duration) {
+        self.dismissed = Some((self.dismissals(grace) + 1, Instant::now()));
+    }
+
+    fn is_flood(&self, grace: Duration) -> bool {
+        self.dismissals(grace) >= LEAST_FLOOD
     }
 
     /// Those that need a seat, in the order of their turns, each with how many of its address are ahead of it.
@@ -182,21 +224,6 @@ impl Waiters {
         turns.sort_unstable();
         turns
     }
-}
-
-/// Of those that have waited for `grace`, the address with the most loses its oldest. Returns whether there was one.
-fn remove_overdue(waiters: &mut BTreeMap<u64, Waiter>, grace: Duration) -> bool {
-    let now = Instant::now();
-    let overdue = || waiters.iter().take(CANDIDATES).take_while(|(_, waiter)| now >= waiter.came + grace);
-    let counts = count(overdue().map(|(_, waiter)| waiter.address));
-    let chosen = overdue().map(|(&number, waiter)| (counts[&waiter.address], Reverse(number))).max();
-    chosen.is_some_and(|(_, Reverse(number))| waiters.remove(&number).is_some())
-}
-
-fn count(addresses: impl Iterator<Item = IpAddr>) -> BTreeMap<IpAddr, usize> {
-    let mut counts = BTreeMap::new();
-    addresses.for_each(|address| *counts.entry(address).or_default() += 1);
-    counts
 }
 
 impl Ticket {
@@ -325,7 +352,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "clients were sent away")]
     async fn a_flood_of_single_bytes_from_many_addresses_sends_no_client_away() {
         let (_, sent_away) = clients_lost_in_flood(true).await;
         assert!(sent_away == 0, "{sent_away} clients were sent away");
