@@ -2,7 +2,7 @@
 
 Each node's configuration gets a line of random text, in the file `setup-id`, and the node copies it into its marks at its first start.
 A node refuses to start on marks that have another, so it can tell even if both of its folders are another cluster's.
-A configuration without the file, or marks without it, pass as before.
+A node writes the file itself if its configuration has none, and marks without it pass as before.
 
 ## The problem
 
@@ -32,7 +32,11 @@ The copy now has a digest, and a damaged one is written again.
 Two honest setups were still locked out. With `marks = "."` the copy overwrote the original, and the second start failed. And where `uuidgen` is missing, the shell leaves
 an empty file, whose copy then contradicted the real id. Neither gets a copy now.
 
+An upgraded cluster was at first protected only if its operator added the files. The node now does that. Drawing a new text each time would lock it out whenever
+the operator's copy of the configuration came back without the file, so it takes the marks' text if they have one.
+
 ## What is left
 
-Either node's configuration is from an earlier release and nobody has added the file, or both clusters were founded from one folder of `cluster init`.
+Nothing outside the two folders tells them apart in these cases, so no cure exists: the other cluster never ran this release, a read-only configuration lacks the file, the file is lost
+in the same start in which the folders are swapped, or both clusters were founded from one folder of `cluster init`.
 The log's own test has no configuration files, so it still fails as expected. `tests/test_founding.py` tests the refusal on real processes.

@@ -11,6 +11,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use tideline_model::Digest;
 
+use crate::folder::{ANYONE_READS, replace};
 use crate::node_file::read;
 
 pub const SETUP_ID: &str = "setup-id";
@@ -20,22 +21,24 @@ pub(crate) fn draw() -> String {
 }
 
 /// Fails if the marks were made under another configuration than the one in `home`. If they don't say, it returns
-/// the copy that they are to get. A configuration without the file accepts any marks. So does one whose file is empty,
-/// as after a failed `uuidgen > setup-id`, or lies among the marks, where a copy would overwrite it.
+/// the copy that they are to get. A configuration without the file is given the marks' text, or a new one. If that
+/// fails, it accepts any marks. So does one whose file is empty, or lies among the marks, where a copy would overwrite it.
 pub fn check_setup_id(home: &Path, marks: &Path) -> Result<Option<String>> {
     let [own_path, copy_path] = [home, marks].map(|folder| folder.join(SETUP_ID));
-    if !own_path.exists() || own_path.canonicalize().ok() == copy_path.canonicalize().ok() {
+    if home.join(".").canonicalize().ok() == marks.canonicalize().ok() {
+        return Ok(None);
+    }
+    let marked = read(&copy_path).ok().and_then(|copy| id_in(&copy));
+    if !own_path.exists() && replace(&own_path, &marked.clone().unwrap_or_else(draw), ANYONE_READS).is_err() {
         return Ok(None);
     }
     let own = match read(&own_path)?.trim() {
         "" => return Ok(None),
-        id => copy_of(id),
+        id => id.to_owned(),
     };
-    let is_intact =
-        |copy: &String| copy.trim_end().rsplit_once('\n').is_some_and(|(id, _)| copy_of(id) == *copy);
-    let Some(copy) = read(&copy_path).ok().filter(is_intact) else { return Ok(Some(own)) };
+    let Some(marked) = marked else { return Ok(Some(copy_of(&own))) };
     ensure!(
-        copy == own,
+        marked == own,
         "the marks are of another node or another cluster: {} differs from {}. Give the node its own `data` and \
          `marks`, or empty ones. If they are its own, and only its configuration was made anew, delete the first file",
         copy_path.display(),
@@ -46,6 +49,12 @@ pub fn check_setup_id(home: &Path, marks: &Path) -> Result<Option<String>> {
 
 fn copy_of(id: &str) -> String {
     format!("{id}\n{}\n", Digest::of(id.as_bytes()))
+}
+
+/// The text of an intact copy.
+fn id_in(copy: &str) -> Option<String> {
+    let (id, _digest) = copy.trim_end().rsplit_once('\n')?;
+    (copy_of(id) == copy).then(|| id.to_owned())
 }
 
 #[cfg(test)]
@@ -61,6 +70,21 @@ mod tests {
         assert_eq!(check_setup_id(home.path(), marks.path()).unwrap(), None);
         fs::write(home.path().join(SETUP_ID), draw()).unwrap();
         assert_eq!(check_setup_id(home.path(), &home.path().join(".")).unwrap(), None);
+    }
+
+    #[test]
+    fn a_configuration_without_the_file_is_tied_to_its_marks_from_its_first_start() {
+        let [own, foreign] = [(); 2].map(|()| {
+            let (home, marks) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+            let copy = check_setup_id(home.path(), marks.path()).unwrap().unwrap();
+            fs::write(marks.path().join(SETUP_ID), copy).unwrap();
+            (home, marks)
+        });
+        assert!(check_setup_id(own.0.path(), foreign.1.path()).is_err());
+        // The operator's copy of the configuration lacks the file.
+        fs::remove_file(own.0.path().join(SETUP_ID)).unwrap();
+        assert_eq!(check_setup_id(own.0.path(), own.1.path()).unwrap(), None);
+        assert!(check_setup_id(own.0.path(), foreign.1.path()).is_err());
     }
 
     #[test]
