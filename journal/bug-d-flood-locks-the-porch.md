@@ -12,6 +12,18 @@ Besides, for each new connection, a full [porch](bug-d-idle-connections.md) coun
 **What was changed.** It chooses among the oldest 64. Clients then waited up to 4 s and not 8, in single runs on a busy machine, but were still reset.
 `a_full_porch_looks_only_at_its_oldest_connections_to_make_way` checks that bound.
 
-**Still open.** The flood of silent connections [has since been cured](bug-d-flood-of-silent-connections.md). But nothing tells a client from strangers that have sent a byte.
-Seats would have to turn over as fast as the flood comes, which on a small node is faster than a TLS handshake, so that has not been tried.
-`a_flood_of_single_bytes_from_many_addresses_sends_no_client_away` is expected to fail.
+**The cure.** The flood of silent connections [was cured first](bug-d-flood-of-silent-connections.md). Nothing tells a client from strangers that have sent a byte, so the only way to find it is to read them all.
+So in a flood the seats turn over as fast as connections come: each takes the place of one of the 64 oldest, from the address that has the most. Nobody who needs a seat is sent away any more.
+A flood begins when a full porch stands before a lobby of idle connections, or when 256 idle ones have been closed without a break. A burst of honest clients does neither.
+
+One client connected every 50 ms for 9 s, while strangers sent a byte from ever new loopback addresses. The node had two threads. These are single runs on a busy Zen 5:
+
+| connections a second | memory limit | `c7f73982`: served, failed; slowest | now |
+|---|---|---|---|
+| 6,000 | 256 MiB | 2, 6; 0.65 s | 152, 0; 1.04 s, and the next 0.17 |
+| 6,000 | 16 GiB | 71, 0; 0.85 s | 152, 0; 0.07 s |
+| 20,000 | 256 MiB | 5, 1; 4.1 s | 38, 4; 1.2 s |
+| 20,000 | 16 GiB | 8, 0; 3.3 s | 14, 0; 2.5 s |
+
+**The limit.** A client has the seats divided by the flood's rate to show its key, and a node must have the CPU to accept and close that many connections. At 20,000 a second the small node leaves 6 ms,
+which is less than a TLS handshake over most networks. `a_flood_of_single_bytes_from_many_addresses_sends_no_client_away` is the test.

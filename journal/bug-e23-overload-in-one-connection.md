@@ -14,8 +14,7 @@ On a busy machine, 58% to 98% of the rate was then served in time in fifteen run
 **The cost.** The first second of such an overload is not refused, and on that machine its backlog kept the median at 0.5 to 1.6 s.
 So many searches are still late. A burst that keeps the async threads behind for over a goal is now shed.
 
-**Still open.** For its first goal an overload looks like a burst, which must be served. `an_overload_of_the_async_threads_is_refused_from_its_start`
-shows the late answers in a model, and is expected to fail.
+**What stayed open.** For its first goal an overload looked like a burst, which must be served. [A later change](cheap-searches.md) cured that.
 
 **What was tried.** In that model, the late searches are those that are running when shedding begins, since the refusals then take the thread.
 So the target for running searches was lowered as soon as the threads slow down, and the rest waited for admission. With 0.7 of the target from a
