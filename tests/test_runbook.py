@@ -113,6 +113,53 @@ def test_a_majority_that_comes_back_needs_no_operator(own_cluster):
     assert own_cluster.client().rerun(answer.receipt).hits == answer.hits
 
 
+def test_one_command_goes_on_without_a_voter_and_another_node(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=7) as cluster:
+        cases, answer = load(cluster, replicas=5)
+        for index in range(7):
+            cluster.stop(index)
+        for index in (0, 1, 2, 3, 5):
+            cluster.start(index)
+        eventually(
+            "the wait", lambda: "nodes [5, 7] to answer" in cluster.run("status", "--url", cluster.urls[5])
+        )
+        assert "nodes [5, 7] are absent" in cluster.refuse("cluster", "go-on-without", "7")
+        cluster.run("cluster", "go-on-without", "n5", "7", "--url", cluster.urls[5])
+        cluster.wait_until_ready(0, 1, 2, 3, 5)
+        assert cluster.client().rerun(answer.receipt).hits == answer.hits
+        for index in (4, 6):
+            cluster.start(index)
+        cluster.wait_until_ready()
+        assert cases.ranking().count == 100
+
+
+def test_two_of_three_voters_do_not_go_on_unless_a_loss_is_accepted(own_cluster):
+    for index in range(3):
+        own_cluster.stop(index)
+    for index in range(2):
+        own_cluster.start(index)
+    eventually("the wait", lambda: "nodes [1, 2] answer" in own_cluster.run("status"))
+    assert "only a forced recovery" in own_cluster.refuse("cluster", "go-on-without", "3")
+
+
+def test_a_pause_of_repairs_ends_when_told_or_by_itself(own_cluster):
+    assert "a week" in own_cluster.refuse("cluster", "pause-repairs", "8d")
+    own_cluster.run("cluster", "pause-repairs", "2h")
+    eventually("the pause", lambda: "Repairs are paused for another" in own_cluster.run("status"))
+    for command in (["resume-repairs"], ["pause-repairs", "2s"]):
+        own_cluster.run("cluster", *command)
+        eventually("its end", lambda: "Repairs are paused" not in own_cluster.run("status"))
+
+
+def test_status_sums_up_many_collections(own_cluster):
+    client = own_cluster.client()
+    for number in range(105):
+        client.create_collection(f"matter-{number}", shards=1)
+    eventually("the summary", lambda: "Collections: 105. Shards: 105" in own_cluster.run("status"))
+    assert "and 85 more" in own_cluster.run("status")
+    assert own_cluster.run("status", "--all").count("matter-") == 105
+
+
 def test_a_node_that_is_missing_after_a_power_cut(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         cases, answer = load(cluster)

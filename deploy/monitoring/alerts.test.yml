@@ -8,6 +8,8 @@ tests:
       - {series: tideline_ready, values: 0x5 1x35}
       - {series: tideline_log_has_leader, values: 1x40}
       - {series: tideline_replicas_lost, values: 0x40}
+      - {series: tideline_zones, values: 3x40}
+      - {series: tideline_zones_indispensable, values: 0x30 2x10}
       - {series: tideline_replication_lag_writes, values: 3x40}
       - {series: 'tideline_errors_total{route="/v1/rerun", code="disk_full"}', values: 1x40}
       - {series: 'tideline_errors_total{route="/v1/rerun", code="invalid_request"}', values: 0+50x40}
@@ -37,6 +39,8 @@ tests:
       - {series: 'tideline_replication_lag_writes{instance="b"}', values: 500x40}
       - {series: tideline_log_has_leader, values: 0x40}
       - {series: tideline_replicas_lost, values: 1x40}
+      - {series: tideline_zones, values: 3x40}
+      - {series: tideline_zones_indispensable, values: 1x40}
       - {series: 'tideline_errors_total{code="disk_full"}', values: _x35 1x5}
       - {series: 'tideline_errors_total{route="/v1/rerun", code="shard_rejoining"}', values: 0+2x40}
       - {series: 'tideline_request_duration_seconds_count{route="/v1/rerun"}', values: 0+100x40}
@@ -62,4 +66,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 18}]

@@ -20,6 +20,13 @@ groups:
         labels: {severity: page, runbook: a-lost-majority}
         annotations: {summary: Most nodes know of no leader and refuse every request}
 
+      # Of two zones, one always has a majority.
+      - alert: TidelineZoneIndispensable
+        expr: min by (job) (tideline_zones_indispensable and tideline_zones > 2) > 0
+        for: 15m
+        labels: {severity: warning, runbook: a-zone-is-down}
+        annotations: {summary: The loss of one zone would stop searches or writes}
+
       - alert: TidelineDataLost
         expr: tideline_replicas_lost > 0
         for: 1m

@@ -24,6 +24,40 @@ pub struct ClusterBody {
     /// The replicas on the node that answered. Only a replica's own node knows its state;
     /// `/v1/cluster/replicas` asks all nodes.
     pub replicas: Vec<LocalReplica>,
+    /// What the loss of each zone would stop. It is empty unless the cluster has several.
+    #[serde(default)]
+    pub zones: Vec<ZoneBody>,
+    /// For about how much longer repairs are paused, or 0 if they are not.
+    #[serde(default)]
+    pub repairs_paused_seconds: u64,
+}
+
+/// What would stop if a zone failed now, on top of the nodes that are silent already.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ZoneBody {
+    pub name: String,
+    /// Whether searches and writes would go on.
+    pub can_be_lost: bool,
+    /// Whether the voters would lose their majority, so that every request would be refused.
+    pub stops_the_log: bool,
+    /// How many of the zone's shards would be left without a majority, and so refuse writes.
+    pub stopped_shards: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PauseRepairs {
+    /// For how long from now on, up to a week. With 0, repairs resume.
+    #[schema(maximum = 604800)]
+    pub seconds: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GoOnWithout {
+    /// The numbers of all the absent nodes, as `waiting_for` gives them.
+    #[schema(min_items = 1, max_items = 10000)]
+    pub nodes: Vec<u32>,
 }
 
 /// One member of the cluster.

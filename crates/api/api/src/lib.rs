@@ -38,8 +38,8 @@ mod vector;
 pub use answer::{Highlight, HitBody, SearchResponse};
 pub use attribute::Attribute;
 pub use cluster::{
-    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, NodeUsageBody, ReplicaBody, ReplicaState,
-    ReplicasBody, ShardBody, UsageBody,
+    ClusterBody, Done, GoOnWithout, LocalReplica, MoveBody, NodeBody, NodeUsageBody, PauseRepairs,
+    ReplicaBody, ReplicaState, ReplicasBody, ShardBody, UsageBody, ZoneBody,
 };
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
 pub use document::{DocumentBody, WriteRequest, WriteResponse};

@@ -16,9 +16,9 @@ use tideline_api::{EmbedRequest, EmbedResponse};
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse, KeyList,
-    NewKey, RaiseReplicas, ReplicasBody, SearchRequest, SearchResponse, TermsRequest, TermsResponse,
-    USER_HEADER, UniqueMap, UsageBody, WriteRequest, WriteResponse,
+    AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse,
+    GoOnWithout, KeyList, NewKey, PauseRepairs, RaiseReplicas, ReplicasBody, SearchRequest, SearchResponse,
+    TermsRequest, TermsResponse, USER_HEADER, UniqueMap, UsageBody, WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
     ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, LoadRequest, LoadResponse,
@@ -310,6 +310,18 @@ impl Client {
     /// among a bare majority. Acknowledged writes may be lost.
     pub async fn force_recovery(&self) -> Result<()> {
         perform(self.request(Method::POST, &["v1", "cluster", "force-recovery"])).await
+    }
+
+    /// Has voters that have all restarted go on without these absent nodes. No data is given up.
+    pub async fn go_on_without(&self, nodes: Vec<u32>) -> Result<()> {
+        perform(self.request(Method::POST, &["v1", "cluster", "go-on-without"]).json(&GoOnWithout { nodes }))
+            .await
+    }
+
+    /// Keeps replicas where they are for so long, or with 0 lets them move again.
+    pub async fn pause_repairs(&self, seconds: u64) -> Result<()> {
+        perform(self.request(Method::PUT, &["v1", "cluster", "repair-pause"]).json(&PauseRepairs { seconds }))
+            .await
     }
 
     /// Succeeds if the node answers at all.

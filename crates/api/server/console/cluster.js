@@ -56,7 +56,7 @@ function withState(node, { collection, shard }, report, isReached) {
 
 const serves = ({ state }) => state === "serving" || state === "lagging";
 
-function showTiles({ nodes, leader }, reports, shards, replicas) {
+function showTiles({ nodes, leader, zones, repairs_paused_seconds: paused }, reports, shards, replicas) {
   const tile = (label, value, isFine) =>
     element("div", { className: `card tile ${isFine ? "" : "troubled"}` }, element("b", {}, value), label);
   const share = (label, all, isFine) => tile(label, `${number(all.filter(isFine).length)} of ${number(all.length)}`, all.every(isFine));
@@ -66,6 +66,8 @@ function showTiles({ nodes, leader }, reports, shards, replicas) {
     share("shards searchable", shards, (shard) => leader && shard.replicas.some(serves)),
     share("replicas serving", replicas, serves),
     tile("leads the log", leader ?? "nobody", leader),
+    ...(zones.length > 0 ? [share("zones that can be lost", zones, (zone) => zone.can_be_lost)] : []),
+    ...(paused > 0 ? [tile("until repairs resume", plural(Math.ceil(paused / 60), "minute"), false)] : []),
   );
 }
 

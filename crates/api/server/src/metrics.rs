@@ -239,6 +239,18 @@ impl Scrape {
             "How far this node has followed the log",
         );
         self.put("tideline_nodes_silent", log.silent.len(), "Nodes that the leader has not heard of lately");
+        let zones = tideline_state::zone_losses(&cluster_state, &log.voters, &log.silent);
+        let needed = zones.iter().filter(|loss| !loss.is_tolerated()).count();
+        self.put(
+            "tideline_zones",
+            zones.len(),
+            "Zones that may hold replicas, or 0 unless there are several",
+        );
+        self.put(
+            "tideline_zones_indispensable",
+            needed,
+            "Zones whose loss would now stop searches or writes",
+        );
     }
 
     /// These are totals over all shards, so that the number of series doesn't grow with the shards.

@@ -1,4 +1,4 @@
-//! The flags that set a node's threads, memory and latency goal.
+//! The flags that set a node's threads, memory, latency goal and patience with a zone.
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::Path;
@@ -27,6 +27,10 @@ pub struct Tuning {
     /// [default: 1000]
     #[arg(long, env = "TIDELINE_LATENCY_GOAL_MS")]
     latency_goal_ms: Option<NonZeroU64>,
+    /// How long a whole silent zone is waited for, such as 90s or 2h, before its replicas are
+    /// rebuilt in the others [default: 30m]
+    #[arg(long, env = "TIDELINE_ZONE_WAIT", value_name = "TIME", value_parser = humantime::parse_duration)]
+    zone_wait: Option<Duration>,
     // Gains: a test meets checkpoints, merges, compaction and copies within seconds. Off because that work is
     // then done far more often than it pays; the cost wasn't measured. Turn it on only in tests and fault
     // runs. See journal/simulation.md and journal/fault-runs.md.
@@ -64,6 +68,7 @@ impl Tuning {
     pub fn settings(&self) -> Settings {
         let mut settings = if self.small_thresholds { Settings::small() } else { Settings::default() };
         settings.replication.cores = self.threads();
+        settings.log.zone_wait = self.zone_wait.unwrap_or(settings.log.zone_wait);
         settings.log.fit_memory(self.memory_limit());
         settings.replication.fit_memory(self.memory_limit());
         settings.search.fit_memory(self.memory_limit());

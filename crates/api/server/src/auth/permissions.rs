@@ -69,5 +69,8 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
 /// Whether an operator needs the route to see or mend a cluster that has no quorum.
 pub fn needs_no_quorum(route: &str) -> bool {
     required_permission("GET", route) == Permission::Overview
-        || matches!(route, "/v1/cluster/found" | "/v1/cluster/force-recovery" | "/v1/whoami")
+        || matches!(
+            route,
+            "/v1/cluster/found" | "/v1/cluster/go-on-without" | "/v1/cluster/force-recovery" | "/v1/whoami"
+        )
 }

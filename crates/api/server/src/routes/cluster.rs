@@ -2,19 +2,26 @@
 
 use std::time::Duration;
 
+use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
-    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, NodeUsageBody, ReplicaBody, ReplicaState,
-    ReplicasBody, ShardBody, UsageBody,
+    ClusterBody, Done, GoOnWithout, LocalReplica, MoveBody, NodeBody, NodeUsageBody, PauseRepairs,
+    ReplicaBody, ReplicaState, ReplicasBody, ShardBody, UsageBody, ZoneBody, parse,
 };
-use tideline_model::NodeId;
+use tideline_model::{Error, NodeId};
 use tideline_replication::{NodeUsage, ReplicaPhase, ReplicaStatus};
-use tideline_state::{ClusterState, ReplicaAssignment};
+use tideline_state::{ClusterState, Command, ReplicaAssignment, zone_losses};
 
 use super::Shared;
 use super::health::waiting_for;
+use crate::auth::Caller;
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json};
+
+const MOST_ABSENT_NODES: usize = 10_000;
+/// A forgotten pause must not leave shards short of replicas for good.
+const LONGEST_PAUSE_SECONDS: u64 = 7 * 24 * 3600;
 
 /// Show nodes, shards and replicas
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterBody)))]
@@ -33,6 +40,12 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         supports_version: node.supported_version().0,
         replicas: held.get(&node.spec.id).copied().unwrap_or(0),
     });
+    let zones = zone_losses(&cluster_state, &log.voters, &log.silent).into_iter().map(|loss| ZoneBody {
+        can_be_lost: loss.is_tolerated(),
+        stops_the_log: loss.stops_the_log,
+        stopped_shards: loss.stopped_shards,
+        name: loss.zone,
+    });
     let replicas = app.node.replication.status().replicas.into_iter();
     Ok(json(&ClusterBody {
         node: app.name.clone(),
@@ -43,6 +56,8 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         nodes: nodes.collect(),
         shards: shards(&cluster_state),
         replicas: replicas.filter_map(|replica| local_replica(&cluster_state, replica)).collect(),
+        zones: zones.collect(),
+        repairs_paused_seconds: cluster_state.repair_pause().map_or(0, |pause| pause.seconds),
     }))
 }
 
@@ -97,6 +112,44 @@ pub async fn stop_draining(State(app): Shared, Path(node): Path<String>) -> Hand
     responses((status = 200, body = Done)))]
 pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> HandlerResult {
     app.node.remove_node(&node).await?;
+    Ok(json(&Done {}))
+}
+
+/// Pause repairs
+///
+/// For that long, no replica moves because its node is silent, or to spread or balance the cluster.
+/// Drains go on, and so does the repair of a shard that has lost its majority.
+#[utoipa::path(put, path = "/v1/cluster/repair-pause", request_body = PauseRepairs,
+    responses((status = 200, body = Done)))]
+pub async fn pause_repairs(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> HandlerResult {
+    let (PauseRepairs { seconds }, _share) = app.other_bodies.read(body, parse).await?;
+    if seconds > LONGEST_PAUSE_SECONDS {
+        return Err(
+            Error::invalid(format!("seconds: must be at most {LONGEST_PAUSE_SECONDS}, a week")).into()
+        );
+    }
+    caller.confirm(&app).await?;
+    app.node.log.commit(Command::PauseRepairs { seconds, replaces: None }).await?.map_err(Error::from)?;
+    Ok(json(&Done {}))
+}
+
+/// Go on without nodes that are absent after a restart
+///
+/// Send this to any node. It answers once the cluster serves. It gives up no data, and fails with
+/// `conflict` if an absent node is not named, if too many voters are absent, or if a node knows of a
+/// write that the voters lack.
+#[utoipa::path(post, path = "/v1/cluster/go-on-without", request_body = GoOnWithout,
+    responses((status = 200, body = Done)))]
+pub async fn go_on_without(State(app): Shared, body: Body) -> HandlerResult {
+    let (GoOnWithout { nodes }, _share) = app.other_bodies.read(body, parse).await?;
+    if !(1..=MOST_ABSENT_NODES).contains(&nodes.len()) {
+        return Err(Error::invalid(format!("nodes: must name from 1 to {MOST_ABSENT_NODES}")).into());
+    }
+    app.node.log.go_on_without(nodes.into_iter().map(NodeId).collect()).await?;
     Ok(json(&Done {}))
 }
 

@@ -1,6 +1,7 @@
 //! `tideline cluster`, the commands that set up, run and change a cluster.
 
 mod membership;
+mod outages;
 mod setup;
 pub mod status;
 pub mod up;
@@ -22,6 +23,13 @@ pub enum Command {
     Drain(membership::Drain),
     /// Remove a drained node from the cluster permanently
     Remove(membership::Remove),
+    /// Keep replicas where they are for a while, during work on machines that will come back
+    PauseRepairs(outages::PauseRepairs),
+    /// End a pause of repairs early
+    ResumeRepairs(outages::ResumeRepairs),
+    /// After a power cut, let the whole cluster go on without the nodes that are absent. No data is
+    /// given up
+    GoOnWithout(outages::GoOnWithout),
     /// Let a voter continue although too many others have lost their logs. Acknowledged writes may
     /// be lost
     ForceRecovery(membership::ForceRecovery),
@@ -39,6 +47,9 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Add(arguments) => setup::add(arguments),
         Command::Drain(arguments) => membership::drain(arguments).await,
         Command::Remove(arguments) => membership::remove(arguments).await,
+        Command::PauseRepairs(arguments) => outages::pause_repairs(arguments).await,
+        Command::ResumeRepairs(arguments) => outages::resume_repairs(arguments).await,
+        Command::GoOnWithout(arguments) => outages::go_on_without(arguments).await,
         Command::ForceRecovery(arguments) => membership::force_recovery(arguments).await,
         Command::Status(arguments) => status::run(arguments).await,
         Command::Usage(arguments) => usage::run(arguments).await,

@@ -3,15 +3,26 @@
 
 use std::collections::BTreeMap;
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use anyhow::Result;
-use tideline_api::{ClusterBody, LocalReplica, NodeUsageBody, ReplicaState, ReplicasBody};
+use tideline_api::{ClusterBody, LocalReplica, NodeUsageBody, ReplicaState, ReplicasBody, ShardBody};
 
 use super::usage::{disk_reads, memory};
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
 
+/// More shards than this are summed up by collection, and longer tables are cut short.
+const MOST_ROWS: usize = 100;
+const ROWS_OF_A_SUMMARY: usize = 20;
+
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// List every shard, and every replica that is not serving, even if there are over 100
+    #[arg(long)]
+    all: bool,
     /// Print the JSON of GET /v1/cluster instead of tables
     #[arg(long)]
     json: bool,
@@ -19,7 +30,7 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
-pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
+pub async fn run(Arguments { all, json, connection }: Arguments) -> Result<()> {
     let nodes = connection.failover()?;
     let cluster = nodes.with_retries(|node| async move { node.cluster().await }).await?;
     if json {
@@ -41,19 +52,74 @@ pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
     if let Some(reason) = &cluster.waiting_for {
         println!("{} is not ready. It waits for: {reason}", cluster.node);
     }
+    print_zones(&cluster);
+    if cluster.repairs_paused_seconds > 0 {
+        let left = humantime::format_duration(Duration::from_secs(cluster.repairs_paused_seconds));
+        println!("Repairs are paused for another {left}");
+    }
     println!();
     let heading = ["NODE", "URL", "ZONE", "ROLE", "STATE", "REPLICAS", "MEMORY", "DISK READS/SEARCH"];
     print_table(heading, node_rows(&cluster, &replicas, &usage.nodes))?;
-    if !cluster.shards.is_empty() {
-        println!();
-        print_table(["COLLECTION", "SHARD", "LAST WRITE", "REPLICAS", "MOVING"], shard_rows(&cluster))?;
+    if all || cluster.shards.len() <= MOST_ROWS {
+        let heading = ["COLLECTION", "SHARD", "LAST WRITE", "REPLICAS", "MOVING"];
+        print_section(heading, shard_rows(&cluster).collect(), all)?;
+    } else {
+        print_summary(&cluster)?;
     }
-    let troubles: Vec<_> = trouble_rows(&replicas).collect();
-    if !troubles.is_empty() {
+    print_section(["COLLECTION", "SHARD", "ON", "NOT SERVING"], trouble_rows(&replicas), all)
+}
+
+fn print_section<const N: usize>(heading: [&str; N], rows: Vec<[String; N]>, all: bool) -> Result<()> {
+    let count = rows.len();
+    let shown = if all || count <= MOST_ROWS { count } else { ROWS_OF_A_SUMMARY };
+    if count > 0 {
         println!();
-        print_table(["COLLECTION", "SHARD", "ON", "NOT SERVING"], troubles)?;
+        print_table(heading, rows.into_iter().take(shown))?;
+    }
+    if shown < count {
+        println!("and {} more, which --all lists", count - shown);
     }
     Ok(())
+}
+
+/// Prints a row for each collection. Those that need attention come first, and then those with the most shards.
+fn print_summary(cluster: &ClusterBody) -> Result<()> {
+    let silent = BTreeSet::from_iter(cluster.nodes.iter().filter(|node| !node.alive).map(|node| &node.name));
+    let counts = |shards: &[ShardBody]| {
+        let short = shards.iter().filter(|shard| shard.replicas.iter().any(|it| silent.contains(&it.node)));
+        [short.count(), shards.iter().filter(|shard| shard.moving.is_some()).count(), shards.len()]
+    };
+    let mut collections = Vec::from_iter(cluster.shards.chunk_by(|a, b| a.collection == b.collection));
+    collections.sort_by_cached_key(|shards| Reverse(counts(shards)));
+    let ([short, moving, shards], count) = (counts(&cluster.shards), collections.len());
+    println!(
+        "\nCollections: {count}. Shards: {shards}, of which {short} have a silent replica and {moving} are moving"
+    );
+    let row = |shards: &[ShardBody]| {
+        let [short, moving, count] = counts(shards).map(|count| count.to_string());
+        let last_write = shards.iter().map(|shard| shard.last_write).max().unwrap_or(0);
+        [shards[0].collection.clone(), count, last_write.to_string(), short, moving]
+    };
+    let heading = ["COLLECTION", "SHARDS", "LAST WRITE", "WITH A SILENT REPLICA", "MOVING"];
+    print_section(heading, collections.into_iter().map(row).collect(), false)
+}
+
+fn print_zones(cluster: &ClusterBody) {
+    if !cluster.zones.is_empty() && cluster.zones.iter().all(|zone| zone.can_be_lost) {
+        let is_placed = |zone: &String| cluster.zones.iter().any(|known| known.name == *zone);
+        match cluster.nodes.iter().find(|node| node.voter && !is_placed(&node.zone)) {
+            None => println!("Any one zone can be lost"),
+            Some(node) => println!("Any one zone can be lost, if the voters in {} are spread too", node.zone),
+        }
+    }
+    for zone in cluster.zones.iter().filter(|zone| !zone.can_be_lost) {
+        let stopped = match zone.stopped_shards {
+            _ if zone.stops_the_log => "the voters".to_owned(),
+            1 => "1 shard".to_owned(),
+            count => format!("{count} shards"),
+        };
+        println!("Zone {:?} can't be lost: {stopped} would have no majority", zone.name);
+    }
 }
 
 /// Lists the nodes that still have to be upgraded, if some nodes run a newer program than others.
@@ -103,7 +169,7 @@ fn shard_rows(cluster: &ClusterBody) -> impl Iterator<Item = [String; 5]> {
     })
 }
 
-fn trouble_rows(replicas: &ReplicasBody) -> impl Iterator<Item = [String; 4]> {
+fn trouble_rows(replicas: &ReplicasBody) -> Vec<[String; 4]> {
     let row = |node: &String, replica: &LocalReplica| {
         let why = match &replica.state {
             ReplicaState::Serving => return None,
@@ -118,8 +184,9 @@ fn trouble_rows(replicas: &ReplicasBody) -> impl Iterator<Item = [String; 4]> {
         };
         Some([replica.collection.clone(), replica.shard.to_string(), node.clone(), why])
     };
-    replicas
-        .nodes
-        .iter()
-        .flat_map(move |(node, its)| its.iter().filter_map(move |replica| row(node, replica)))
+    let mut all =
+        Vec::from_iter(replicas.nodes.iter().flat_map(|(node, its)| its.iter().map(move |it| (node, it))));
+    // Lost replicas come first, so that a table that is cut short still shows them.
+    all.sort_by_key(|(_, replica)| !matches!(replica.state, ReplicaState::Lost { .. }));
+    all.into_iter().filter_map(|(node, replica)| row(node, replica)).collect()
 }
