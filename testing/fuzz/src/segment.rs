@@ -1,5 +1,5 @@
 //! The input is a list of edits to a valid segment, after which every checksum is made valid again.
-//! Random bytes would never get past the first checksum.
+//! Random bytes would never get past the first checksum. The edits are made to a file of each format.
 //!
 //! ```text
 //! edit   u8 kind | u8 section | u16 offset | u8 count | that many bytes
@@ -7,42 +7,53 @@
 
 use std::sync::{Arc, LazyLock};
 
-use bytes::Buf;
+use tideline_container::{FORMAT_1_SECTIONS, Format, Layout, Sections};
 use tideline_index::{CheckpointImport, FileListing, SegmentFile, Settings, ShardStore, View, prepare};
 use tideline_model::{
     Counts, Digest, Filter, NoAdvice, Period, Query, Result, Search, ShardQuery, Snapshot, Statistics,
     TallyColumn, TallyQuery, TallySelection, TallySource,
 };
 use tideline_postings::{Pacer, run_steps};
-use tideline_runtime::MemoryDisk;
+use tideline_runtime::{MemoryDisk, OpenFile};
 use tideline_scan::Engine;
 
 use crate::{live, sample};
 
-/// As in `index/src/segment/file.rs`.
-const SECTIONS: usize = 5;
-const FOOTER_BYTES: usize = SECTIONS * 12 + 12;
-const ALIGNMENT: usize = 64;
 const LAST_WRITE: Snapshot = Snapshot(4);
 
-static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let shard =
-        ShardStore::open(Arc::new(MemoryDisk::default()), "shard", sample::schema(), Settings::default());
-    let export = shard.and_then(|shard| {
-        for (number, write) in (1..).zip(sample::writes()) {
-            shard.apply(Snapshot(number), prepare(&sample::schema(), &write.changes))?;
-        }
-        shard.checkpoint().map(|_| shard.export())
-    });
-    let export = export.expect("nothing fails here");
-    let file = export.listing().files[0];
-    export.read(file.digest, 0, file.length as usize).expect("it is listed").to_vec()
+/// The name and the bytes of each section of a file.
+type Content = Vec<(String, Vec<u8>)>;
+
+static VALID_FILES: LazyLock<[(Format, Content); 2]> = LazyLock::new(|| {
+    [Format::One, Format::Two].map(|format| (format, valid_file(format).expect("nothing fails here")))
 });
 static SEARCHES: LazyLock<Vec<Search>> = LazyLock::new(sample::searches);
 
-/// Copies the forged file as from a peer, and then searches, reads, changes and merges the shard.
+fn valid_file(format: Format) -> Result<Content> {
+    let settings = Settings { format, ..Settings::default() };
+    let shard = ShardStore::open(Arc::new(MemoryDisk::default()), "shard", sample::schema(), settings)?;
+    for (number, write) in (1..).zip(sample::writes()) {
+        shard.apply(Snapshot(number), prepare(&sample::schema(), &write.changes))?;
+    }
+    shard.checkpoint()?;
+    let listed = shard.export().listing().files[0];
+    let file = OpenFile::in_memory(shard.export().read(listed.digest, 0, usize::MAX)?);
+    let sections = Sections::open(&file, "valid", listed.directory)?;
+    let names = match format {
+        Format::One => FORMAT_1_SECTIONS.to_vec(),
+        Format::Two => sections.iter().map(|(name, _)| name).collect(),
+    };
+    names.into_iter().map(|name| Ok((name.to_owned(), sections.read(name)?.to_vec()))).collect()
+}
+
 pub fn segment(edits: &[u8]) {
-    let outcome = import(&forge(edits)).and_then(|shard| {
+    VALID_FILES.iter().for_each(|(format, valid)| try_forged(*format, valid, edits));
+}
+
+/// Copies the forged file as from a peer, and then searches, reads, changes and merges the shard.
+fn try_forged(format: Format, valid: &Content, edits: &[u8]) {
+    let (file, directory) = forge(format, valid.clone(), edits);
+    let outcome = import(&file, directory).and_then(|shard| {
         for snapshot in [Snapshot(1), LAST_WRITE] {
             _ = live::runtime().block_on(read(shard.view(snapshot)));
         }
@@ -57,34 +68,23 @@ pub fn segment(edits: &[u8]) {
     assert!(outcome.is_ok() || !edits.is_empty(), "the valid file is refused: {outcome:?}");
 }
 
-fn forge(mut edits: &[u8]) -> Vec<u8> {
-    let (mut body, mut old_footer) = VALID_FILE.split_at(VALID_FILE.len() - FOOTER_BYTES);
-    let mut sections: [Vec<u8>; SECTIONS] = std::array::from_fn(|_| {
-        let length = old_footer.get_u64_le() as usize;
-        let _checksum = old_footer.get_u32_le();
-        body.split_off(..length.next_multiple_of(ALIGNMENT)).expect("the file is valid")[..length].to_vec()
-    });
+fn forge(format: Format, mut sections: Content, mut edits: &[u8]) -> (Vec<u8>, Option<Digest>) {
     while let Some((&[kind, section, low, high, count], rest)) = edits.split_first_chunk() {
         let (bytes, rest) = rest.split_at(rest.len().min(usize::from(count % 16)));
-        edit(
-            &mut sections[usize::from(section) % SECTIONS],
-            kind,
-            u16::from_le_bytes([low, high]).into(),
-            bytes,
-        );
+        let place = usize::from(section) % sections.len();
+        edit(&mut sections[place].1, kind, u16::from_le_bytes([low, high]).into(), bytes);
         edits = rest;
     }
-    let mut file = Vec::new();
-    let mut footer = Vec::new();
-    for section in sections {
-        footer.extend((section.len() as u64).to_le_bytes());
-        footer.extend(crc32fast::hash(&section).to_le_bytes());
+    let (mut file, mut layout) = (Vec::new(), Layout::new(format));
+    for (name, section) in sections {
+        let row_bytes = sample::schema().dimensions.unwrap_or(1) as usize * size_of::<f32>();
+        layout.set_page_bytes(row_bytes);
+        layout.push(&section);
         file.extend(section);
-        file.resize(file.len().next_multiple_of(ALIGNMENT), 0);
+        file.extend(layout.end_section(&name));
     }
-    footer.extend(&old_footer[..old_footer.len() - 4]);
-    footer.extend(crc32fast::hash(&footer).to_le_bytes());
-    [file, footer].concat()
+    let (end, directory) = layout.finish();
+    ([file, end].concat(), directory)
 }
 
 fn edit(section: &mut Vec<u8>, kind: u8, offset: usize, bytes: &[u8]) {
@@ -103,9 +103,9 @@ fn edit(section: &mut Vec<u8>, kind: u8, offset: usize, bytes: &[u8]) {
     }
 }
 
-fn import(file: &[u8]) -> Result<ShardStore> {
+fn import(file: &[u8], directory: Option<Digest>) -> Result<ShardStore> {
     let disk = Arc::new(MemoryDisk::default());
-    let files = vec![SegmentFile { digest: Digest::of(file), length: file.len() as u64 }];
+    let files = vec![SegmentFile { digest: Digest::of(file), length: file.len() as u64, directory }];
     let mut import = CheckpointImport::begin(
         disk.clone(),
         "shard",

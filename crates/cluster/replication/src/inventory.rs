@@ -31,12 +31,11 @@ impl Inventory {
         let mut inventory =
             Self { unexplained: unexplained::marked(&**disk, replicas.iter().copied())?, ..Self::default() };
         for shard in replicas {
-            match Index::view_of_files(disk.clone(), &replica::folder(shard)) {
-                Ok(view) if view.snapshot() == Snapshot(0) => {}
-                Ok(view) => {
-                    let link = ChainLink { number: view.snapshot(), chain: view.digest() };
-                    inventory.checkpoints.insert(shard, link);
-                }
+            let last_link =
+                |view: tideline_index::View| Ok(ChainLink { number: view.snapshot(), chain: view.digest()? });
+            match Index::view_of_files(disk.clone(), &replica::folder(shard)).and_then(last_link) {
+                Ok(link) if link.number == Snapshot(0) => {}
+                Ok(link) => _ = inventory.checkpoints.insert(shard, link),
                 Err(error) if error.code == ErrorCode::CorruptData => {
                     tracing::warn!(%shard, %error, "damaged")
                 }

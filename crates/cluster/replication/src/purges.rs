@@ -44,11 +44,11 @@ impl Replication {
         let PurgeQuestion { shard, needs, wanted } = question;
         let view = self.view(shard, needs, needs, asker).await?;
         let read = move || match wanted {
-            WantedIds::PurgedAfter(after) => view.purged_after(after).collect(),
+            WantedIds::PurgedAfter(after) => view.purged_after(after),
             WantedIds::Unexplained { besides } => {
-                Vec::from_iter(view.unexplained_erasures().find(|id| !besides.contains(id)))
+                Ok(Vec::from_iter(view.unexplained_erasures()?.into_iter().find(|id| !besides.contains(id))))
             }
         };
-        Ok(self.env.compute_in(Lane::Long, read).await)
+        self.env.compute_in(Lane::Long, read).await
     }
 }

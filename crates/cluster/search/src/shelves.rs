@@ -35,20 +35,4 @@ impl Shelves {
         in_turns_of(&self.env, Lane::Long, async move { view.replay_patches(snapshot, &mut pace).await })
             .await
     }
-
-    /// Looks something up about the view's last write, which may be on a shelf.
-    pub async fn look_up<T: Send + 'static>(
-        &self,
-        view: View,
-        room: &Room,
-        read: fn(&View) -> Result<T>,
-    ) -> Result<T> {
-        let bytes = view.memory_to_read_last_write();
-        if bytes == 0 {
-            return self.env.compute(0, move || read(&view)).await;
-        }
-        let _reader = self.readers.acquire().await.expect("the semaphore is never closed");
-        let room = room.clone();
-        self.env.compute_in(Lane::Long, move || room.hold(bytes as usize).and_then(|_held| read(&view))).await
-    }
 }

@@ -319,18 +319,19 @@ impl LeafTask {
             Task::Lifetimes => {
                 let (ids, room) = (part.ids.clone(), self.room.clone());
                 let lifetimes = move || {
-                    let changes: usize = ids.iter().map(|id| view.supersessions(id)).sum();
+                    let changes = ids.iter().map(|id| view.supersessions(id)).sum::<Result<usize>>()?;
                     let _held = room.hold(changes * past::LISTED_CHANGE_BYTES)?;
-                    Ok::<_, Error>(encode(&Vec::from_iter(ids.iter().map(|id| view.lifetimes(id)))))
+                    ids.iter()
+                        .map(|id| view.lifetimes(id))
+                        .collect::<Result<Vec<_>>>()
+                        .map(|all| encode(&all))
                 };
                 worker.env.compute(0, lifetimes).await?
             }
             Task::Presence(_) | Task::Standings(..) | Task::LastVersions => {
                 self.look_up(view, part, task).await?
             }
-            Task::WriteSize => {
-                encode(&worker.shelves.look_up(view, &self.room, View::changes_in_last_write).await?)
-            }
+            Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
             Task::HidesAnyOf(earlier, filter) => {
                 worker.shelves.replay(&view, *earlier, &self.room).await?;
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
@@ -340,7 +341,7 @@ impl LeafTask {
                 encode(&hidden::may_have_deleted(&worker.env, view, sought.clone(), access.clone()).await?)
             }
             Task::Chain if view.is_chain_in_memory() => encode(&view.chain()?),
-            Task::Chain => encode(&worker.shelves.look_up(view, &self.room, View::chain).await?),
+            Task::Chain => encode(&worker.env.compute(0, move || view.chain()).await?),
             Task::Salvage(query) => encode(
                 &past::scan_remains(
                     &worker.env,
@@ -364,10 +365,10 @@ impl LeafTask {
     async fn look_up(&self, view: View, part: &ShardRequest, task: &Task) -> Result<Bytes> {
         let worker = &self.worker;
         Ok(match task {
-            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids)),
+            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids)?),
             Task::Presence(None) => {
                 let ids = part.ids.clone();
-                encode(&worker.env.compute(0, move || view.presence(&ids)).await)
+                encode(&worker.env.compute(0, move || view.presence(&ids)).await?)
             }
             Task::Presence(Some(filter)) => {
                 let ids = part.ids.clone();

@@ -41,7 +41,10 @@ impl<'a> Cursor<'a> {
         if self.stored.is_none() {
             return self.pinned.get(range.clone()).ok_or_else(|| out_of_bounds(range));
         }
-        if !(self.start <= range.start && range.start <= range.end && range.end <= self.start + self.window.len()) {
+        if !(self.start <= range.start
+            && range.start <= range.end
+            && range.end <= self.start + self.window.len())
+        {
             self.move_to(&range).inspect_err(|_| self.window.clear())?;
         }
         Ok(&self.window[range.start - self.start..range.end - self.start])

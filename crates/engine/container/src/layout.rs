@@ -113,7 +113,10 @@ impl Layout {
     /// Ends the current section, and returns the bytes that must follow it. Format 2 leaves an empty section out.
     pub fn end_section(&mut self, name: &str) -> Vec<u8> {
         let is_format_1 = self.format == Format::One;
-        assert!(!is_format_1 || FORMAT_1_SECTIONS.get(self.entries.len()) == Some(&name), "format 1 is fixed");
+        assert!(
+            !is_format_1 || FORMAT_1_SECTIONS.get(self.entries.len()) == Some(&name),
+            "format 1 is fixed"
+        );
         let last_page = self.end_page();
         let Self { offset, length, page_bytes, .. } = *self;
         let (checksum, mut trailer) = match length > page_bytes {
@@ -125,7 +128,11 @@ impl Layout {
             entries.push(Entry { name: name.to_owned(), offset, length, page_bytes, checksum });
         }
         let end = offset + length + trailer.len() as u64;
-        let next = end.next_multiple_of(if is_format_1 || end < LARGE_FILE_BYTES { LINE_BYTES } else { BLOCK_BYTES });
+        let next = end.next_multiple_of(if is_format_1 || end < LARGE_FILE_BYTES {
+            LINE_BYTES
+        } else {
+            BLOCK_BYTES
+        });
         trailer.resize((next - offset - length) as usize, 0);
         *self = Self { entries, offset: next, ..Self::new(self.format) };
         trailer
@@ -219,7 +226,8 @@ impl Sections {
 
 /// Reads `length` bytes that end `before_end` bytes before the file does.
 fn read_near_end(file: &OpenFile, length: usize, before_end: usize) -> Result<bytes::Bytes> {
-    let start = file.length().checked_sub((length + before_end) as u64).ok_or_else(|| Error::corrupt("cut short"))?;
+    let start =
+        file.length().checked_sub((length + before_end) as u64).ok_or_else(|| Error::corrupt("cut short"))?;
     file.read(start..start + length as u64).map_err(unreadable("the footer"))
 }
 

@@ -171,7 +171,8 @@ impl Section {
     pub fn heap_bytes(&self) -> usize {
         let Place::File(file) = &self.0 else { return self.len() };
         let held = file.held.read();
-        held.pinned.as_ref().map_or(0, Bytes::len) + held.stored.as_ref().map_or(0, |it| size_of_val(it.checksums()))
+        held.pinned.as_ref().map_or(0, Bytes::len)
+            + held.stored.as_ref().map_or(0, |it| size_of_val(it.checksums()))
     }
 }
 
@@ -187,9 +188,10 @@ impl InFile {
     fn load_checksums(&self) -> Result<StoredSection> {
         let (page_bytes, checksums) = match &self.checksums {
             Checksums::OnePage(checksum) => (self.extent.length, [*checksum].into()),
-            Checksums::Table { page_bytes, table } => {
-                (*page_bytes, table.read_all()?.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect())
-            }
+            Checksums::Table { page_bytes, table } => (
+                *page_bytes,
+                table.read_all()?.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
+            ),
         };
         StoredSection::new(self.extent.clone(), page_bytes, checksums)
     }

@@ -96,7 +96,8 @@ impl StoredSection {
     /// Verifies a copy of the whole pages that begin at `start`.
     pub fn check(&self, start: usize, copy: &[u8]) -> Result<()> {
         let (size, first) = (self.page_bytes(), start / self.page_bytes());
-        let is_bad = |&(place, page): &(usize, &[u8])| self.checksums().get(place) != Some(&crc32fast::hash(page));
+        let is_bad =
+            |&(place, page): &(usize, &[u8])| self.checksums().get(place) != Some(&crc32fast::hash(page));
         (first..).zip(copy.chunks(size)).find(is_bad).map_or(Ok(()), |(place, _)| Err(self.mismatch(place)))
     }
 

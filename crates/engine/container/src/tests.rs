@@ -55,7 +55,11 @@ fn every_range_reads_back_whether_or_not_its_section_is_pinned() {
     for (file, directory) in [Format::One, Format::Two].map(written) {
         let sections = open(&file, directory).unwrap();
         read_everything(&sections, 1).unwrap();
-        assert!(sections.iter().all(|(_, it)| it.pinned().is_none() && it.pin().unwrap().as_ptr().addr() % 64 == 0));
+        assert!(
+            sections
+                .iter()
+                .all(|(_, it)| it.pinned().is_none() && it.pin().unwrap().as_ptr().addr() % 64 == 0)
+        );
         read_everything(&sections, 1).unwrap();
         sections.iter().for_each(|(_, section)| section.release());
         assert!(sections.iter().all(|(_, section)| section.heap_bytes() == 0));

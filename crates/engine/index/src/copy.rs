@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tideline_model::{Digest, Error, ErrorCode, Result};
-use tideline_runtime::{Disk, File};
+use tideline_runtime::{Disk, File, OpenFile};
 
 use crate::file_check::FileCheck;
-use crate::folder::{FileListing, Folder, PART, SEGMENT, SegmentFile, unwritable};
+use crate::folder::{FileListing, Folder, PART, SEGMENT, SegmentFile, unreadable, unwritable};
 
 /// An incoming file is synced and read back in steps of this size. Doing it all at the end would
 /// leave the network idle meanwhile.
@@ -19,7 +19,7 @@ const CHECK_BYTES: u64 = 8 << 20;
 pub struct CheckpointExport {
     pub(crate) listing: FileListing,
     /// The contents of the files, in the order of the listing.
-    pub(crate) contents: Vec<Bytes>,
+    pub(crate) contents: Vec<OpenFile>,
 }
 
 impl CheckpointExport {
@@ -28,15 +28,16 @@ impl CheckpointExport {
     }
 
     /// Returns up to `length` bytes of a file. They are not checked here, because the importer
-    /// verifies the whole file. They are memory-mapped, so whoever first touches them may wait for
-    /// the disk.
+    /// verifies the whole file. This may wait for the disk.
     pub fn read(&self, file: Digest, offset: u64, length: usize) -> Result<Bytes> {
         let place = self.listing.files.iter().position(|listed| listed.digest == file);
-        let found = place.map(|place| &self.contents[place]).filter(|content| offset <= content.len() as u64);
+        let found = place.map(|place| &self.contents[place]).filter(|content| offset <= content.length());
         let missing =
             || Error::new(ErrorCode::NotFound, format!("no byte {offset} of {file} in this export"));
-        let rest = found.ok_or_else(missing)?.slice(offset as usize..);
-        Ok(rest.slice(..length.min(rest.len())))
+        let content = found.ok_or_else(missing)?;
+        content
+            .read(offset..offset.saturating_add(length as u64).min(content.length()))
+            .map_err(unreadable(&file.to_string()))
     }
 }
 

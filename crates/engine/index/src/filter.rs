@@ -7,7 +7,7 @@ use tideline_model::{Counts, Filter, Like, Result, Value};
 use tideline_postings::{DocSet, DocSetBuilder, Pacer};
 
 use crate::SegmentView;
-use crate::segment::{Column, places_within};
+use crate::segment::{Column, HashedId, places_within};
 use crate::values::Layer;
 
 /// The least effort of testing one keyword against a pattern, and of looking one value up, in the
@@ -149,7 +149,7 @@ impl AttributeFilter<'_> {
         let mut ordinals = Vec::new();
         for id in ids.iter().filter_map(keyword) {
             let mut effort = LOOKUP_EFFORT + id.len();
-            let versions = self.view.segment.versions_of(id).inspect(|_| effort += 1);
+            let versions = self.view.upserts.versions_of(HashedId::new(id)).inspect(|_| effort += 1);
             ordinals.extend(versions.filter(|&ordinal| within.contains(ordinal)));
             pace.spend(effort).await;
         }
@@ -157,13 +157,16 @@ impl AttributeFilter<'_> {
     }
 
     fn with_ids_between(&self, lower: &Bound<Value>, upper: &Bound<Value>, within: &DocSet) -> DocSet {
-        let rows = &self.view.segment.rows;
+        let upserts = &self.view.upserts;
         let count_below = |limit: &Value, is_included: bool| {
             let limit = keyword(limit).unwrap_or_default();
-            rows.by_id.partition_point(|&it| rows.id(it) < limit || is_included && rows.id(it) == limit)
+            upserts.ids_while(|id| id < limit || is_included && id == limit) as usize
         };
-        let places = places_within(lower, upper, rows.by_id.len(), count_below);
-        rows.by_id[places].iter().copied().filter(|&ordinal| within.contains(ordinal)).collect()
+        let places = places_within(lower, upper, upserts.count() as usize, count_below);
+        upserts
+            .by_id(places.start as u32..places.end as u32)
+            .filter(|&ordinal| within.contains(ordinal))
+            .collect()
     }
 }
 
@@ -186,7 +189,7 @@ async fn fitting<'a, T>(
 }
 
 /// Like [`holders`], and counts its effort. With lists, a column can have far more holders than rows.
-async fn holders_in_step(layer: &Layer<'_>, ranges: Vec<Range<usize>>, pace: &mut Pacer) -> DocSet {
+async fn holders_in_step(layer: &Layer, ranges: Vec<Range<usize>>, pace: &mut Pacer) -> DocSet {
     let marked = ranges.iter().map(|places| layer.column.holders(places.clone()).len());
     let effort = marked.sum::<usize>() / 2;
     let found = holders(layer, ranges);

@@ -9,13 +9,16 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_model::{CollectionUid, Digest, Error, ErrorCode, Result, Snapshot};
-use tideline_runtime::{Disk, is_shortage};
+use tideline_container::Format;
+pub(crate) use tideline_container::unreadable;
+use tideline_model::{CollectionUid, Digest, Error, Result, Snapshot};
+use tideline_runtime::Disk;
 
 const MAGIC: &[u8] = b"TLMF";
 /// The version of the manifest's layout. The listing inside it is versioned separately.
@@ -42,9 +45,17 @@ pub struct FileListing {
 pub struct SegmentFile {
     pub digest: Digest,
     pub length: u64,
+    /// The hash of the file's directory, by which a start can trust it without hashing the whole file. Only
+    /// format 2 has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<Digest>,
 }
 
 impl SegmentFile {
+    pub fn format(&self) -> Format {
+        if self.directory.is_some() { Format::Two } else { Format::One }
+    }
+
     pub(crate) fn name(&self, suffix: &str) -> String {
         format!("{}{suffix}", self.digest)
     }
@@ -68,7 +79,9 @@ impl FileListing {
     /// Decodes a stored value. Bytes that can't be decoded count as corruption.
     fn decode(bytes: &[u8]) -> Result<Self> {
         let (content, sum) = bytes.split_last_chunk().ok_or_else(|| Error::corrupt("cut short"))?;
-        verify(content, u32::from_le_bytes(*sum))?;
+        if crc32fast::hash(content) != u32::from_le_bytes(*sum) {
+            return Err(Error::corrupt("checksum mismatch"));
+        }
         let body = content.strip_prefix(MAGIC).and_then(|rest| rest.strip_prefix(&VERSION.to_le_bytes()));
         decode(body.ok_or_else(|| Error::corrupt("not a manifest of a known version"))?)
     }
@@ -84,11 +97,17 @@ pub(crate) struct Folder {
     path: String,
     /// The paths of the drafts that a rewrite still needs.
     drafts_in_use: Mutex<Vec<String>>,
+    drafts_so_far: AtomicU64,
 }
 
 impl Folder {
     pub fn new(disk: Arc<dyn Disk>, path: &str) -> Self {
-        Self { disk, path: path.to_owned(), drafts_in_use: Mutex::default() }
+        Self {
+            disk,
+            path: path.to_owned(),
+            drafts_in_use: Mutex::default(),
+            drafts_so_far: AtomicU64::new(0),
+        }
     }
 
     pub fn path_of(&self, name: &str) -> String {
@@ -96,7 +115,8 @@ impl Folder {
     }
 
     /// Returns the path for a new draft, which [`Self::remove_unfinished`] spares until it is released.
-    pub fn reserve_draft(&self, count: u64) -> String {
+    pub fn reserve_draft(&self) -> String {
+        let count = self.drafts_so_far.fetch_add(1, Relaxed);
         let path = self.path_of(&format!("{count}{DRAFT}"));
         self.drafts_in_use.lock().push(path.clone());
         path
@@ -214,27 +234,8 @@ impl Folder {
     }
 }
 
-/// Fails unless `bytes` have the given CRC-32.
-pub(crate) fn verify(bytes: &[u8], checksum: u32) -> Result<()> {
-    compare(crc32fast::hash(bytes), checksum)
-}
-
-/// Like [`verify`], for a checksum that has already been computed.
-pub(crate) fn compare(checksum: u32, expected: u32) -> Result<()> {
-    if checksum == expected { Ok(()) } else { Err(Error::corrupt("checksum mismatch")) }
-}
-
 pub(crate) fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
     stored::decode(bytes).map_err(|error| Error::corrupt(error.to_string()))
-}
-
-/// Turns a failed read into an error. A replica that reports damage is discarded, so a shortage of
-/// memory or descriptors must not be reported as damage: it could hit every replica at once.
-pub(crate) fn unreadable(path: &str) -> impl Fn(io::Error) -> Error {
-    move |error| {
-        let code = if is_shortage(&error) { Error::code_for(&error) } else { ErrorCode::CorruptData };
-        Error::new(code, format!("reading {path}: {error}"))
-    }
 }
 
 /// Makes the error for a failed write to `path`, for use with `map_err`.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use tideline_model::{Filter, Result, Snapshot};
 use tideline_postings::{DocSet, Pacer};
 
+use crate::segment::Kind;
 use crate::{View, purge};
 
 /// The effort of looking an id up in one segment, in the units of [`Pacer::spend`].
@@ -26,19 +27,23 @@ impl View {
         let attributes = filter.own_attributes();
         let mut to_judge = BTreeMap::<u32, Vec<u32>>::new();
         for (place, segment) in (0..).zip(segments) {
-            let removed = segment.removals.between(earlier, now).into_iter().map(|(_, ordinal)| ordinal);
+            let removed = segment.removals.between(earlier, now)?.into_iter().map(|(_, ordinal)| ordinal);
             let removed: DocSet = removed.collect();
             let changed = self.patch_log(place, now)?.patched_between(&attributes, earlier, now).or(&removed);
-            let existed = changed.iter().filter(|&ordinal| segment.rows.number(ordinal) <= earlier).collect();
+            if changed.is_empty() {
+                continue;
+            }
+            let upserts = segment.upserts()?;
+            let existed = changed.iter().filter(|&ordinal| upserts.number(ordinal) <= earlier).collect();
             for ordinal in self.passing_at(place, existed, earlier, filter, pace).await?.iter() {
                 pace.spend(LOOK_UP_EFFORT * segments.len()).await;
-                let id = segment.rows.id(ordinal);
-                if purge::is_purged_after(segments, id, earlier) {
+                let id = upserts.id(ordinal);
+                if purge::is_purged_after(segments, id, earlier)? {
                     continue;
                 }
                 to_judge.entry(place).or_default().push(ordinal);
                 if removed.contains(ordinal) {
-                    for (place, ordinal) in self.versions_after(id, earlier) {
+                    for (place, ordinal) in self.versions_after(id, earlier)? {
                         to_judge.entry(place).or_default().push(ordinal);
                     }
                 }
@@ -55,12 +60,12 @@ impl View {
     }
 
     /// The segment and the ordinal of each version that the id got after `earlier`, up to the snapshot.
-    fn versions_after(&self, id: &str, earlier: Snapshot) -> Vec<(u32, u32)> {
-        let segments = self.all_segments();
-        let versions = purge::supersessions(segments, id).filter(|&(number, place, ordinal)| {
-            earlier < number && number <= self.snapshot() && segments[place as usize].rows.is_upsert(ordinal)
-        });
-        versions.map(|(_, place, ordinal)| (place, ordinal)).collect()
+    fn versions_after(&self, id: &str, earlier: Snapshot) -> Result<Vec<(u32, u32)>> {
+        let versions = purge::changes_to(self.all_segments(), id, &[Kind::Upsert], earlier)?.into_iter();
+        Ok(versions
+            .filter(|it| it.0 <= self.snapshot())
+            .map(|(_, place, ordinal)| (place, ordinal))
+            .collect())
     }
 
     /// Those of a segment's `versions` that pass the filter with the patches that they had at `snapshot`.

@@ -1,9 +1,9 @@
 //! Finds the last version of an id and what has become of it, for conditional writes and loads.
 //!
-//! Every replica gives the same answer, whichever of its patches are shelved and whichever of its idle deletes are
-//! set apart. The one exception is a purge beyond the view's snapshot, which counts as soon as it is applied.
+//! Every replica gives the same answer. The one exception is a purge beyond the view's snapshot, which counts as
+//! soon as it is applied.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tideline_model::{
     DocId, Document, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Patches, Result,
@@ -12,7 +12,7 @@ use tideline_model::{
 use tideline_postings::{DocSet, Pacer};
 
 use crate::hidden::LOOK_UP_EFFORT;
-use crate::segment::Tombstone;
+use crate::segment::{Kind, Tombstone};
 use crate::{View, purge};
 
 /// Where an id's last version is, and the numbers of the writes that made it and removed it.
@@ -22,7 +22,7 @@ struct Fate {
     upserted: Snapshot,
     /// The first delete after the upsert. Later ones found no document, and so changed nothing.
     deleted: Option<Snapshot>,
-    /// The last purge after the upsert, but for those that are set apart as idle.
+    /// The last purge after the upsert.
     purged: Option<Snapshot>,
 }
 
@@ -39,15 +39,14 @@ impl View {
         let mut fates = Vec::with_capacity(ids.len());
         for id in ids {
             pace.spend(LOOK_UP_EFFORT * self.all_segments().len()).await;
-            fates.push(self.fate(id));
+            fates.push(self.fate(id)?);
         }
-        let purged_again = self.purged_again(ids.iter().zip(&fates), since)?;
         let hidden = self.failing(fates.iter().flatten(), filter, pace).await?;
         let mut standings = Vec::with_capacity(ids.len());
-        for (id, fate) in ids.iter().zip(&fates) {
+        for fate in &fates {
             pace.spend(LOOK_UP_EFFORT).await;
             let last_change = fate.as_ref().map(|fate| self.last_change(fate)).transpose()?;
-            let has_changed = last_change > Some(since) || purged_again.contains(id);
+            let has_changed = last_change > Some(since);
             standings.push(match fate {
                 Some(fate) if filter.is_some() && self.is_erased(fate) => {
                     Standing::Purged { has_changed, scope: self.erased_scope(fate)? }
@@ -64,7 +63,7 @@ impl View {
 
     /// The last version that was upserted under `id` up to the snapshot, even if it has been removed since.
     pub fn last_version(&self, id: &DocId) -> Result<LastVersion> {
-        let Some(fate) = self.fate(id) else { return Ok(LastVersion::Missing) };
+        let Some(fate) = self.fate(id)? else { return Ok(LastVersion::Missing) };
         if self.is_erased(&fate) {
             return self.erased_scope(&fate).map(LastVersion::Purged);
         }
@@ -98,12 +97,12 @@ impl View {
     ) -> Result<Vec<EarlierVersion>> {
         let segments = self.all_segments();
         let mut changes =
-            Vec::from_iter(purge::supersessions(segments, id.as_str()).filter(|it| it.0 < last));
+            Vec::from_iter(purge::supersessions(segments, id.as_str())?.into_iter().filter(|it| it.0 < last));
         changes.sort_unstable();
         let mut versions = Vec::new();
         for (_, place, ordinal) in changes.into_iter().rev() {
             let rows = &segments[place as usize].rows;
-            if rows.tombstones.get(&ordinal) == Some(&Tombstone::Purge) {
+            if rows.kind(ordinal) == Kind::Purge {
                 break;
             } else if rows.is_upsert(ordinal) {
                 let log = self.patch_log(place, self.snapshot())?;
@@ -119,21 +118,25 @@ impl View {
     }
 
     /// It is `None` if the id has had no version up to the snapshot.
-    fn fate(&self, id: &DocId) -> Option<Fate> {
+    fn fate(&self, id: &DocId) -> Result<Option<Fate>> {
         let segments = self.all_segments();
         let rows = |place: u32| &segments[place as usize].rows;
-        let changes = || purge::supersessions(segments, id.as_str());
+        let changes = purge::supersessions(segments, id.as_str())?;
+        let changes = || changes.iter().copied();
         let versions = changes().filter(|&(_, place, ordinal)| rows(place).is_version(ordinal));
-        let (upserted, place, ordinal) = versions.filter(|version| version.0 <= self.snapshot()).max()?;
+        let Some((upserted, place, ordinal)) = versions.filter(|version| version.0 <= self.snapshot()).max()
+        else {
+            return Ok(None);
+        };
         let mut fate = Fate { place, ordinal, upserted, deleted: None, purged: None };
         for (number, place, ordinal) in changes().filter(|change| change.0 > upserted) {
-            if rows(place).tombstones.get(&ordinal) == Some(&Tombstone::Purge) {
+            if rows(place).kind(ordinal) == Kind::Purge {
                 fate.purged = fate.purged.max(Some(number));
             } else if number <= self.snapshot() {
                 fate.deleted = Some(fate.deleted.map_or(number, |other| other.min(number)));
             }
         }
-        Some(fate)
+        Ok(Some(fate))
     }
 
     fn last_change(&self, fate: &Fate) -> Result<Snapshot> {
@@ -143,25 +146,6 @@ impl View {
         }
         let patched = self.patch_log(fate.place, self.snapshot())?.last_patch(fate.ordinal, self.snapshot());
         Ok(patched.unwrap_or(fate.upserted))
-    }
-
-    /// The ids whose versions have been purged, and that an idle purge after `since` has named again.
-    fn purged_again<'a>(
-        &self,
-        fates: impl Iterator<Item = (&'a DocId, &'a Option<Fate>)>,
-        since: Snapshot,
-    ) -> Result<BTreeSet<DocId>> {
-        let was_purged = |fate: &Fate| fate.purged.is_some_and(|purged| purged <= since);
-        let ids =
-            BTreeSet::from_iter(fates.filter(|it| it.1.as_ref().is_some_and(was_purged)).map(|it| it.0));
-        let checksums = BTreeSet::from_iter(ids.iter().map(|id| crc32fast::hash(id.as_str().as_bytes())));
-        let mut named = BTreeSet::new();
-        for segment in self.all_segments().iter().filter(|_| !ids.is_empty()) {
-            for purge in segment.idle_purges_among(&checksums, since) {
-                named.extend(ids.get(purge?.id()).copied().cloned());
-            }
-        }
-        Ok(named)
     }
 
     /// For each segment, those of these versions that have their content and fail the filter.
@@ -193,9 +177,9 @@ impl View {
     /// The scope that an erased version keeps, whether or not its file has been rewritten yet.
     fn erased_scope(&self, fate: &Fate) -> Result<ErasedScope> {
         let segment = &self.all_segments()[fate.place as usize];
-        Ok(match segment.rows.tombstones.get(&fate.ordinal) {
+        Ok(match segment.row_reader().tombstone(fate.ordinal)? {
             None => ErasedScope::of(&segment.document(fate.ordinal)?, self.schema().cluster_by.as_deref()),
-            Some(Tombstone::ErasedFrom(_, value)) => ErasedScope::Known(value.clone()),
+            Some(Tombstone::ErasedFrom(_, value)) => ErasedScope::Known(value),
             Some(_) => ErasedScope::Unknown,
         })
     }

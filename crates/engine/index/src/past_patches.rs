@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tideline_model::{Held, Result, Snapshot};
 use tideline_postings::{DocSet, Pacer, run_steps};
 
-use crate::segment::Segment;
 use crate::segment::patched::PatchLog;
+use crate::segment::{HashedId, Kind, Segment, Upserts};
 use crate::sweep::Sweep;
 use crate::{Settings, purge};
 
@@ -163,26 +163,26 @@ async fn replay(
     let after = logs.iter().flatten().map(|it| it.through).min();
     let Some(after) = after.filter(|&after| after < through) else { return Ok(()) };
     let versions = Versions::new(segments);
-    let mut sweep = Sweep::of_patches(segments, after, through);
-    let mut held = pace.room.held();
-    loop {
-        held.grow_to((sweep.memory_for_next_batch() + COPIES_OF_LOGS * heap_bytes(logs)) as usize)?;
-        let Some(batch) = sweep.next_batch()? else { break };
-        let last = batch.iter().map(|change| change.0).max().unwrap_or_default();
-        let mut patches = vec![Vec::new(); segments.len()];
-        for (number, place, ordinal) in batch {
-            pace.spend(PATCH_EFFORT).await;
-            let rows = &sweep.segment(place).rows;
-            let lacks_it = |holder: usize| logs[holder].as_ref().is_some_and(|it| it.through < number);
-            let patched = versions.at(rows.id(ordinal), number).filter(|version| lacks_it(version.0));
-            if let Some(((holder, version), (edit, _))) = patched.zip(rows.patch(ordinal)) {
-                patches[holder].push((number, version, &**edit));
+    let mut sweep = Sweep::new(segments, &[Kind::Patch], after, through);
+    let (batch_bytes, mut held) = (sweep.batch_bytes(settings.shelf_piece_bytes), pace.room.held());
+    while let Some(batch) = sweep.next_batch(batch_bytes)? {
+        held.grow_to((sweep.bytes_of(&batch) + COPIES_OF_LOGS * heap_bytes(logs)) as usize)?;
+        let (last, mut patches) = (batch.through, vec![Vec::new(); segments.len()]);
+        for of_one in Vec::from_iter(batch.changes.chunk_by(|a, b| a.1 == b.1)) {
+            let mut reader = segments[of_one[0].1 as usize].row_reader();
+            for &(number, _, ordinal) in of_one {
+                pace.spend(PATCH_EFFORT).await;
+                let Some((holder, version)) = versions.at(reader.id(ordinal)?, number)? else { continue };
+                if logs[holder].as_ref().is_some_and(|it| it.through < number) {
+                    patches[holder].push((number, version, reader.patch(ordinal)?.0));
+                }
             }
         }
         for ((past, segment), patches) in logs.iter_mut().zip(segments).zip(patches) {
             let Some(past) = past.as_mut().filter(|it| it.through < last) else { continue };
             let effort = PATCH_EFFORT * patches.len();
-            past.log.extend(patches);
+            past.log
+                .extend(patches.iter().map(|(number, version, edit)| (*number, *version, &**edit)).collect());
             (past.log, past.through) = (past.log.thinned(segment, settings).into(), last);
             pace.spend(effort).await;
         }
@@ -194,28 +194,29 @@ async fn replay(
 /// Finds the version that a patch changed.
 struct Versions<'a> {
     segments: &'a [Arc<Segment>],
-    /// The places of the segments with live documents, and those documents. The largest comes first.
-    live: Vec<(usize, DocSet)>,
+    /// The places of the segments with live documents, those documents, and their ids. The largest comes first.
+    live: Vec<(usize, DocSet, Arc<Upserts>)>,
 }
 
 impl<'a> Versions<'a> {
     fn new(segments: &'a [Arc<Segment>]) -> Self {
-        let live = segments.iter().map(|segment| segment.removals.live()).enumerate();
-        let mut live = Vec::from_iter(live.filter(|(_, documents)| !documents.is_empty()));
-        live.sort_by_cached_key(|(_, documents)| Reverse(documents.len()));
+        let all = segments.iter().enumerate();
+        let live = all.filter_map(|(place, it)| Some((place, it.removals.live(), it.resident_upserts()?)));
+        let mut live = Vec::from_iter(live.filter(|(_, documents, _)| !documents.is_empty()));
+        live.sort_by_cached_key(|(_, documents, _)| Reverse(documents.len()));
         Self { segments, live }
     }
 
     /// The place and the ordinal of the upsert that `id` had at `number`. That is usually the live one, which
     /// spares asking every segment.
-    fn at(&self, id: &str, number: Snapshot) -> Option<(usize, u32)> {
-        let rows = |place: usize| &self.segments[place].rows;
-        let live = self.live.iter().find_map(|(place, documents)| {
-            Some((*place, self.segments[*place].versions_of(id).find(|&it| documents.contains(it))?))
-        });
-        live.filter(|&(place, ordinal)| rows(place).number(ordinal) < number).or_else(|| {
-            let (_, place, ordinal) = purge::version_at(self.segments, id, number)?;
-            rows(place as usize).is_upsert(ordinal).then_some((place as usize, ordinal))
-        })
+    fn at(&self, id: &str, number: Snapshot) -> Result<Option<(usize, u32)>> {
+        let hashed = HashedId::new(id);
+        for (place, documents, upserts) in &self.live {
+            if let Some(ordinal) = upserts.version_at(hashed, number).filter(|&it| documents.contains(it)) {
+                return Ok(Some((*place, ordinal)));
+            }
+        }
+        let version = purge::version_at(self.segments, id, number)?.map(|it| (it.1 as usize, it.2));
+        Ok(version.filter(|&(place, ordinal)| self.segments[place].rows.is_upsert(ordinal)))
     }
 }

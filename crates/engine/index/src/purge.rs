@@ -1,4 +1,4 @@
-//! Purges, which erase every version of a document.
+//! Purges, which erase every version of a document, and the look-ups by id that they depend on.
 //!
 //! From the moment that a purge is applied, views refuse to show the purged versions. Their bytes
 //! leave the disk later, when their file is rewritten with only the id, number, digest and scope of
@@ -6,92 +6,149 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Error, ErrorCode, Result, Scope, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Result, Scope, Snapshot};
 
-use crate::segment::{Rows, Segment, Tombstone};
+use crate::segment::{HashedId, Kind, Segment, Tombstone};
 
 /// Locates one change: the number of its write, the index of its segment, and its ordinal there.
 pub(crate) type ChangeRef = (Snapshot, u32, u32);
 
-/// Every change to `id` except shelved patches, in no particular order.
-pub(crate) fn changes_to(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = ChangeRef> {
-    changes_among(segments, id, |_| true)
-}
+/// The id that a purge names, and the number of its write.
+pub(crate) type Purge = (DocId, Snapshot);
 
-/// The changes to `id` in the segments that pass `may_matter`. Looking an id up costs a cache miss
-/// for each segment, so it pays to skip some.
-fn changes_among(
+/// In a segment with at least this many purges, it pays to find out once which of them erase nothing.
+const MANY_PURGES: u32 = 256;
+
+/// The changes of some kinds to `id` that are numbered above `after`, in no particular order.
+pub(crate) fn changes_to(
     segments: &[Arc<Segment>],
     id: &str,
-    may_matter: impl Fn(&Rows) -> bool,
-) -> impl Iterator<Item = ChangeRef> {
-    let chosen = (0..).zip(segments).filter(move |(_, segment)| may_matter(&segment.rows));
-    chosen.flat_map(move |(place, segment)| {
-        segment.versions_of(id).map(move |ordinal| (segment.rows.number(ordinal), place, ordinal))
-    })
+    kinds: &[Kind],
+    after: Snapshot,
+) -> Result<Vec<ChangeRef>> {
+    let (id, mut changes) = (HashedId::new(id), Vec::new());
+    for (place, segment) in (0..).zip(segments).filter(|(_, segment)| segment.rows.last_number > after) {
+        segment.find(id, kinds, |number, ordinal| {
+            changes.extend((number > after).then_some((number, place, ordinal)))
+        })?;
+    }
+    Ok(changes)
 }
 
 /// The changes to `id` that begin or end a version, which is all of them except patches.
-pub(crate) fn supersessions(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = ChangeRef> {
-    let changes = changes_among(segments, id, |rows| rows.patches.count() < rows.changes());
-    changes.filter(|&(_, place, ordinal)| segments[place as usize].rows.supersedes(ordinal))
+pub(crate) fn supersessions(segments: &[Arc<Segment>], id: &str) -> Result<Vec<ChangeRef>> {
+    changes_to(segments, id, &Kind::SUPERSEDING, Snapshot(0))
+}
+
+/// The version of `id` that `snapshot` shows, if no write has ended it yet. This reads no file.
+pub(crate) fn live_version(segments: &[Arc<Segment>], id: &str, snapshot: Snapshot) -> Option<ChangeRef> {
+    let id = HashedId::new(id);
+    (0..).zip(segments).find_map(|(place, segment)| {
+        let upserts = segment.resident_upserts()?;
+        let ordinal =
+            upserts.version_at(id, snapshot).filter(|&ordinal| segment.removals.is_live(ordinal))?;
+        Some((upserts.number(ordinal), place, ordinal))
+    })
 }
 
 /// The version of `id` that `snapshot` shows, or showed until it was purged.
-pub(crate) fn version_at(segments: &[Arc<Segment>], id: &str, snapshot: Snapshot) -> Option<ChangeRef> {
-    let latest = supersessions(segments, id).filter(|change| change.0 <= snapshot).max();
-    latest.filter(|&(_, place, ordinal)| segments[place as usize].rows.is_version(ordinal))
+pub(crate) fn version_at(
+    segments: &[Arc<Segment>],
+    id: &str,
+    snapshot: Snapshot,
+) -> Result<Option<ChangeRef>> {
+    if let Some(live) = live_version(segments, id, snapshot) {
+        return Ok(Some(live));
+    }
+    let latest = supersessions(segments, id)?.into_iter().filter(|change| change.0 <= snapshot).max();
+    Ok(latest.filter(|&(_, place, ordinal)| segments[place as usize].rows.is_version(ordinal)))
 }
 
 /// Whether a write after snapshot `number` has purged the document `id`.
-pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snapshot) -> bool {
-    let may_purge = |rows: &Rows| rows.last_number > number && !rows.tombstones.is_empty();
-    changes_among(segments, id, may_purge).any(|(later, place, ordinal)| {
-        later > number && segments[place as usize].rows.tombstones.get(&ordinal) == Some(&Tombstone::Purge)
-    })
+pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snapshot) -> Result<bool> {
+    Ok(!changes_to(segments, id, &[Kind::Purge], number)?.is_empty())
 }
 
-/// The id and the number of each purge that is numbered above `after`. For the newest snapshot,
-/// this reads no rows at all. Purges that found nothing to erase may be left out.
-pub(crate) fn purges_after(
-    segments: &[Arc<Segment>],
-    after: Snapshot,
-) -> impl Iterator<Item = (&str, Snapshot)> {
-    let later = segments.iter().map(|segment| &segment.rows).filter(move |rows| rows.last_number > after);
-    let purges = later.flat_map(|rows| {
-        let ordinals = rows.tombstones.iter().filter(|(_, tombstone)| **tombstone == Tombstone::Purge);
-        ordinals.map(|(&ordinal, _)| (rows.id(ordinal), rows.number(ordinal)))
-    });
-    purges.filter(move |purge| purge.1 > after)
+/// Whether any write after snapshot `number` has a purge. This reads no file.
+pub(crate) fn any_after(segments: &[Arc<Segment>], number: Snapshot) -> bool {
+    segments.iter().filter_map(|segment| segment.rows.purges).any(|(_, last)| last > number)
 }
 
-/// The ordinals of the erased changes in `rows` that no later write purges. Only a restore can
+/// Each purge that is numbered above `after`. For the newest snapshot, this reads no rows at all. Purges that
+/// found nothing to erase may be left out, since nothing limits how many of those there are.
+pub(crate) fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> Result<Vec<Purge>> {
+    let mut purges = Vec::new();
+    for segment in segments.iter().filter(|&segment| any_after(std::slice::from_ref(segment), after)) {
+        let own = segment.purges(|| purges_that_matter(segments, segment))?;
+        purges.extend(own.iter().filter(|purge| purge.1 > after).cloned());
+    }
+    Ok(purges)
+}
+
+/// The purges of one of the `segments`. If they are many, it leaves out those whose id got no content before,
+/// or none since its last purge.
+fn purges_that_matter(segments: &[Arc<Segment>], segment: &Segment) -> Result<Vec<Purge>> {
+    const LASTING: [Kind; 5] = [Kind::Upsert, Kind::Purge, Kind::Erased, Kind::ErasedPatch, Kind::Patch];
+    let are_many = segment.rows.count(Kind::Purge) >= MANY_PURGES;
+    let mut purges = Vec::new();
+    // The purges come in the order of their ids, so each id's changes are looked up once.
+    let (mut known_id, mut changes) = (None, Vec::new());
+    for purge in segment.ids_and_numbers(Kind::Purge) {
+        let (id, number) = purge?;
+        if are_many && known_id.as_ref() != Some(&id) {
+            changes = changes_to(segments, id.as_str(), &LASTING, Snapshot(0))?;
+            changes.sort_unstable();
+            known_id = Some(id.clone());
+        }
+        let previous = changes[..changes.partition_point(|change| change.0 < number)].last();
+        let has_content =
+            |&(_, place, ordinal): &ChangeRef| segments[place as usize].rows.kind(ordinal) != Kind::Purge;
+        purges.extend((!are_many || previous.is_some_and(has_content)).then_some((id, number)));
+    }
+    Ok(purges)
+}
+
+/// The ids of the erased changes of one of the `segments` that no later write purges. Only a restore can
 /// bring these, and one that is complete has them only if an earlier version of the program made it.
-pub(crate) fn unexplained<'a>(segments: &'a [Arc<Segment>], rows: &'a Rows) -> impl Iterator<Item = u32> {
-    let erased = rows.tombstones.iter().filter(|(_, tombstone)| **tombstone != Tombstone::Purge);
-    let ordinals = erased.map(|(&ordinal, _)| ordinal);
-    ordinals.filter(|&ordinal| !is_purged_after(segments, rows.id(ordinal), rows.number(ordinal)))
+pub(crate) fn unexplained(segments: &[Arc<Segment>], segment: &Segment) -> Result<Vec<DocId>> {
+    let mut ids = Vec::new();
+    for kind in [Kind::Erased, Kind::ErasedPatch].into_iter().filter(|&kind| segment.rows.count(kind) > 0) {
+        // Both tables are in the order of id and number, so one pass joins them.
+        let purging = segments
+            .iter()
+            .filter(|other| other.rows.purges.is_some_and(|it| it.1 > segment.rows.first_number));
+        let mut purges = Vec::from_iter(purging.map(|other| other.ids_and_numbers(Kind::Purge).peekable()));
+        for erased in segment.ids_and_numbers(kind) {
+            let (erased, mut is_explained) = (erased?, false);
+            for purges in &mut purges {
+                while purges.next_if(|it| !it.as_ref().is_ok_and(|it| *it > erased)).transpose()?.is_some() {}
+                is_explained |= matches!(purges.peek(), Some(Ok((id, _))) if *id == erased.0);
+            }
+            ids.extend((!is_explained).then_some(erased.0));
+        }
+    }
+    Ok(ids)
 }
 
-/// Whether the version of `id` that began with the write `first` is erased, or one of its patches
-/// up to `snapshot` is.
-pub(crate) fn is_erased(segments: &[Arc<Segment>], id: &str, first: Snapshot, snapshot: Snapshot) -> bool {
-    let may_be_erased = |rows: &Rows| rows.last_number >= first && !rows.tombstones.is_empty();
-    changes_among(segments, id, may_be_erased).any(|(number, place, ordinal)| {
-        (first..=snapshot).contains(&number)
-            && segments[place as usize].rows.tombstones.contains_key(&ordinal)
-    })
+/// Like [`unexplained`], as it was when this was first called for the segment.
+pub(crate) fn once_unexplained<'a>(segments: &[Arc<Segment>], segment: &'a Segment) -> Result<&'a [DocId]> {
+    if let Some(known) = segment.unexplained.get() {
+        return Ok(known);
+    }
+    let ids = unexplained(segments, segment)?;
+    Ok(segment.unexplained.get_or_init(|| ids.into()))
 }
 
-/// The versions that `snapshot` shows, and that lack content although no purge explains that.
-fn unexplained_at(segments: &[Arc<Segment>], snapshot: Snapshot) -> impl Iterator<Item = ChangeRef> {
-    let ids = segments.iter().flat_map(|segment| {
-        let ordinals = segment.unexplained.get_or_init(|| unexplained(segments, &segment.rows).collect());
-        ordinals.iter().map(|&ordinal| segment.rows.id(ordinal))
-    });
-    ids.filter_map(move |id| {
-        version_at(segments, id, snapshot).filter(|it| is_erased(segments, id, it.0, snapshot))
-    })
+/// Whether a version of `id` that `snapshot` shows is erased, or one of its patches up to `snapshot` is.
+pub(crate) fn is_erased(
+    segments: &[Arc<Segment>],
+    id: &str,
+    version: ChangeRef,
+    snapshot: Snapshot,
+) -> Result<bool> {
+    let (first, place, ordinal) = version;
+    Ok(!segments[place as usize].rows.is_upsert(ordinal)
+        || changes_to(segments, id, &[Kind::ErasedPatch], first)?.iter().any(|patch| patch.0 <= snapshot))
 }
 
 /// The versions that `snapshot` used to show and that have been purged or erased since. With a
@@ -101,16 +158,33 @@ pub(crate) fn missing_at(
     snapshot: Snapshot,
     scope: Option<&Scope>,
 ) -> Result<Vec<ChangeRef>> {
-    let mut missing = Vec::new();
-    let purged = purges_after(segments, snapshot).filter_map(|(id, _)| version_at(segments, id, snapshot));
-    for version @ (_, place, ordinal) in purged.chain(unexplained_at(segments, snapshot)) {
-        if scope.map_or(Ok(true), |scope| segments[place as usize].rows.may_be_in(ordinal, scope))? {
-            missing.push(version);
+    let mut versions = Vec::new();
+    for (id, _) in purges_after(segments, snapshot)? {
+        versions.extend(version_at(segments, id.as_str(), snapshot)?);
+    }
+    for segment in segments {
+        for id in once_unexplained(segments, segment)?.iter().map(DocId::as_str) {
+            let Some(version) = version_at(segments, id, snapshot)? else { continue };
+            versions.extend(is_erased(segments, id, version, snapshot)?.then_some(version));
         }
     }
-    missing.sort_unstable();
-    missing.dedup();
+    versions.sort_unstable();
+    versions.dedup();
+    let Some(scope) = scope else { return Ok(versions) };
+    let mut missing = Vec::new();
+    for version @ (_, place, ordinal) in versions {
+        missing.extend(may_be_in(&segments[place as usize], ordinal, scope)?.then_some(version));
+    }
     Ok(missing)
+}
+
+/// Whether the version at `ordinal` is in the scope, or may have been before it was erased.
+fn may_be_in(segment: &Segment, ordinal: u32, scope: &Scope) -> Result<bool> {
+    Ok(match segment.row_reader().tombstone(ordinal)? {
+        None => segment.run_of(&scope.attribute, &scope.value.key())?.contains(&ordinal),
+        Some(Tombstone::ErasedFrom(_, value)) => value.as_ref() == Some(&scope.value),
+        Some(_) => true,
+    })
 }
 
 /// The error for a snapshot that has lost a document. It doesn't name the id, which the caller may

@@ -143,7 +143,7 @@ impl SegmentView {
             _ => {
                 let mut passing = DocSetBuilder::new(within.bounds());
                 for some in within.cut(NUMBERS_PER_STEP) {
-                    passing.add(&DocSet::from_fn(some.bounds(), |it| written.contains(rows.number(it))));
+                    passing.add(&DocSet::from_fn(some.bounds(), |it| written.contains(self.number(it))));
                     pace.spend(NUMBER_EFFORT * some.bounds().len()).await;
                 }
                 passing.into_subset_of(within)

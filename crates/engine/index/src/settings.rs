@@ -1,5 +1,7 @@
 //! The thresholds that decide when a shard merges segments, folds patches and fits a basis.
 
+use tideline_container::Format;
+
 /// A shard's thresholds. They affect speed and space, but none of them can change an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -15,12 +17,7 @@ pub struct Settings {
     pub max_memory_merge_bytes: u64,
     /// A segment with fewer dead versions than this is never rewritten just to remove them.
     pub min_dead_versions: u32,
-    /// A file with fewer deletes of absent ids than this keeps those ids in memory.
-    pub min_idle_deletes: usize,
-    /// A file keeps its patches in memory if they take less than this there.
-    pub min_shelved_bytes: usize,
-    /// Shelved patches are read again in pieces that take about this much memory. So does the list of
-    /// changes from which a hash chain is computed.
+    /// Patches are replayed, and hash chains computed, in batches that take about this much memory.
     pub shelf_piece_bytes: usize,
     /// An attribute's log keeps this many of its newest operations, and one more for each document of its
     /// segment, even if later ones have replaced them. Snapshots from before those are slower to search.
@@ -34,6 +31,10 @@ pub struct Settings {
     /// No basis is fitted for a shard with fewer vectors than this, because rotating each query
     /// would cost more than it saves.
     pub min_vectors_for_basis: usize,
+    /// The format of new files, until [`ShardStore::allow_format`](crate::ShardStore::allow_format) raises it.
+    pub format: Format,
+    /// The most threads that open one shard's files.
+    pub open_threads: usize,
 }
 
 impl Default for Settings {
@@ -44,13 +45,13 @@ impl Default for Settings {
             max_segment_bytes: 2 << 30,
             max_memory_merge_bytes: 4 << 20,
             min_dead_versions: 256,
-            min_idle_deletes: 256,
-            min_shelved_bytes: 64 << 10,
-            shelf_piece_bytes: 256 << 20,
+            shelf_piece_bytes: 16 << 20,
             recent_patches: 256,
             common_term_documents: 256,
             max_unfolded_patches: 256,
             min_vectors_for_basis: 98_304,
+            format: Format::Two,
+            open_threads: std::thread::available_parallelism().map_or(1, usize::from),
         }
     }
 }
@@ -64,13 +65,13 @@ impl Settings {
             max_segment_bytes: 32 << 10,
             max_memory_merge_bytes: 8 << 10,
             min_dead_versions: 2,
-            min_idle_deletes: 1,
-            min_shelved_bytes: 400,
             shelf_piece_bytes: 200,
             recent_patches: 0,
             common_term_documents: 3,
             max_unfolded_patches: 2,
             min_vectors_for_basis: 32,
+            format: Format::Two,
+            open_threads: 1,
         }
     }
 }

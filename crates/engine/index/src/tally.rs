@@ -90,7 +90,8 @@ impl View {
 
 impl SegmentView {
     fn matching(&self, matching: &Matching, within: DocSet) -> Result<DocSet> {
-        let has_vector = |ordinal| self.segment.rows.vectors.has_bytes(ordinal);
+        let row_map = self.segment.row_map()?;
+        let has_vector = |ordinal| !row_map.rows_of(ordinal).is_empty();
         let with_vector = matching.vector.then(|| DocSet::from_fn(within.bounds(), has_vector).and(&within));
         let with_term = matching.text.as_ref().map(|text| self.postings().holding_any(text, &within));
         Ok(match (with_term.transpose()?, with_vector) {
@@ -107,7 +108,7 @@ async fn fold_patches(counted: &[(&SegmentView, DocSet)], attribute: &str, pace:
     Ok(())
 }
 
-fn layers<'a>(counted: &[(&'a SegmentView, DocSet)], attribute: &str) -> Result<Vec<Layer<'a>>> {
+fn layers(counted: &[(&SegmentView, DocSet)], attribute: &str) -> Result<Vec<Layer>> {
     let mut layers = Vec::new();
     for (segment, documents) in counted {
         layers.extend(segment.layers(attribute, documents)?);
@@ -138,12 +139,7 @@ async fn tokens(
     Ok(listed)
 }
 
-async fn tally(
-    layers: &[Layer<'_>],
-    column: &TallyColumn,
-    held: &mut Held,
-    pace: &mut Pacer,
-) -> Result<Tally> {
+async fn tally(layers: &[Layer], column: &TallyColumn, held: &mut Held, pace: &mut Pacer) -> Result<Tally> {
     let _members = pace.room.hold(layers.iter().map(Layer::effort).sum::<usize>() / 8)?;
     let mut by_period = Vec::new();
     let mut lists = Vec::new();
@@ -223,7 +219,7 @@ fn commonest(mut all: Vec<Counted>, limit: usize, held: &mut Held) -> Result<Tal
     Ok(Tally { counts: all.into_iter().collect(), withheld })
 }
 
-impl Layer<'_> {
+impl Layer {
     /// Counts at least those values that the selection could choose.
     fn counts_for(&self, selection: &TallySelection) -> List<'_> {
         match selection {

@@ -16,8 +16,7 @@ impl View {
         for (place, view) in self.segments()?.iter().enumerate() {
             let mut found = Vec::new();
             sought.retain(|&hit| {
-                let mut versions = view.segment.versions_of(hits[hit].id.as_str());
-                let visible = versions.find(|&ordinal| view.visible().contains(ordinal));
+                let visible = view.ordinal_of(hits[hit].id.as_str());
                 found.extend(visible.map(|ordinal| (ordinal, hit * width)));
                 visible.is_none()
             });

@@ -1,7 +1,6 @@
 //! The only way to read an attribute's values in a segment. Filters, sorts and facets all go
 //! through it, so all of them see the effect of patches.
 
-use std::ops::Deref;
 use std::sync::Arc;
 
 use tideline_model::Result;
@@ -13,27 +12,9 @@ use crate::segment::patched::{Patched, PatchedColumns};
 
 /// Some of a segment's documents, and a column that has their values at the view's snapshot. What
 /// the column says about any other document must be ignored.
-pub(crate) struct Layer<'a> {
-    pub column: LayerColumn<'a>,
+pub(crate) struct Layer {
+    pub column: Arc<Column>,
     pub documents: DocSet,
-}
-
-/// The column of one layer: either the values that documents were written with, or those that
-/// patches gave them.
-pub(crate) enum LayerColumn<'a> {
-    Upserted(&'a Column),
-    Patched(Arc<Column>),
-}
-
-impl Deref for LayerColumn<'_> {
-    type Target = Column;
-
-    fn deref(&self) -> &Column {
-        match self {
-            LayerColumn::Upserted(column) => column,
-            LayerColumn::Patched(column) => column,
-        }
-    }
 }
 
 impl SegmentView {
@@ -55,8 +36,8 @@ impl SegmentView {
 
     /// Divides `within` into disjoint layers, each with the column to read for it. A document that
     /// is in no layer has no value.
-    pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer<'_>>> {
-        let upserted = self.segment.rows.columns.get(attribute).map(LayerColumn::Upserted);
+    pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer>> {
+        let upserted = self.segment.column(attribute)?;
         let patched = self.patched().patched_columns(attribute, self.snapshot, self.max_unfolded_patches)?;
         let Some(PatchedColumns { fold, overlaid, overlay }) = patched else {
             return Ok(upserted
@@ -64,9 +45,9 @@ impl SegmentView {
                 .into_iter()
                 .collect());
         };
-        let below = fold.map(LayerColumn::Patched).or(upserted);
+        let below = fold.or(upserted);
         let below = below.map(|column| Layer { column, documents: within.and_not(&overlaid) });
-        let above = Layer { column: LayerColumn::Patched(overlay), documents: within.and(&overlaid) };
+        let above = Layer { column: overlay, documents: within.and(&overlaid) };
         Ok(below.into_iter().chain(Some(above).filter(|above| !above.documents.is_empty())).collect())
     }
 

@@ -1,17 +1,14 @@
 //! A read-only view of a shard as it was at one snapshot. All searches, fetches and backups read
 //! through one.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use itertools::Itertools;
 use parking_lot::Mutex;
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, Digest, DocId, Document, Filter, Held, HistoryPage, Pacer, Presence, Result, Schema, Scope,
-    Snapshot, Statistics, TextQuery, Write,
+    Change, DocId, Document, Filter, Held, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics,
+    TextQuery,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists, run_steps};
 use tideline_vectors::Codes;
@@ -21,8 +18,7 @@ use crate::past_patches::{Logs, PastPatches};
 use crate::purge::{self, ChangeRef};
 use crate::segment::patched::PatchLog;
 use crate::segment::removals::Visible;
-use crate::segment::{Clusters, Readers, Segment};
-use crate::sweep::Sweep;
+use crate::segment::{HashedId, Kind, Readers, Segment, Upserts};
 
 /// A shard at one snapshot. It keeps the segments that it was made from alive, so later writes and
 /// merges never change it. Cloning it is cheap.
@@ -66,6 +62,7 @@ pub(crate) type Searchable = OnceLock<Result<Vec<SegmentView>>>;
 #[derive(Clone)]
 pub struct SegmentView {
     pub(crate) segment: Arc<Segment>,
+    pub(crate) upserts: Arc<Upserts>,
     readers: Arc<Readers>,
     visible: Visible,
     pub(crate) patch_log: Arc<PatchLog>,
@@ -159,18 +156,24 @@ impl View {
         let mut views = Vec::new();
         for (place, segment) in (0..).zip(&**segments) {
             let Segment { rows, removals, .. } = &**segment;
-            let run = scope.as_ref().map_or(Ok(0..rows.documents()), |(name, key)| rows.run_of(name, key))?;
+            if *snapshot < rows.first_number || removals.hides_all_at(*snapshot) {
+                continue;
+            }
+            let run =
+                scope.as_ref().map_or(Ok(0..rows.documents()), |(name, key)| segment.run_of(name, key))?;
             if run.is_empty() {
                 continue;
             }
-            let Some(mut visible) = removals.visible(rows, *snapshot) else { continue };
+            let upserts = segment.upserts()?;
+            let Some(mut visible) = removals.visible(rows, &upserts, *snapshot)? else { continue };
             let unerased = withheld.iter().filter(|it| it.1 == place && rows.is_upsert(it.2));
-            unerased.for_each(|it| visible.withhold(rows, it.2));
-            let visible = removals.narrowed(rows, visible, run, settings.common_term_documents)?;
+            unerased.for_each(|it| visible.withhold(&upserts, it.2));
+            let visible = removals.narrowed(&upserts, visible, run, settings.common_term_documents)?;
             if visible.documents > 0 {
-                segment.clusters.get_or_init(|| Clusters::new(rows, self.0.schema.cluster_by.as_ref()?));
+                segment.find_clusters(self.0.schema.cluster_by.as_deref())?;
                 views.push(SegmentView {
                     segment: segment.clone(),
+                    upserts,
                     readers: segment.readers()?,
                     visible,
                     patch_log: self.patch_log(place, *snapshot)?,
@@ -223,6 +226,10 @@ impl View {
         self.0.past_logs.get_or_init(Arc::default)
     }
 
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
     /// Every segment of the shard, whatever the snapshot and the scope see of it.
     pub(crate) fn all_segments(&self) -> &[Arc<Segment>] {
         &self.0.segments
@@ -233,6 +240,7 @@ impl View {
     pub(crate) fn showing(&self, place: u32, versions: DocSet, snapshot: Snapshot) -> Result<SegmentView> {
         let segment = self.0.segments[place as usize].clone();
         Ok(SegmentView {
+            upserts: segment.upserts()?,
             readers: segment.readers()?,
             visible: Visible::for_filtering(versions),
             patch_log: self.patch_log(place, snapshot)?,
@@ -255,7 +263,8 @@ impl View {
         let is_ready =
             |segment: &Segment| segment.is_resident() && segment.patch_log_for(*snapshot).is_some();
         searchable.get().is_some()
-            || segments.iter().all(|it| it.removals.hides_all_at(*snapshot) || is_ready(it))
+            || !purge::any_after(segments, *snapshot)
+                && segments.iter().all(|it| it.removals.hides_all_at(*snapshot) || is_ready(it))
     }
 
     /// This shard's share of the corpus statistics.
@@ -350,33 +359,33 @@ impl View {
     }
 
     /// How many changes have begun or ended a version of `id`, also beyond the view's snapshot.
-    pub fn supersessions(&self, id: &DocId) -> usize {
-        purge::supersessions(&self.0.segments, id.as_str()).count()
+    pub fn supersessions(&self, id: &DocId) -> Result<usize> {
+        Ok(purge::supersessions(&self.0.segments, id.as_str())?.len())
     }
 
     /// The ranges of snapshots, up to the view's, that showed some version of `id`. Each range
     /// begins at the version's own number, and ends before the number of the next change if there
     /// is one.
-    pub fn lifetimes(&self, id: &DocId) -> Vec<(Snapshot, Option<Snapshot>)> {
+    pub fn lifetimes(&self, id: &DocId) -> Result<Vec<(Snapshot, Option<Snapshot>)>> {
         let ViewState { segments, snapshot, .. } = &*self.0;
-        let mut changes: Vec<ChangeRef> =
-            purge::supersessions(segments, id.as_str()).filter(|change| change.0 <= *snapshot).collect();
+        let mut changes = purge::supersessions(segments, id.as_str())?;
+        changes.retain(|change| change.0 <= *snapshot);
         changes.sort_unstable();
         let ends = changes.iter().skip(1).map(|next| Some(next.0)).chain([None]);
         let is_version = |&(_, place, ordinal): &ChangeRef| segments[place as usize].rows.is_version(ordinal);
         let versions = changes.iter().zip(ends).filter(|(change, _)| is_version(change));
-        versions.map(|(change, end)| (change.0, end)).collect()
+        Ok(versions.map(|(change, end)| (change.0, end)).collect())
     }
 
     /// The document with this id at the view's snapshot. It fails with `snapshot_purged` if that
     /// version has been purged.
     pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
         let ViewState { segments, snapshot, .. } = &*self.0;
-        let Some((first, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot) else {
+        let Some(version @ (_, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot)? else {
             return Ok(None);
         };
-        if purge::is_purged_after(segments, id.as_str(), *snapshot)
-            || purge::is_erased(segments, id.as_str(), first, *snapshot)
+        if purge::is_purged_after(segments, id.as_str(), *snapshot)?
+            || purge::is_erased(segments, id.as_str(), version, *snapshot)?
         {
             return Err(purge::refusal(*snapshot));
         }
@@ -386,30 +395,31 @@ impl View {
         Ok(Some(document))
     }
 
-    /// Whether the snapshot has a document with this id, or had one until it was purged. This reads
-    /// no file.
+    /// Whether the snapshot has a document with this id that no later write has replaced or removed. This
+    /// reads no file.
     pub fn has(&self, id: &DocId) -> bool {
-        purge::version_at(&self.0.segments, id.as_str(), self.0.snapshot).is_some()
+        purge::live_version(&self.0.segments, id.as_str(), self.0.snapshot).is_some()
     }
 
     /// Whether the change is a delete of a document that the snapshot has, or a purge of one that was
-    /// written up to then and has not been purged since.
+    /// written up to then and has not been purged since. It is false if that can't be read.
     pub fn would_remove(&self, change: &Change) -> bool {
         let segments = &self.0.segments;
-        let id = change.id().as_str();
+        let is_upsert = |(_, place, ordinal): ChangeRef| segments[place as usize].rows.is_upsert(ordinal);
         match change {
             Change::Delete(id) => self.has(id),
-            Change::Purge(_) => purge::changes_to(segments, id)
-                .filter(|&(_, place, ordinal)| segments[place as usize].rows.is_upsert(ordinal))
-                .max()
-                .is_some_and(|(number, ..)| !purge::is_purged_after(segments, id, number)),
+            Change::Purge(id) => {
+                purge::changes_to(segments, id.as_str(), &[Kind::Upsert, Kind::Purge], Snapshot(0))
+                    .is_ok_and(|changes| changes.into_iter().max().is_some_and(is_upsert))
+            }
             _ => false,
         }
     }
 
-    /// For each id, whether it has a document.
-    pub fn presence(&self, ids: &[DocId]) -> Vec<Presence> {
-        ids.iter().map(|id| if self.has(id) { Presence::Passes } else { Presence::Absent }).collect()
+    /// For each id, whether it has a document, or had one until it was purged.
+    pub fn presence(&self, ids: &[DocId]) -> Result<Vec<Presence>> {
+        let version = |id: &DocId| purge::version_at(&self.0.segments, id.as_str(), self.0.snapshot);
+        ids.iter().map(|id| Ok(version(id)?.map_or(Presence::Absent, |_| Presence::Passes))).collect()
     }
 
     /// For each id, whether it has a document, and if so whether that passes `filter`. This reads
@@ -422,9 +432,7 @@ impl View {
     ) -> Result<Vec<Presence>> {
         let mut presence = vec![Presence::Absent; ids.len()];
         for view in self.segments()? {
-            let locate =
-                |id: &DocId| view.segment.versions_of(id.as_str()).find(|&it| view.visible.set.contains(it));
-            let ordinals: Vec<Option<u32>> = ids.iter().map(locate).collect();
+            let ordinals = Vec::from_iter(ids.iter().map(|id| view.ordinal_of(id.as_str())));
             let here: DocSet = ordinals.iter().flatten().copied().collect();
             let passing = view.narrowed_to(here).passing_in_steps(Some(filter), pace).await?;
             for (presence, ordinal) in presence.iter_mut().zip(ordinals) {
@@ -438,210 +446,27 @@ impl View {
 
     /// The ids that writes after `after` have purged, even beyond the view's snapshot. Purges that found
     /// nothing to erase may be left out.
-    pub fn purged_after(&self, after: Snapshot) -> impl Iterator<Item = DocId> {
-        purge::purges_after(&self.0.segments, after).map(|(id, _)| id.into())
+    pub fn purged_after(&self, after: Snapshot) -> Result<Vec<DocId>> {
+        Ok(purge::purges_after(&self.0.segments, after)?.into_iter().map(|(id, _)| id).collect())
     }
 
     /// The id and the number of every purge after `after`, even beyond the view's snapshot, and even if it found
     /// nothing to erase.
     pub fn all_purges_after(&self, after: Snapshot) -> Result<Vec<(DocId, Snapshot)>> {
-        let listed = purge::purges_after(&self.0.segments, after).map(|(id, number)| Ok((id.into(), number)));
-        listed.chain(self.0.segments.iter().flat_map(|segment| segment.idle_purges_after(after))).collect()
-    }
-
-    /// The name of the part that brought each of these writes. Those that programs up to 0.6.0 applied have none.
-    pub fn part_names(&self, writes: RangeInclusive<Snapshot>) -> Result<BTreeMap<Snapshot, Digest>> {
-        let mut names = BTreeMap::new();
-        let overlaps = |it: &&Arc<Segment>| {
-            it.rows.first_number <= *writes.end() && *writes.start() <= it.rows.last_number
-        };
-        for segment in self.0.segments.iter().filter(overlaps) {
-            segment.each_part_name(|named| names.extend(writes.contains(&named.0).then_some(named)))?;
-        }
-        Ok(names)
+        let later = self.0.segments.iter().filter(|segment| segment.rows.last_number > after);
+        let purges = later.flat_map(|segment| segment.ids_and_numbers(Kind::Purge));
+        purges.filter(|purge| !purge.as_ref().is_ok_and(|purge| purge.1 <= after)).collect()
     }
 
     /// The ids whose content is erased in some write, although no later write purges them.
-    pub fn unexplained_erasures(&self) -> impl Iterator<Item = DocId> {
+    pub fn unexplained_erasures(&self) -> Result<Vec<DocId>> {
         let segments = &*self.0.segments;
-        let all_rows = segments.iter().map(|segment| &segment.rows);
-        all_rows.flat_map(|rows| purge::unexplained(segments, rows).map(|ordinal| rows.id(ordinal).into()))
+        segments
+            .iter()
+            .map(|segment| purge::unexplained(segments, segment))
+            .collect::<Result<Vec<_>>>()
+            .map(|ids| ids.concat())
     }
-
-    /// How many changes the write with the snapshot's own number made to this shard.
-    pub fn changes_in_last_write(&self) -> Result<u64> {
-        let mut sweep = self.changes_after(Snapshot(self.0.snapshot.0.saturating_sub(1)));
-        let mut count = 0;
-        while let Some(batch) = sweep.next_batch()? {
-            count += batch.len() as u64;
-        }
-        Ok(count)
-    }
-
-    /// The number of the last write to this shard up to the snapshot, and the collection's hash
-    /// chain after that write.
-    pub fn chain(&self) -> Result<Option<(Snapshot, Digest)>> {
-        let mut latest = None;
-        for segment in &*self.0.segments {
-            latest = latest.max(segment.rows.chain_at(self.0.snapshot));
-            if self.is_amid_shelf(segment) {
-                segment.each_stored_chain(|link| {
-                    latest = latest.max((link.0 <= self.0.snapshot).then_some(link))
-                })?;
-            }
-        }
-        Ok(latest)
-    }
-
-    /// Whether [`Self::chain`] can answer without reading a file.
-    pub fn is_chain_in_memory(&self) -> bool {
-        !self.0.segments.iter().any(|segment| self.is_amid_shelf(segment))
-    }
-
-    /// About how much memory [`Self::chain`] and [`Self::changes_in_last_write`] need for the files that they read.
-    pub fn memory_to_read_last_write(&self) -> u64 {
-        let may_hold_it = |it: &&Arc<Segment>| {
-            it.shelf.as_ref().is_some_and(|shelf| (shelf.first..=shelf.last).contains(&self.0.snapshot))
-        };
-        self.0.segments.iter().filter(may_hold_it).map(|segment| segment.memory_to_unshelve()).sum()
-    }
-
-    fn is_amid_shelf(&self, segment: &Segment) -> bool {
-        segment.shelf.as_ref().is_some_and(|shelf| (shelf.first..shelf.last).contains(&self.0.snapshot))
-    }
-
-    /// Like [`Self::chain`], for each of the first `count` writes after `after`.
-    pub fn chains(&self, after: Snapshot, count: usize) -> Result<Vec<(Snapshot, Digest)>> {
-        let mut links = Vec::new();
-        for segment in self.0.segments.iter().sorted_by_key(|segment| segment.rows.first_number) {
-            let through = links.get(count.saturating_sub(1)).map_or(self.0.snapshot, |&(last, _)| last);
-            let shelf = segment.shelf.as_ref().filter(|shelf| after < shelf.last && shelf.first <= through);
-            let mut stored = Vec::new();
-            if shelf.is_some() {
-                segment.each_stored_chain(|link| {
-                    stored.extend((link.0 > after && stored.len() < count).then_some(link))
-                })?;
-            }
-            let chains = if shelf.is_some() { &stored } else { &segment.rows.chains };
-            let later = chains[chains.partition_point(|link| link.0 <= after)..].iter().copied();
-            links = later.take_while(|link| link.0 <= through).merge(links).dedup().take(count).collect();
-        }
-        Ok(links)
-    }
-
-    /// The hash chain of this shard's part of every write up to the snapshot, computed from the
-    /// segments' rows. It should be the same on every replica, and equal to the one in the cluster
-    /// state.
-    pub fn digest(&self) -> Digest {
-        const MOST_SWEEPS: usize = 8;
-        let changes: usize = self.0.segments.iter().map(|segment| segment.numbers().count()).sum();
-        let count =
-            (self.0.settings.shelf_piece_bytes / size_of::<ChangeRef>()).max(changes / MOST_SWEEPS + 1);
-        let (mut after, mut chain) = Default::default();
-        while after < self.0.snapshot {
-            let through = self.write_after_changes(after, count);
-            chain = self.extend_chain(chain, after, through);
-            after = through;
-        }
-        chain
-    }
-
-    fn extend_chain(&self, mut chain: Digest, after: Snapshot, through: Snapshot) -> Digest {
-        // A damaged file gives a wrong chain, which is how the caller learns of it.
-        let mut sweep = Sweep::of_changes(&self.0.segments, after, through);
-        while let Some(mut changes) = sweep.next_batch().unwrap_or_default() {
-            changes.sort_unstable();
-            let digest =
-                |&(_, place, ordinal): &ChangeRef| sweep.segment(place).digest(ordinal).unwrap_or_default();
-            for write in changes.chunk_by(|a, b| a.0 == b.0) {
-                chain = chain.then(write[0].0, Digest::of_set(write.iter().map(digest)));
-            }
-        }
-        chain
-    }
-
-    /// One page of the writes numbered above `after` and up to the snapshot, of about `bytes` in
-    /// size. Each write's changes are sorted by id and verified against their digests. Content that
-    /// has been purged is returned as erased, even if the purge came after the snapshot.
-    pub fn history(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
-        let mut page = self.writes_after(after, bytes)?;
-        page.writes.iter_mut().for_each(|(_, write)| write.changes.sort_by(|a, b| a.id().cmp(b.id())));
-        let purges = page.writes.iter().flat_map(|(number, write)| {
-            let purges = write.changes.iter().filter(|change| matches!(change, Change::Purge(_)));
-            purges.map(|purge| (purge.id().as_str(), *number))
-        });
-        let purges = Vec::from_iter(purges);
-        for segment in &*self.0.segments {
-            page.purged.extend(segment.unerased_before(&purges)?.into_iter().map(|(_, _, number)| number));
-            for &(id, purge) in &purges {
-                let numbers = segment.versions_of(id).map(|ordinal| segment.rows.number(ordinal));
-                page.purged.extend(numbers.filter(|&earlier| earlier < purge));
-            }
-        }
-        Ok(page)
-    }
-
-    /// About the most memory that [`Self::history`] and [`Self::chains`] need for the files that they read.
-    pub fn memory_to_read_history(&self, after: Snapshot) -> u64 {
-        let ViewState { segments, snapshot, .. } = &*self.0;
-        // The ids of purges that found nothing to erase are not in memory, so any write may be a purge.
-        let purged = segments.iter().filter(|segment| segment.may_shelve_any_of(&[("", *snapshot)]));
-        let purged_bytes = purged.map(|segment| segment.memory_to_unshelve());
-        purged_bytes.fold(Sweep::most_memory(segments, after, *snapshot), u64::max)
-    }
-
-    fn writes_after(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
-        let through = self.write_after_changes(after, bytes / PER_FIELD + 1);
-        let mut sweep = Sweep::of_changes(&self.0.segments, after, through);
-        let mut page = HistoryPage { through, ..HistoryPage::default() };
-        let mut size = 0;
-        while let Some(batch) = sweep.next_batch()? {
-            let mut rest: BinaryHeap<_> = batch.into_iter().map(Reverse).collect();
-            while let Some(Reverse((number, place, ordinal))) = rest.pop() {
-                match page.writes.last() {
-                    Some(&(last, _)) if last == number => {}
-                    Some(_) if size >= bytes => {
-                        return Ok(HistoryPage { through: Snapshot(number.0 - 1), ..page });
-                    }
-                    _ => page.writes.push((number, Write::default())),
-                }
-                let change = self.erased_if_purged(sweep.segment(place).change(ordinal)?, number);
-                size += rough_bytes(&change);
-                page.writes.last_mut().expect("a write was begun").1.changes.push(change);
-            }
-        }
-        Ok(page)
-    }
-
-    /// The first write that follows `count` of the changes after `after`, or else the snapshot. Shelved patches
-    /// don't count. A sweep lists all of its other changes at once, so on a full node it must end early.
-    fn write_after_changes(&self, after: Snapshot, count: usize) -> Snapshot {
-        let later = || {
-            let segments = self.0.segments.iter().filter(|segment| segment.rows.last_number > after);
-            segments.flat_map(|segment| segment.numbers()).filter(|&number| number > after)
-        };
-        let last = later().nth(count).and_then(|_| later().k_smallest_relaxed(count).next_back());
-        let next = last.and_then(|last| later().filter(|&number| number > last).min());
-        next.map_or(self.0.snapshot, |next| self.0.snapshot.min(next))
-    }
-
-    fn erased_if_purged(&self, change: Change, number: Snapshot) -> Change {
-        let is_purged = purge::is_purged_after(&self.0.segments, change.id().as_str(), number);
-        if is_purged { change.erased(self.0.schema.cluster_by.as_deref()) } else { change }
-    }
-
-    fn changes_after(&self, after: Snapshot) -> Sweep<'_> {
-        Sweep::of_changes(&self.0.segments, after, self.0.snapshot)
-    }
-}
-
-/// Every change counts as at least this in a page of history.
-const PER_FIELD: usize = 64;
-
-fn rough_bytes(change: &Change) -> usize {
-    let content = |document: &Document| document.total_bytes() + PER_FIELD * document.attributes.len();
-    let edit = change.patch().map_or(0, |patch| patch.edit.bytes());
-    PER_FIELD + edit + change.document().map_or(change.id().as_str().len(), content)
 }
 
 impl SegmentView {
@@ -666,28 +491,39 @@ impl SegmentView {
 
     #[inline]
     pub fn id(&self, ordinal: u32) -> &str {
-        self.segment.rows.id(ordinal)
+        self.upserts.id(ordinal)
     }
 
     /// The ids of many documents. For up to a few hundred, this is quicker than calling
     /// [`Self::id`] for each.
     #[inline]
     pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
-        self.segment.rows.ids(ordinals)
+        self.upserts.ids(ordinals)
     }
 
     /// The ordinals whose ids are above `after`, in the order of their ids. Invisible documents are
     /// included.
     pub fn by_id(&self, after: &str) -> impl Iterator<Item = u32> + use<'_> {
-        let rows = &self.segment.rows;
-        let start = rows.by_id.partition_point(|&ordinal| rows.id(ordinal) <= after);
-        rows.by_id[start..].iter().copied().filter(|&ordinal| rows.is_upsert(ordinal))
+        self.upserts.by_id(self.upserts.ids_while(|id| id <= after)..self.rows())
+    }
+
+    /// The ordinal of the visible document with this id.
+    pub fn ordinal_of(&self, id: &str) -> Option<u32> {
+        self.upserts
+            .version_at(HashedId::new(id), self.snapshot)
+            .filter(|&ordinal| self.visible.set.contains(ordinal))
+    }
+
+    /// The number of the write that upserted a document.
+    #[inline]
+    pub fn number(&self, ordinal: u32) -> Snapshot {
+        self.upserts.number(ordinal)
     }
 
     /// The end of the run of ascending ids that `ordinal` is in: the next ordinal whose id is less
     /// than the one before it, or else the end of the segment.
     pub fn end_of_ascending_ids(&self, ordinal: u32) -> u32 {
-        let descents = &self.segment.id_descents;
+        let descents = &self.upserts.id_descents;
         descents.get(descents.partition_point(|&it| it <= ordinal)).copied().unwrap_or(self.rows())
     }
 

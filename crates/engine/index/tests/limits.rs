@@ -282,9 +282,9 @@ fn deletes_that_remove_nothing_leave_their_ids_on_the_disk() {
     let heap = region.change();
     let view = shard.view(shard.applied());
     let chain = numbered.iter().fold(Digest::default(), |chain, it| chain.then(it.0, it.1.digest()));
-    assert_eq!(view.digest(), chain);
+    assert_eq!(view.digest().unwrap(), chain);
     assert!(view.history(Snapshot(0), usize::MAX).unwrap().writes == numbered);
-    assert!(shard.view(Snapshot(1)).has(&id(0).into()) && !view.has(&id(0).into()));
+    assert!(shard.view(Snapshot(1)).document(&id(0).into()).unwrap().is_some() && !view.has(&id(0).into()));
     // This disk maps a file by copying it to the heap.
     let held_bytes =
         ((heap.bytes_allocated - heap.bytes_deallocated) as u64).saturating_sub(shard.stored_bytes());
@@ -303,8 +303,8 @@ fn patches_that_later_ones_have_replaced_take_no_memory() {
         shard.checkpoint().unwrap();
         open(&disk).heap_bytes()
     };
-    let [once, often] = [1, 20].map(heap_after);
-    assert!(often < 2 * once, "saved patches stay in memory");
+    let [some, many] = [20, 100].map(heap_after);
+    assert!(many < some + 100_000, "100,000 more patches took the heap from {some} to {many} bytes");
 }
 
 #[test]
@@ -358,7 +358,7 @@ fn purges_that_erase_something_still_do_among_many_that_do_not() {
         let view = open(&disk).view(shard.applied());
         let history = view.history(Snapshot(0), usize::MAX).unwrap().writes;
         assert_eq!(history.iter().fold(Digest::default(), |all, it| all.then(it.0, it.1.digest())), chain);
-        assert_eq!((view.digest(), view.unexplained_erasures().count()), (chain, 0));
+        assert_eq!((view.digest().unwrap(), view.unexplained_erasures().unwrap().len()), (chain, 0));
     }
 }
 
@@ -396,12 +396,12 @@ fn saved_patches_are_read_in_pieces_that_are_far_smaller_than_their_file() {
             apply(&shard, &Vec::from_iter(ids.iter().map(patch)));
         }
         let view = || shard.view(shard.applied());
-        let read = || (view().digest(), view().history(Snapshot(0), usize::MAX).unwrap().writes);
+        let read = || (view().digest().unwrap(), view().history(Snapshot(0), usize::MAX).unwrap().writes);
         let unsaved = read();
         shard.checkpoint().unwrap();
         assert!(read() == unsaved);
         let reserved = view().memory_to_read_history(Snapshot(0));
-        let bytes = peak_bytes(|| _ = view().digest()) as u64;
+        let bytes = peak_bytes(|| _ = view().digest().unwrap()) as u64;
         assert!(bytes.max(reserved) < shard.stored_bytes() / 2, "{bytes} bytes, and {reserved} reserved");
     }
 }
@@ -413,5 +413,32 @@ fn the_room_that_is_kept_to_delete_documents_is_about_what_their_deletes_take() 
     apply(&shard, &bare(10_000));
     shard.checkpoint().unwrap();
     let owed_bytes = shard.removal_bytes().owed;
-    assert!(owed_bytes >= 10_000 * 85, "{owed_bytes} bytes, though a row takes 37 as stored and 48 more");
+    let before = shard.heap_bytes();
+    apply(&shard, &Vec::from_iter((1..10_000).map(|id| Change::Delete(id.to_string().into()))));
+    shard.checkpoint().unwrap();
+    let taken = shard.heap_bytes() - before;
+    assert!(taken.abs_diff(owed_bytes) < owed_bytes / 10, "{taken} bytes against {owed_bytes}");
+}
+
+#[test]
+fn old_versions_take_no_memory() {
+    const DOCUMENTS: usize = 2000;
+    let _turn = TURN.lock();
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(folder.path().to_owned()).unwrap());
+    let region = Region::new(HEAP);
+    let shard = ShardStore::open(disk, "shard", Schema::default(), Settings::default()).unwrap();
+    let heap_after = |rounds: usize| {
+        for _ in 0..rounds {
+            apply(&shard, &bare(DOCUMENTS));
+            shard.checkpoint().unwrap();
+            while shard.merge_once().unwrap() {}
+        }
+        assert_eq!(shard.view(Snapshot(1)).segments().unwrap()[0].visible().len() as usize, DOCUMENTS);
+        // Each pass of the scrub frees what has not been used since the last.
+        (0..2).for_each(|_| assert!(shard.scrub(u64::MAX).unwrap()));
+        region.change().bytes_allocated - region.change().bytes_deallocated
+    };
+    let [few, many] = [2, 60].map(heap_after);
+    assert!(many < few + 60 * DOCUMENTS, "{few} bytes became {many}, which is over one for each old version");
 }

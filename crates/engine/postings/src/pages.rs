@@ -1,27 +1,21 @@
-//! Checked access to bytes that may be in a memory-mapped file, where they can be damaged at any
-//! time after they were first verified.
-//!
-//! The pass that first verifies them also records a CRC-32 for each small page, on the heap. After
-//! that, each read copies the pages that it needs and verifies the copy.
+//! Checked access to bytes that may be in a file, where they can be damaged at any time. Each read copies the
+//! pages that it needs and verifies the copy.
 
 use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
+use tideline_container::{Section, StoredSection};
 use tideline_kernels::{LINE_BYTES, prefetch};
-use tideline_model::{Error, Result};
+use tideline_model::Result;
 
-/// Pages are small because most reads are of a few dozen bytes. At this size the checksums take
-/// 1/128 of the bytes that they cover.
-const PAGE_BYTES: usize = 512;
+/// So much of a page is prefetched.
+const PREFETCHED_BYTES: usize = 512;
 
-/// Bytes that may lie in a mapped file, with a checksum for each page to detect damage when it is
-/// read.
+/// Bytes that are on the heap, where they need no checking, or else in a file.
 pub struct Pages {
-    bytes: Bytes,
-    /// The checksum of each page. It is `None` if the bytes are on the heap, where they need no
-    /// checking.
-    checksums: Option<Box<[u32]>>,
+    on_heap: Bytes,
+    stored: Option<StoredSection>,
 }
 
 /// Verified copies of some consecutive pages of one [`Pages`].
@@ -33,47 +27,39 @@ pub struct PageBuffer {
 
 impl Pages {
     pub fn on_heap(bytes: Bytes) -> Self {
-        Self { bytes, checksums: None }
+        Self { on_heap: bytes, stored: None }
     }
 
-    /// Verifies mapped bytes against `checksum`, their CRC-32, and records the checksum of each
-    /// page.
-    pub fn mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
-        let mut whole = crc32fast::Hasher::new();
-        let mut copy = Vec::new();
-        let mut checksums = Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES));
-        for piece in bytes.chunks(32 * PAGE_BYTES) {
-            piece.clone_into(&mut copy);
-            whole.update(&copy);
-            checksums.extend(copy.chunks(PAGE_BYTES).map(crc32fast::hash));
+    pub fn of_section(section: &Section) -> Result<Self> {
+        match section.pinned() {
+            Some(bytes) => Ok(Self::on_heap(bytes)),
+            None => Ok(Self { on_heap: Bytes::new(), stored: section.stored()? }),
         }
-        if whole.finalize() != checksum {
-            return Err(Error::corrupt("postings: checksum mismatch"));
-        }
-        Ok(Self { bytes, checksums: Some(checksums.into()) })
     }
 
     pub fn len(&self) -> usize {
-        self.bytes.len()
+        self.stored.as_ref().map_or(self.on_heap.len(), StoredSection::len)
     }
 
     pub fn is_mapped(&self) -> bool {
-        self.checksums.is_some()
+        self.stored.is_some()
     }
 
     /// Prefetches the beginning of what [`Self::read`] will need for this range.
     pub fn prefetch(&self, range: Range<usize>) {
-        let Some(checksums) = &self.checksums else {
-            return self.bytes.get(range.start).into_iter().for_each(prefetch);
+        let Some(stored) = &self.stored else {
+            return self.on_heap.get(range.start).into_iter().for_each(prefetch);
         };
-        let page = range.start / PAGE_BYTES;
-        checksums.get(page).into_iter().for_each(prefetch);
-        self.bytes.iter().skip(page * PAGE_BYTES).take(PAGE_BYTES).step_by(LINE_BYTES).for_each(prefetch);
+        let page = range.start / stored.page_bytes();
+        stored.checksums().get(page).into_iter().for_each(prefetch);
+        let start = page * stored.page_bytes();
+        let lines = stored.in_file(start..start + PREFETCHED_BYTES).step_by(LINE_BYTES);
+        lines.filter_map(|offset| stored.file().address_to_prefetch(offset)).for_each(prefetch);
     }
 
     pub fn read(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>> {
         if !self.is_mapped() {
-            return Ok(Cow::Borrowed(&self.bytes[range]));
+            return Ok(Cow::Borrowed(&self.on_heap[range]));
         }
         let mut buffer = PageBuffer::default();
         self.read_in(range.clone(), &mut buffer)?;
@@ -88,34 +74,27 @@ impl Pages {
     /// end of the range, because unpacking is quicker when it can read beyond its last value.
     #[inline]
     pub fn read_in<'a>(&'a self, range: Range<usize>, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
-        let Some(checksums) = &self.checksums else { return Ok(&self.bytes[range.start..]) };
+        let Some(stored) = &self.stored else { return Ok(&self.on_heap[range.start..]) };
         if range.start < buffer.start || buffer.start + buffer.copy.len() < range.end || range.is_empty() {
-            self.fill(&range, checksums, buffer)?;
+            Self::fill(stored, &range, buffer)?;
         }
         Ok(&buffer.copy[range.start - buffer.start..])
     }
 
-    fn fill(&self, range: &Range<usize>, checksums: &[u32], buffer: &mut PageBuffer) -> Result<()> {
-        let PageBuffer { start, copy } = buffer;
-        let wanted_start = range.start - range.start % PAGE_BYTES;
-        let passed = wanted_start.checked_sub(*start).map_or(copy.len(), |passed| passed.min(copy.len()));
+    fn fill(stored: &StoredSection, range: &Range<usize>, buffer: &mut PageBuffer) -> Result<()> {
+        let (PageBuffer { start, copy }, pages) = (buffer, stored.pages_of(range)?);
+        let passed = pages.start.checked_sub(*start).map_or(copy.len(), |passed| passed.min(copy.len()));
         copy.drain(..passed);
-        *start = wanted_start;
+        *start = pages.start;
         let kept = copy.len();
-        let end = range.end.next_multiple_of(PAGE_BYTES).min(self.len());
-        copy.extend_from_slice(&self.bytes[end.min(*start + kept)..end]);
-        let mut pages = copy[kept..].chunks(PAGE_BYTES).zip(&checksums[(*start + kept) / PAGE_BYTES..]);
-        if !pages.all(|(page, &checksum)| crc32fast::hash(page) == checksum) {
-            copy.clear();
-            return Err(Error::corrupt(format!("postings: checksum mismatch in bytes {range:?}")));
-        }
-        Ok(())
+        copy.resize(pages.len().max(kept), 0);
+        stored.read_pages_into(*start + kept, &mut copy[kept..]).inspect_err(|_| copy.clear())
     }
 
     /// Like [`Self::read`], for bytes that will stay on the heap.
     pub fn keep(&self, range: Range<usize>) -> Result<Bytes> {
         Ok(match self.read(range.clone())? {
-            Cow::Borrowed(_) => self.bytes.slice(range),
+            Cow::Borrowed(_) => self.on_heap.slice(range),
             Cow::Owned(copy) => copy.into_boxed_slice().into(),
         })
     }

@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
+use tideline_container::Section;
 use tideline_model::{Error, Result};
 
 use crate::check::Sections;
@@ -216,17 +217,19 @@ impl Postings {
         Self::open_pages(Pages::on_heap(bytes), Ok)
     }
 
-    /// Opens the bytes of a mapped file, whose CRC-32 should be `checksum`. Later damage to the
+    /// Opens a section of a segment. Later damage to its
     /// file either has no effect or gives `corrupt_data`, because the lengths, the dictionary and
     /// the long lists are copied, and everything else is verified on each read.
-    pub fn open_mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
-        Self::open_pages(Pages::mapped(bytes, checksum)?, Self::with_long_lists)
+    pub fn open_section(section: &Section) -> Result<Self> {
+        Self::open_pages(Pages::of_section(section)?, |it| {
+            if it.pages.is_mapped() { it.with_long_lists() } else { Ok(it) }
+        })
     }
 
-    /// Like [`Self::open_mapped`], for bytes that this process did not write. It reads and checks
+    /// Like [`Self::open_section`], for bytes that this process did not write. It reads and checks
     /// every posting, after which no use of the index can panic.
-    pub fn open_untrusted(bytes: Bytes, checksum: u32) -> Result<Self> {
-        let pages = Pages::mapped(bytes.clone(), checksum)?;
+    pub fn open_untrusted(section: &Section) -> Result<Self> {
+        let (pages, bytes) = (Pages::of_section(section)?, section.read_all()?);
         Self::open_pages(pages, |postings| postings.checked(&bytes)?.with_long_lists())
     }
 
@@ -244,7 +247,7 @@ impl Postings {
         Ok(self)
     }
 
-    /// The memory that [`Self::open_mapped`] copied to the heap, plus the bitsets that searches
+    /// The memory that [`Self::open_section`] copied to the heap, plus the bitsets that searches
     /// have cached since.
     pub fn copied_bytes(&self) -> usize {
         let attributes: usize = self.attributes.iter().map(|(_, attribute)| attribute.copied_bytes()).sum();

@@ -224,7 +224,7 @@ impl ReplicaDriver {
         let disk = self.node.env.disk.clone();
         let folder = self.replica.folder();
         let schema = (*goal.schema).clone();
-        let settings = self.node.settings.index;
+        let settings = self.node.index_settings();
         let refused_bytes = self.refused_bytes;
         let open = move || {
             let reserve = room.map(|room| move |bytes| room.reserve(bytes));
@@ -269,7 +269,11 @@ impl ReplicaDriver {
                 .node
                 .run_limited(&self.node.work_limits.checking, 0, move || index.view(number).digest())
                 .await;
-            if digest != chain {
+            if let Some(damage) = digest.as_ref().err().filter(|error| error.code == ErrorCode::CorruptData) {
+                self.mark_damaged(damage).await;
+                return Err(Error { code: ErrorCode::ShardRejoining, ..damage.clone() });
+            }
+            if digest? != chain {
                 let error = Error::corrupt(format!("its content at write {number} is not what the log says"));
                 return self.reject_fork(error).await;
             }

@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::Either;
-use tideline_index::ShardStore as Index;
-use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_index::{Format, ShardStore as Index};
+use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
 use tideline_runtime::Purpose;
 use tideline_state::{Backlog, ShardState};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -29,6 +29,13 @@ const LOAD_ENDS_AFTER: Duration = Duration::from_secs(5);
 const UNSAVED_BYTES_OF_A_LOAD: u64 = 4 << 20;
 
 impl Replication {
+    /// The settings with which to open an index. Replicas copy each other's files, so those keep the old format
+    /// until no node can go back to a program that knows no other.
+    pub(crate) fn index_settings(&self) -> tideline_index::Settings {
+        let format = if self.log.cluster_state().version() < Version::V5 { Format::One } else { Format::Two };
+        tideline_index::Settings { format, ..self.settings.index }
+    }
+
     /// Writes a checkpoint whenever one is due, and at the latest `checkpoint_age` after the first unsaved write.
     pub(super) async fn keep_checkpointing(self: Arc<Self>, replica: Arc<Replica>) {
         let mut states = replica.state.subscribe();
@@ -52,6 +59,7 @@ impl Replication {
 
     /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
+        index.allow_format(self.index_settings().format);
         let (memory, tight_checkpoints) = (&self.env.memory, &self.work_limits.tight_checkpoints);
         let beside_others = tight_checkpoints.read().await;
         let (_memory, _turn) = match memory.reserve(index.memory_to_checkpoint(), Purpose::Maintenance) {
@@ -119,6 +127,7 @@ impl Replication {
     async fn merge(&self, replica: &Replica) -> Result<()> {
         while let Some(index) = replica.serving_index() {
             replica.update_memory();
+            index.allow_format(self.index_settings().format);
             if index.erased_through() < index.durable() {
                 let began = Instant::now();
                 self.erase_through(replica, index.durable()).await;

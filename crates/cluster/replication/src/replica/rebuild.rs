@@ -93,7 +93,7 @@ impl ReplicaDriver {
                 source => source?,
             };
             // A purge that the log has lost has erased content all the same, which a peer out of reach may still have.
-            let is_whole = |view: &View| view.purged_after(view.snapshot()).next().is_none();
+            let is_whole = |view: &View| view.purged_after(view.snapshot()).is_ok_and(|ids| ids.is_empty());
             let useful = source.filter(|it| it.view.snapshot() >= through && (is_lost || is_whole(&it.view)));
             best = best.into_iter().chain(useful).max_by_key(|source| source.view.snapshot());
         }
@@ -137,7 +137,8 @@ impl ReplicaDriver {
 fn last_common_write(index: &Index, shard: &ShardState) -> Option<Snapshot> {
     let links = [shard.trimmed].into_iter().chain(shard.pending.iter().map(|pending| pending.link));
     let links = Vec::from_iter(links.take_while(|link| link.number <= index.applied()));
-    let is_common = |link: &ChainLink| index.view(link.number).digest() == link.chain;
+    let is_common =
+        |link: &ChainLink| index.view(link.number).digest().is_ok_and(|chain| chain == link.chain);
     let common =
         if links.last().is_some_and(is_common) { links.len() } else { links.partition_point(is_common) };
     Some(links[..common].last()?.number)

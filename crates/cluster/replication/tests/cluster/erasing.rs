@@ -173,7 +173,7 @@ async fn either_of_two_replicas_may_lose_its_disk_after_one_has_erased_a_purge_a
         let shard = DocId::from("d0".to_string()).shard(2).0;
         let chain = cluster.collection("cases").shards[shard as usize].head().chain;
         for node in [full, other] {
-            assert_eq!(cluster.view(node, shard).await.unwrap().digest(), chain);
+            assert_eq!(cluster.view(node, shard).await.unwrap().digest().unwrap(), chain);
         }
     }
 }
@@ -188,7 +188,7 @@ async fn a_replica_that_has_erased_a_purge_alone_is_mended_by_its_full_fellow() 
     sleep(Duration::from_secs(60)).await;
     let shard = DocId::from("d0".to_string()).shard(2).0;
     let chain = cluster.collection("cases").shards[shard as usize].head().chain;
-    assert_eq!(cluster.view(other, shard).await.unwrap().digest(), chain);
+    assert_eq!(cluster.view(other, shard).await.unwrap().digest().unwrap(), chain);
     assert_eq!(cluster.node(other).replication.status().part_bytes, 0);
 }
 
@@ -223,7 +223,7 @@ async fn files_that_alone_have_the_writes_before_a_purge_outlast_a_passing_fault
     sleep(Duration::from_secs(30)).await;
     let chain = cluster.collection("cases").shards[shard as usize].head().chain;
     for node in [lagging, other] {
-        assert_eq!(cluster.view(node, shard).await.unwrap().digest(), chain);
+        assert_eq!(cluster.view(node, shard).await.unwrap().digest().unwrap(), chain);
     }
 }
 

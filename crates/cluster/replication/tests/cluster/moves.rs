@@ -74,7 +74,7 @@ async fn a_write_that_only_the_target_has_outlasts_the_change_of_plan() {
     cluster.release(1, [SPARE], Service::Replication);
     await_no_move(&cluster).await;
     assert!(holders(&cluster).contains(&1));
-    let digest = cluster.view(1, 0).await.unwrap().digest();
+    let digest = cluster.view(1, 0).await.unwrap().digest().unwrap();
     assert_eq!(digest, cluster.collection("cases").shards[0].head().chain);
 }
 
@@ -147,7 +147,7 @@ async fn await_every_write_on(cluster: &Cluster, node: u32) {
     until("it has every write", || cluster.node(node).replication.status().replicas.iter().any(has_saved))
         .await;
     sleep(Duration::from_secs(5)).await;
-    assert_eq!(cluster.view(node, 0).await.unwrap().digest(), shard.head().chain);
+    assert_eq!(cluster.view(node, 0).await.unwrap().digest().unwrap(), shard.head().chain);
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,7 +16,7 @@ use crate::harness::{Cluster, SPARE, VOTER, sample, until};
 async fn a_new_collection_can_be_read_and_written_at_once() {
     let mut cluster = Cluster::new().await;
     for node in 1..=3 {
-        assert_eq!(cluster.view(node, 0).await.unwrap().digest(), Digest::default());
+        assert_eq!(cluster.view(node, 0).await.unwrap().digest().unwrap(), Digest::default());
     }
     cluster.write(1).await;
     let empty = cluster.try_write(Write::default(), None).await.unwrap();

@@ -2,17 +2,20 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use tideline_container::{Format, Section};
 use tideline_kernels::Isa;
 use tideline_model::{Change, Digest, Document, Schema, Snapshot, TokenRule, Value};
 use tideline_postings::Postings;
 use tideline_vectors::Builder;
 
+use super::codes::CODES;
 use super::column::{Column, keys_of};
 use super::content::encode_record;
-use super::file::aligned_copy;
-use super::patch_rows::PatchRows;
-use super::{Body, Rows, Segment, Tombstone};
+use super::rows::{PatchRows, RECORDS, RowList, VECTORS};
+use super::sink::{MemorySink, aligned_copy};
+use super::{POSTINGS, Segment, Tombstone};
 
 /// A write that has been indexed, and only needs its number to be applied.
 pub struct PreparedWrite {
@@ -35,21 +38,22 @@ pub struct CommittedWrite {
 /// validated under `schema`, so that no id appears twice and every vector has the right length.
 pub fn prepare(schema: &Schema, changes: &[Change]) -> PreparedWrite {
     let unnumbered = changes.iter().map(|change| (Snapshot::default(), change));
-    PreparedWrite { segment: build(schema, unnumbered.collect()), chain: Digest::default(), part: None }
+    let segment = build(schema, unnumbered.collect(), RowList::new(schema.dimensions));
+    PreparedWrite { segment, chain: Digest::default(), part: None }
 }
 
 /// Builds one segment for several writes. They must be in the order of their numbers, and no two
 /// may change the same id.
 pub(crate) fn build_run(schema: &Schema, writes: &[CommittedWrite]) -> Option<Segment> {
     let numbered = writes.iter().flat_map(|write| write.changes.iter().map(|change| (write.number, change)));
-    let mut segment = build(schema, numbered.collect())?;
+    let mut rows = RowList::new(schema.dimensions);
     let effective = writes.iter().filter(|write| !write.changes.is_empty());
-    segment.rows.chains = effective.clone().map(|write| (write.number, write.chain)).collect();
-    segment.rows.parts = effective.filter_map(|write| Some((write.number, write.part?))).collect();
-    Some(segment)
+    rows.chains = effective.clone().map(|write| (write.number, write.chain)).collect();
+    rows.parts = effective.filter_map(|write| Some((write.number, write.part?))).collect();
+    build(schema, numbered.collect(), rows).map(Segment::with_upserts)
 }
 
-fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segment> {
+fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>, mut rows: RowList) -> Option<Segment> {
     if changes.is_empty() {
         return None;
     }
@@ -58,7 +62,6 @@ fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segme
         let cluster = change.document().map(key);
         (cluster.is_none(), change.patch().is_some(), cluster, change.id())
     });
-    let mut rows = Rows::new(schema.dimensions);
     for &(number, change) in &changes {
         rows.tombstones.extend(Tombstone::of(change).map(|tombstone| (rows.numbers.len() as u32, tombstone)));
         rows.push(change.id().as_str(), number, change.digest());
@@ -90,14 +93,14 @@ impl PreparedWrite {
 
     pub(crate) fn numbered(self, number: Snapshot) -> Option<Segment> {
         let mut segment = self.segment?;
-        segment.rows.number_all(number, self.chain, self.part);
-        Some(segment)
+        segment.rows.number_all(&mut segment.sections, number, self.chain, self.part);
+        Some(segment.with_upserts())
     }
 }
 
 /// Builds a column for each attribute that the documents have. It doesn't consult the schema,
 /// because the replica's copy may lack attributes that were added after it opened.
-fn columns(documents: &[&Document]) -> BTreeMap<String, Column> {
+fn columns(documents: &[&Document]) -> BTreeMap<String, Arc<Column>> {
     let mut pairs = BTreeMap::<&str, Vec<_>>::new();
     for (ordinal, document) in (0..).zip(documents) {
         for (name, value) in &document.attributes {
@@ -105,7 +108,7 @@ fn columns(documents: &[&Document]) -> BTreeMap<String, Column> {
             pairs.entry(name).or_default().extend(keys);
         }
     }
-    pairs.into_iter().map(|(name, pairs)| (name.to_owned(), Column::new(pairs))).collect()
+    pairs.into_iter().map(|(name, pairs)| (name.to_owned(), Arc::new(Column::new(pairs)))).collect()
 }
 
 /// Builds the inverted index of the documents' texts, and of each `text` attribute that one of them
@@ -124,17 +127,17 @@ fn postings(documents: &[&Document], rule: TokenRule) -> Vec<u8> {
     index
 }
 
-fn body(documents: &[&Document], rule: TokenRule, rows: &mut Rows) -> Body {
+fn body(documents: &[&Document], rule: TokenRule, rows: &mut RowList) -> MemorySink {
     // The postings come first, since building them takes the most memory.
     let postings = bytes::Bytes::from(postings(documents, rule));
     let mut vectors = Vec::new();
     let mut records = Vec::new();
     for document in documents {
         let vector = bytemuck::cast_slice(document.vector.as_deref().unwrap_or_default());
-        rows.vectors.push(vector);
+        rows.vectors.push(vector, Format::Two);
         vectors.extend_from_slice(vector);
         let record = encode_record(document);
-        rows.records.push(&record);
+        rows.records.push(&record, Format::Two);
         // The first record is not copied, since it may be all of a huge write.
         match records.is_empty() {
             true => records = record,
@@ -149,5 +152,13 @@ fn body(documents: &[&Document], rule: TokenRule, rows: &mut Rows) -> Body {
         documents.iter().for_each(|document| builder.push(document.vector.as_deref(), &mut codes));
         builder.finish(&mut codes);
     }
-    Body { vectors: vectors.into(), records: records.into(), postings, codes: aligned_copy(&codes) }
+    let mut sink = MemorySink::default();
+    let sections = [
+        (VECTORS, vectors.into()),
+        (RECORDS[0], records.into()),
+        (POSTINGS, postings),
+        (CODES, aligned_copy(&codes)),
+    ];
+    sections.into_iter().for_each(|(name, bytes)| sink.sections.insert(name, Section::in_memory(bytes)));
+    sink
 }

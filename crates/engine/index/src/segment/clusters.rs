@@ -8,7 +8,7 @@
 use foldhash::HashMap;
 use tideline_postings::DocSet;
 
-use super::Rows;
+use super::column::Column;
 
 /// A short string stored in place: its length, followed by its bytes. Longer names and keys are
 /// looked up in the column instead.
@@ -34,8 +34,10 @@ pub(crate) struct Clusters {
 impl Clusters {
     /// Builds the table. Returns `None` if there are too many values, or if some value's documents
     /// are not consecutive.
-    pub fn new(rows: &Rows, cluster_by: &str) -> Option<Self> {
-        let column = rows.columns.get(cluster_by).filter(|column| column.places().len() <= MAX_VALUES)?;
+    pub fn new(column: &Column, cluster_by: &str) -> Option<Self> {
+        if column.places().len() > MAX_VALUES {
+            return None;
+        }
         let mut runs = HashMap::default();
         for place in column.places() {
             let holders = column.holders(place..place + 1);

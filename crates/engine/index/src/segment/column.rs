@@ -54,6 +54,20 @@ impl Column {
         column
     }
 
+    /// Reads and checks what [`Self::to_bytes`] gave, in a segment of so many documents.
+    pub fn from_bytes(bytes: &[u8], documents: u32) -> Option<Self> {
+        let mut column: Self = postcard::from_bytes(bytes).ok()?;
+        column.key_ends.shrink_to_fit();
+        column.holders.shrink_to_fit();
+        column.starts.shrink_to_fit();
+        column.is_well_formed(documents).then_some(column)
+    }
+
+    /// The fields in postcard, which has no tags. So their order and types can't change.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_extend(self, Vec::with_capacity(self.heap_bytes())).expect("plain data")
+    }
+
     /// A copy of this column in which the documents in `replaced` have their values from `other`
     /// instead. `other` must hold no other documents. It takes one pass over both columns.
     pub fn overlaid(&self, replaced: &DocSet, other: &Column) -> Self {

@@ -9,14 +9,17 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
+use tideline_container::Cursor;
 use tideline_model::{Date, Document, Error, Result, Value};
+use tideline_vectors::RowMap;
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::span;
-use crate::folder::verify;
+use super::Segment;
+use super::rows::VECTORS;
 
 const ZSTD_LEVEL: i32 = 1;
 /// The limit on a text's length, which is twice the largest write. It is checked because the buffer
@@ -34,71 +37,35 @@ thread_local! {
         RefCell::new(Compressor::new(ZSTD_LEVEL).expect("zstd has this level"));
 }
 
-/// Where each document's bytes are in a section of the file, and their CRC-32. The checksums are
-/// kept on the heap, away from the bytes, so a sector that was written to the wrong place also
-/// fails the check.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Blobs {
-    ends: Vec<usize>,
-    checksums: Vec<u32>,
+/// Reads the f32 vectors of a segment's upserts, best in ascending order. It may wait for the disk.
+pub(crate) struct VectorReader<'a> {
+    cursor: Cursor<'a>,
+    row_map: Arc<RowMap>,
+    row_bytes: usize,
 }
 
-impl Blobs {
-    pub fn push(&mut self, bytes: &[u8]) {
-        self.ends.push(self.ends.last().unwrap_or(&0) + bytes.len());
-        self.checksums.push(crc32fast::hash(bytes));
+impl Segment {
+    pub fn vector_reader(&self) -> Result<VectorReader<'_>> {
+        let cursor = Cursor::new(self.sections.get(VECTORS));
+        Ok(VectorReader { cursor, row_map: self.row_map()?, row_bytes: self.rows.vector_bytes() })
+    }
+}
+
+impl VectorReader<'_> {
+    /// All of a document's rows, end to end.
+    pub fn bytes(&mut self, ordinal: u32) -> Result<&[u8]> {
+        match self.row_map.rows_of(ordinal) {
+            rows if rows.is_empty() => Ok(&[]),
+            rows => {
+                self.cursor.read(rows.start as usize * self.row_bytes..rows.end as usize * self.row_bytes)
+            }
+        }
     }
 
-    /// Whether there is exactly one blob for each document, and each has a size that `fits`.
-    pub fn are_well_formed(&self, documents: usize, fits: impl Fn(usize) -> bool) -> bool {
-        let is_counted = self.ends.len() == documents && self.checksums.len() == documents;
-        is_counted && self.ends.is_sorted() && (0..documents).all(|place| fits(span(&self.ends, place).len()))
-    }
-
-    /// Copies one blob and verifies the copy. Verifying the mapped bytes would not be enough, since
-    /// they could change afterwards.
-    pub fn read(&self, section: &[u8], ordinal: u32) -> Result<Vec<u8>> {
-        let copy = self.unchecked(section, ordinal)?.to_vec();
-        verify(&copy, self.checksums[ordinal as usize]).map(|()| copy)
-    }
-
-    pub fn read_floats(&self, section: &[u8], ordinal: u32, out: &mut Vec<f32>) -> Result<()> {
+    pub fn read_floats(&mut self, ordinal: u32, out: &mut Vec<f32>) -> Result<()> {
         out.clear();
-        out.extend(self.unchecked(section, ordinal)?.as_chunks().0.iter().copied().map(f32::from_ne_bytes));
-        verify(bytemuck::cast_slice(out), self.checksums[ordinal as usize])?;
+        out.extend(self.bytes(ordinal)?.as_chunks().0.iter().copied().map(f32::from_le_bytes));
         Document::can_score(out).then_some(()).ok_or_else(out_of_range)
-    }
-
-    pub fn has_bytes(&self, ordinal: u32) -> bool {
-        self.bytes(ordinal) > 0
-    }
-
-    pub fn bytes(&self, ordinal: u32) -> usize {
-        span(&self.ends, ordinal as usize).len()
-    }
-
-    pub fn total_bytes(&self) -> usize {
-        self.ends.last().copied().unwrap_or(0)
-    }
-
-    pub fn checksum(&self, ordinal: u32) -> &u32 {
-        &self.checksums[ordinal as usize]
-    }
-
-    /// Like [`Self::unchecked`], for blobs that are either `size` bytes long or empty. Usually none
-    /// is empty, and then the offset can be computed without a cache miss.
-    #[inline]
-    pub fn unchecked_of_size<'a>(&self, section: &'a [u8], ordinal: u32, size: usize) -> Result<&'a [u8]> {
-        let start = ordinal as usize * size;
-        let are_full = self.ends.last() == Some(&(self.ends.len() * size));
-        let bytes = section.get(start..start + size).filter(|_| are_full);
-        bytes.map_or_else(|| self.unchecked(section, ordinal), Ok)
-    }
-
-    pub fn unchecked<'a>(&self, section: &'a [u8], ordinal: u32) -> Result<&'a [u8]> {
-        section
-            .get(span(&self.ends, ordinal as usize))
-            .ok_or_else(|| Error::corrupt("a row is out of bounds"))
     }
 }
 

@@ -1,119 +1,101 @@
 //! Estimates how much memory a segment takes, for the node's memory account. The node also measures
 //! the whole process, which catches what these estimates miss.
 
+use tideline_container::Sections;
 use tideline_model::{Result, Value};
 use tideline_runtime::{Disk, SMALL_FILE_BYTES};
 use tideline_vectors::Codes;
 
-use super::file::{Mapped, Section};
-use super::{Clusters, Piece, Segment};
+use super::rows::{COLUMN, Kind, REMOVALS, Rows};
+use super::{Clusters, POSTINGS, SavedFile, Segment, codes, format_1};
 use crate::folder::SegmentFile;
 
-/// The size of a segment's structs, however little it holds.
-const FIXED_BYTES: u64 = 2 << 10;
-/// How much larger a row is in memory than on disk. Its integers are no longer packed, and it has
-/// entries in the id table and the log of removals.
-const UNPACKED_BYTES_PER_ROW: u64 = 48;
+/// The size of a segment's structs however little it holds, and of those for each section.
+const FIXED_BYTES: u64 = 1 << 10;
+const BYTES_PER_SECTION: u64 = 160;
+/// About how much memory a row takes in a `RowList`, not counting its id.
+pub(crate) const BYTES_PER_ROW: u64 = 64;
+/// About how much a merge takes for a row besides its id: the list, the plan, and the keys by which it is sorted.
+const BYTES_PER_MERGED_ROW: u64 = 160;
 /// A merge builds the postings in growing buffers and then concatenates those, so they are in
 /// memory several times.
 const COPIES_OF_POSTINGS: u64 = 3;
-/// While a file's rows are read, they are in memory as they are stored, and twice that size as they are decoded.
-const COPIES_OF_ROWS: u64 = 3;
-/// The memory for an idle delete, with room for its entry in the list of changes that a check of the hash
-/// chain or a backup makes.
-const BYTES_PER_IDLE_DELETE: u64 = 56;
-/// What a row takes at least on disk, besides its id.
-const STORED_BYTES_PER_ROW: u64 = 37;
+/// A merge holds the old column and the new one, which are about twice as large in memory as they are stored.
+const COPIES_OF_COLUMNS: u64 = 5;
+/// While rows of format 1 are read, they are in memory as they are stored, and twice that size as they are decoded.
+const COPIES_OF_OLD_ROWS: u64 = 3;
 
 impl Segment {
     /// About how much the segment holds on the heap at the moment.
     pub fn heap_bytes(&self) -> u64 {
-        let patched_bytes = self.patch_log().heap_bytes();
-        let Some(file) = &self.file else { return FIXED_BYTES + self.bytes + patched_bytes };
-        // If the lock is taken, a view is loading the readers for an old snapshot. They won't stay
-        // long, so don't wait to count them.
-        let readers = self.resident.try_lock().and_then(|resident| resident.readers.clone());
-        let readers_bytes = match readers {
-            Some(readers) => {
-                (readers.postings.copied_bytes() + readers.codes.as_ref().map_or(0, Codes::heap_bytes)) as u64
-            }
-            None if self.removals.is_history() => 0,
-            None => file.section_bytes(Section::Codes),
-        };
-        let read_bytes = if self.bytes <= SMALL_FILE_BYTES { self.bytes } else { 0 };
-        FIXED_BYTES + self.all_rows_bytes() + readers_bytes + read_bytes + patched_bytes
+        let resident = &self.resident;
+        let readers = resident.readers.peek().filter(|_| self.file.is_some());
+        let parts = [
+            resident.upserts.peek().map(|upserts| upserts.heap_bytes()),
+            resident.row_map.peek().map(|map| map.heap_bytes()),
+            readers.map(|it| it.postings.copied_bytes() + it.codes.as_ref().map_or(0, Codes::heap_bytes)),
+            self.purges.peek().map(|purges| size_of_val(&purges[..])),
+            Some(self.removals.heap_bytes()),
+        ];
+        let columns = resident.columns.values().filter_map(|cached| Some(cached.peek()?.heap_bytes()));
+        let sections =
+            self.sections.iter().map(|(_, section)| BYTES_PER_SECTION + section.heap_bytes() as u64);
+        let clusters = self.clusters.get().into_iter().flatten().map(Clusters::heap_bytes);
+        let read_whole = if self.file.is_some() && self.bytes <= SMALL_FILE_BYTES { self.bytes } else { 0 };
+        let others = parts.into_iter().flatten().chain(columns).sum::<usize>() as u64;
+        FIXED_BYTES
+            + others
+            + sections.chain(clusters).sum::<u64>()
+            + read_whole
+            + self.patch_log().heap_bytes()
     }
 
-    /// About how much more memory a rewrite takes because of this input. The rows count twice,
-    /// since they are built and then read back from the new file. So do those of a segment in memory, on
-    /// top of its size.
+    /// About how much more memory a rewrite takes because of this input. The ids count twice, since they
+    /// are listed and then read back from the new file.
     pub fn memory_to_rewrite(&self) -> u64 {
-        let Some(file) = &self.file else { return self.bytes + 2 * self.rows.rough_bytes() as u64 };
-        let postings_bytes =
-            COPIES_OF_POSTINGS * (file.section_bytes(Section::Postings) - self.attribute_length_bytes());
-        // Idle deletes and shelved patches count three times, since they must be loaded first.
-        let idle_bytes = self.idle_stored_bytes() + UNPACKED_BYTES_PER_ROW * self.idle.len() as u64;
-        let shelved_bytes = self.shelf.as_ref().map_or(0, |shelf| shelf.bytes);
-        2 * self.rows_bytes(file)
-            + 3 * (idle_bytes + shelved_bytes)
-            + file.section_bytes(Section::Codes)
-            + postings_bytes
+        let rows_bytes = 2 * (Rows::id_bytes(&self.sections, &Kind::ALL) + self.rows.patch_bytes)
+            + BYTES_PER_MERGED_ROW * u64::from(self.rows.changes());
+        if self.file.is_none() {
+            return self.bytes + rows_bytes;
+        }
+        let columns = self.sections.iter().filter(|it| it.0.starts_with(COLUMN)).map(|it| it.1.len() as u64);
+        rows_bytes
+            + COPIES_OF_COLUMNS * columns.sum::<u64>()
+            + codes::memory_to_rewrite(&self.sections)
+            + COPIES_OF_POSTINGS * (self.sections.bytes(POSTINGS) - self.attribute_length_bytes())
             + self.patch_log().heap_bytes()
     }
 
     /// About the most memory that [`Self::open`] takes.
     pub fn memory_to_open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<u64> {
-        let file = Mapped::open(disk, path, listed).map_err(|error| error.within(path))?;
-        Ok(COPIES_OF_ROWS * file.section_bytes(Section::Rows))
-    }
-
-    /// About the most memory that any one read of the shelved patches takes.
-    pub fn memory_to_unshelve(&self) -> u64 {
-        self.shelf.iter().flat_map(|shelf| &shelf.pieces).map(Piece::memory_to_read).max().unwrap_or(0)
-    }
-
-    /// The part of [`Self::heap_bytes`] that a file takes as soon as it is open.
-    pub fn all_rows_bytes(&self) -> u64 {
-        self.file.as_ref().map_or(0, |file| self.rows_bytes(file)) + self.idle_bytes()
+        let (_, sections) = SavedFile::open(disk, path, listed).map_err(|error| error.within(path))?;
+        match sections.bytes(format_1::ROWS) {
+            0 => Ok(memory_for_upserts(&sections, &Rows::read(&sections)?)),
+            bytes => Ok(COPIES_OF_OLD_ROWS * bytes),
+        }
     }
 
     /// The most that [`Self::make_resident`] adds to [`Self::heap_bytes`].
-    pub fn memory_for_postings(&self) -> u64 {
-        let file = self.file.as_ref().filter(|_| !self.removals.is_history());
-        file.map_or(0, |file| file.section_bytes(Section::Postings))
+    pub fn memory_to_make_resident(&self) -> u64 {
+        match self.removals.is_history() {
+            true => 0,
+            false => self.sections.bytes(POSTINGS) + codes::memory_to_read(&self.sections),
+        }
     }
 
     /// The part of the postings that a rewrite streams. Finding it out may load them, so that is done only
     /// if the segment has a `text` attribute.
     fn attribute_length_bytes(&self) -> u64 {
         let text = Value::Text(String::new()).key();
-        let has_text = self.rows.columns.values().any(|column| column.place_of(&text).is_some());
-        let readers = has_text.then(|| self.readers().ok()).flatten();
+        let mut columns = self.attributes().filter_map(|name| self.column_in_passing(name).ok()?);
+        let is_cheap_or_needed = self.is_resident() || columns.any(|column| column.place_of(&text).is_some());
+        let readers = is_cheap_or_needed.then(|| self.readers().ok()).flatten();
         readers.map_or(0, |readers| readers.postings.attribute_length_bytes() as u64)
     }
+}
 
-    fn rows_bytes(&self, file: &Mapped) -> u64 {
-        let clusters = self.clusters.get().into_iter().flatten().map(Clusters::heap_bytes).sum::<u64>();
-        let stored_bytes = match self.shelf {
-            None => file.section_bytes(Section::Rows).saturating_sub(self.idle_stored_bytes()),
-            Some(_) => (self.rows.rough_bytes() + size_of_val(&self.rows.chains[..])) as u64,
-        };
-        clusters + stored_bytes + UNPACKED_BYTES_PER_ROW * u64::from(self.rows.changes())
-    }
-
-    /// About what [`Self::heap_bytes`] counts for the saved delete of one of these documents.
-    pub fn bytes_of_a_delete(&self) -> u64 {
-        let documents = self.rows.documents();
-        let id_bytes = (self.rows.id_start(documents) as u64).div_ceil(documents.max(1).into());
-        id_bytes + STORED_BYTES_PER_ROW + UNPACKED_BYTES_PER_ROW
-    }
-
-    /// About how much memory the idle deletes take.
-    pub fn idle_bytes(&self) -> u64 {
-        BYTES_PER_IDLE_DELETE * self.idle.len() as u64
-    }
-
-    fn idle_stored_bytes(&self) -> u64 {
-        self.idle_id_bytes + STORED_BYTES_PER_ROW * self.idle.len() as u64
-    }
+/// The ids are copied once as they are read, and the other arrays take less than 32 bytes a row in all.
+fn memory_for_upserts(sections: &Sections, rows: &Rows) -> u64 {
+    2 * (Rows::id_bytes(sections, &[Kind::Upsert]) + sections.bytes(REMOVALS))
+        + 32 * u64::from(rows.documents())
 }

@@ -10,31 +10,28 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Scope, ScopedJoinHandle};
 
-use bytes::Bytes;
 use itertools::Itertools;
-use tideline_kernels::Isa;
 use tideline_model::{Error, ErrorCode, Result, Schema, Snapshot};
 use tideline_postings::{DROPPED, Layout};
 use tideline_runtime::give_way;
-use tideline_vectors::Builder;
 
 use super::column::Column;
-use super::content::Blobs;
-use super::file::{Section, Sink};
-use super::patch_rows::PatchRows;
-use super::rows::ByWrite;
-use super::{FittedBasis, Rows, Segment, Source, Tombstone, Vectors};
+use super::rows::{ByWrite, CHAINS, Kind, PARTS, PatchRows, RECORDS, RowList, Rows, VECTORS};
+use super::sink::{MemorySink, SMALL_PAGE_BYTES, Sink};
+use super::{FittedBasis, POSTINGS, Segment, Source, Tombstone, Vectors, codes};
 
 /// The plan for one new segment: which changes of its inputs it takes, and in what order.
 pub(crate) struct Merge<'a> {
     schema: &'a Schema,
     inputs: &'a [Arc<Segment>],
-    /// Where each change of the new segment comes from, indexed by its new ordinal.
+    /// Where each change of the new segment comes from. The upserts come first, in their new order, and the
+    /// patches last.
     sources: Vec<Source>,
     documents: usize,
     /// The upserts and patches whose content is dropped, each with the tombstone that replaces it.
     erased: BTreeMap<Source, Tombstone>,
     basis: Option<FittedBasis>,
+    removals_through: Snapshot,
     closed: &'a AtomicBool,
 }
 
@@ -45,24 +42,27 @@ impl<'a> Merge<'a> {
         inputs: &'a [Arc<Segment>],
         mut sources: Vec<Source>,
         closed: &'a AtomicBool,
-    ) -> Self {
-        let clusters = schema.cluster_by.as_ref().map(|name| keys_by_input(inputs, name));
-        sources.sort_by_key(|&Source { input, ordinal }| {
-            let rows = &inputs[input].rows;
-            let cluster = clusters.as_ref().and_then(|keys| *keys[input].get(ordinal as usize)?);
-            let is_patch = rows.patch_ordinals().contains(&ordinal);
-            (!rows.is_upsert(ordinal), is_patch, cluster, rows.id(ordinal), rows.number(ordinal))
-        });
-        let documents = sources.partition_point(|source| inputs[source.input].rows.is_upsert(source.ordinal));
-        let erased = BTreeMap::new();
-        Self { schema, inputs, sources, documents, erased, basis: None, closed }
+    ) -> Result<Self> {
+        let kind = |source: &Source| inputs[source.input].rows.kind(source.ordinal);
+        sources.sort_by_key(|source| kind(source) as u8);
+        let documents = sources.partition_point(|source| kind(source) == Kind::Upsert);
+        sort_upserts(&mut sources[..documents], inputs, schema.cluster_by.as_deref())?;
+        let (erased, removals_through) = Default::default();
+        Ok(Self { schema, inputs, sources, documents, erased, basis: None, removals_through, closed })
+    }
+
+    /// Makes the new segment record which of its upserts the writes up to `through` have removed. Those writes
+    /// must be applied, and must be saved no later than the segment is.
+    pub fn recording_removals(self, through: Snapshot) -> Self {
+        Self { removals_through: through, ..self }
     }
 
     /// Makes the merge replace these upserts and patches by tombstones.
     pub fn erasing(mut self, purged: &[Source]) -> Result<Self> {
+        let mut readers = Vec::from_iter(self.inputs.iter().map(|input| input.row_reader()));
         for &source in purged {
-            let erased =
-                self.inputs[source.input].change(source.ordinal)?.erased(self.schema.cluster_by.as_deref());
+            let change = self.inputs[source.input].change(&mut readers[source.input], source.ordinal)?;
+            let erased = change.erased(self.schema.cluster_by.as_deref());
             self.erased.insert(source, Tombstone::of(&erased).expect("only changes with content are erased"));
         }
         self.documents -= self.upserts().iter().filter(|source| self.erased.contains_key(source)).count();
@@ -71,7 +71,7 @@ impl<'a> Merge<'a> {
         Ok(self)
     }
 
-    pub fn vectors(&self) -> Vectors<'a> {
+    pub fn vectors(&self) -> Result<Vectors<'a>> {
         Vectors::new(self.inputs, self.upserts().iter().copied())
     }
 
@@ -90,16 +90,22 @@ impl<'a> Merge<'a> {
         new_ordinals
     }
 
-    pub fn write(&self, mut sink: impl Sink) -> Result<Segment> {
+    /// Writes the content, and returns the rows that complete the segment.
+    pub fn write(&self, sink: &mut impl Sink) -> Result<RowList> {
         std::thread::scope(|scope| {
             let rotating = self.rotate_in_parallel(scope);
-            let rows = self.write_all_but_codes(&mut sink)?;
+            let mut rows = RowList::new(self.schema.dimensions);
+            self.copy_vectors(sink, &mut rows)?;
+            self.copy_records(sink, &mut rows)?;
+            self.write_postings(sink)?;
             match rotating {
-                Some(thread) => sink.write(&thread.join().unwrap_or_else(|panic| resume_unwind(panic))?)?,
-                None => self.write_codes(|codes| sink.write(codes))?,
+                Some(thread) => {
+                    let codes = thread.join().unwrap_or_else(|panic| resume_unwind(panic))?.sections;
+                    codes.iter().try_for_each(|(name, section)| sink.section(name, &section.read_all()?))?;
+                }
+                None => self.write_codes(sink)?,
             }
-            sink.end_section()?;
-            sink.finish(rows)
+            self.add_rows(&mut rows).map(|()| rows)
         })
     }
 
@@ -111,142 +117,151 @@ impl<'a> Merge<'a> {
     fn rotate_in_parallel<'scope>(
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
-    ) -> Option<ScopedJoinHandle<'scope, Result<Vec<u8>>>> {
+    ) -> Option<ScopedJoinHandle<'scope, Result<MemorySink>>> {
         if self.basis.is_none() || self.inputs.iter().any(|input| input.file.is_some()) {
             return None;
         }
         let rotate = || {
-            let mut all = Vec::new();
-            self.write_codes(|codes| {
-                all.extend_from_slice(codes);
-                Ok(())
-            })?;
-            Ok(all)
+            let mut codes = MemorySink::default();
+            self.write_codes(&mut codes).map(|()| codes)
         };
         std::thread::Builder::new().name("rotating".into()).spawn_scoped(scope, rotate).ok()
-    }
-
-    fn write_all_but_codes(&self, sink: &mut impl Sink) -> Result<Rows> {
-        let mut rows = self.rows();
-        rows.vectors = self.copy_blobs(Section::Vectors, |rows| &rows.vectors, sink)?;
-        rows.records = self.copy_blobs(Section::Records, |rows| &rows.records, sink)?;
-        self.write_postings(sink)?;
-        sink.end_section()?;
-        Ok(rows)
     }
 
     fn upserts(&self) -> &[Source] {
         &self.sources[..self.documents]
     }
 
-    fn rows(&self) -> Rows {
-        let mut rows = Rows::new(self.schema.dimensions);
-        let id_bytes = self.sources.iter().map(|it| self.inputs[it.input].rows.id(it.ordinal).len()).sum();
-        rows.reserve(self.sources.len(), id_bytes);
-        for (new, source @ &Source { input, ordinal }) in (0..).zip(&self.sources) {
-            let old = &self.inputs[input].rows;
-            rows.push(old.id(ordinal), old.number(ordinal), old.digests[ordinal as usize]);
-            match (new as usize) < self.documents {
-                true => rows.lengths.push(old.lengths[ordinal as usize]),
-                false => rows.tombstones.extend(
-                    self.erased.get(source).or(old.tombstones.get(&ordinal)).map(|it| (new, it.clone())),
-                ),
-            }
-        }
-        rows.finish();
-        let kept = self.sources[self.documents..].iter().filter(|source| !self.erased.contains_key(source));
-        rows.patches = PatchRows::new(kept.filter_map(|it| self.inputs[it.input].rows.patch(it.ordinal)));
-        let numbers = rows.numbers.iter().copied().sorted_unstable().collect_vec();
-        rows.chains = self.of_writes(&numbers, |rows| &rows.chains);
-        rows.parts = self.of_writes(&numbers, |rows| &rows.parts);
-        rows.columns = self.columns();
-        rows.fitted_on = self.basis.as_ref().map(|fitted| fitted.fitted_on.clone());
-        rows
-    }
-
-    /// Merges the column of every attribute that an input has. It doesn't consult the schema,
-    /// because attributes can be added while the shard is open.
-    fn columns(&self) -> BTreeMap<String, Column> {
-        let new_ordinals = self.new_ordinals();
-        let names: BTreeSet<&String> = self.inputs.iter().flat_map(|it| it.rows.columns.keys()).collect();
-        let merged = |name: &String| {
-            let lists = self.inputs.iter().zip(&new_ordinals).filter_map(|(input, new)| {
-                Some(input.rows.columns.get(name)?.lists().map(move |(key, holders)| (key, holders, new)))
-            });
-            let mut column = Column::default();
-            for (key, alike) in &lists.kmerge_by(|a, b| a.0 < b.0).chunk_by(|list| list.0) {
-                let moved = alike.flat_map(|(_, holders, new)| holders.iter().map(|&old| new[old as usize]));
-                column.push(key, moved.filter(|&ordinal| ordinal != DROPPED).sorted());
-            }
-            column
-        };
-        names.into_iter().map(|name| (name.clone(), merged(name))).collect()
-    }
-
-    /// What the inputs' lists say of the writes with these numbers, which must be sorted.
-    fn of_writes(&self, numbers: &[Snapshot], list: fn(&Rows) -> &ByWrite) -> ByWrite {
-        let all = self.inputs.iter().flat_map(|input| list(&input.rows).iter().copied());
-        let kept: BTreeMap<_, _> = all.filter(|link| numbers.binary_search(&link.0).is_ok()).collect();
-        kept.into_iter().collect()
-    }
-
-    fn copy_blobs(&self, section: Section, of: fn(&Rows) -> &Blobs, sink: &mut impl Sink) -> Result<Blobs> {
-        let sections = self.sections(section);
-        let mut blobs = Blobs::default();
-        for &Source { input, ordinal } in self.upserts() {
+    /// The upserts, for long work. It lets urgent work go first, and fails once the replica is closed.
+    fn paced_upserts(&self) -> impl Iterator<Item = Result<Source>> {
+        self.upserts().iter().map(|&source| {
             give_way();
-            check_open(self.closed)?;
-            let segment = &self.inputs[input];
-            let bytes =
-                of(&segment.rows).read(&sections[input], ordinal).map_err(|it| segment.with_location(it))?;
-            blobs.push(&bytes);
-            sink.write(&bytes)?;
+            check_open(self.closed).map(|()| source)
+        })
+    }
+
+    fn add_rows(&self, rows: &mut RowList) -> Result<()> {
+        let id_bytes: u64 = self.inputs.iter().map(|input| Rows::id_bytes(&input.sections, &Kind::ALL)).sum();
+        rows.reserve(self.sources.len(), id_bytes as usize);
+        self.add_changes(rows)?;
+        rows.finish();
+        let numbers = BTreeSet::from_iter(rows.numbers.iter().copied().dedup());
+        rows.chains = self.of_writes(&numbers, CHAINS)?;
+        rows.parts = self.of_writes(&numbers, PARTS)?;
+        let new_ordinals = self.new_ordinals();
+        for name in BTreeSet::from_iter(self.inputs.iter().flat_map(|input| input.attributes())) {
+            rows.columns.insert(name.to_owned(), Arc::new(self.column(name, &new_ordinals)?));
         }
-        sink.end_section().map(|()| blobs)
+        rows.fitted_on = self.basis.as_ref().map(|fitted| fitted.fitted_on.clone());
+        rows.removals = moved_removals(self.inputs, &new_ordinals, Snapshot(0), self.removals_through)?;
+        rows.removals_through = self.removals_through;
+        Ok(())
+    }
+
+    fn add_changes(&self, rows: &mut RowList) -> Result<()> {
+        let upserts = self.inputs.iter().map(|input| input.upserts()).collect::<Result<Vec<_>>>()?;
+        rows.lengths = self.upserts().iter().map(|it| upserts[it.input].length(it.ordinal)).collect();
+        let mut readers = Vec::from_iter(self.inputs.iter().map(|input| input.row_reader()));
+        let mut patches = Vec::new();
+        for (new, source @ &Source { input, ordinal }) in (0..).zip(&self.sources) {
+            let old = &mut readers[input];
+            let (number, digest) = (old.number(ordinal)?, old.digest(ordinal)?);
+            rows.push(old.id(ordinal)?, number, digest);
+            if let Some(tombstone) = self.erased.get(source).cloned().or(old.tombstone(ordinal)?) {
+                rows.tombstones.insert(new, tombstone);
+            } else if self.inputs[input].rows.kind(ordinal) == Kind::Patch {
+                patches.push(old.patch(ordinal)?);
+            }
+        }
+        rows.patches = PatchRows::new(patches.iter().map(|(edit, salt)| (edit, *salt)));
+        Ok(())
+    }
+
+    /// Merges one attribute's columns. A merge takes every attribute that an input has and doesn't consult the
+    /// schema, because attributes can be added while the shard is open.
+    fn column(&self, name: &str, new_ordinals: &[Vec<u32>]) -> Result<Column> {
+        let columns =
+            self.inputs.iter().map(|input| input.column_in_passing(name)).collect::<Result<Vec<_>>>()?;
+        let lists = columns.iter().zip(new_ordinals).filter_map(|(column, new)| {
+            Some(column.as_ref()?.lists().map(move |(key, holders)| (key, holders, new)))
+        });
+        let mut column = Column::default();
+        for (key, alike) in &lists.kmerge_by(|a, b| a.0 < b.0).chunk_by(|list| list.0) {
+            let moved = alike.flat_map(|(_, holders, new)| holders.iter().map(|&old| new[old as usize]));
+            column.push(key, moved.filter(|&ordinal| ordinal != DROPPED).sorted());
+        }
+        Ok(column)
+    }
+
+    /// What one section of the inputs says of the writes with these numbers.
+    fn of_writes(&self, numbers: &BTreeSet<Snapshot>, name: &str) -> Result<ByWrite> {
+        let mut kept = BTreeMap::new();
+        for input in self.inputs {
+            for entry in input.row_reader().writes_from(name, Snapshot(0))? {
+                kept.extend(Some(entry?).filter(|entry| numbers.contains(&entry.0)));
+            }
+        }
+        Ok(kept.into_iter().collect())
+    }
+
+    fn copy_vectors(&self, sink: &mut impl Sink, rows: &mut RowList) -> Result<()> {
+        let mut readers =
+            self.inputs.iter().map(|input| input.vector_reader()).collect::<Result<Vec<_>>>()?;
+        self.schema
+            .dimensions
+            .inspect(|&dimensions| sink.set_page_bytes(dimensions as usize * size_of::<f32>()));
+        for source in self.paced_upserts() {
+            let Source { input, ordinal } = source?;
+            let bytes = readers[input].bytes(ordinal)?;
+            rows.vectors.push(bytes, sink.format());
+            sink.write(bytes)?;
+        }
+        sink.end_section(VECTORS)
+    }
+
+    fn copy_records(&self, sink: &mut impl Sink, rows: &mut RowList) -> Result<()> {
+        let mut readers = Vec::from_iter(self.inputs.iter().map(|input| input.row_reader()));
+        for source in self.paced_upserts() {
+            let Source { input, ordinal } = source?;
+            let record = readers[input].record(ordinal)?;
+            rows.records.push(record, sink.format());
+            sink.write(record)?;
+        }
+        sink.end_section(RECORDS[0])
     }
 
     fn write_postings(&self, sink: &mut impl Sink) -> Result<()> {
         let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
         let new_ordinals = self.new_ordinals();
         let inputs = readers.iter().zip(&new_ordinals).map(|(readers, new)| (&readers.postings, &new[..]));
+        sink.set_page_bytes(SMALL_PAGE_BYTES);
         let write = |piece: &[u8]| check_open(self.closed).and_then(|()| sink.write(piece));
-        tideline_postings::merge_in_pieces(&inputs.collect::<Vec<_>>(), Layout::Sparse, give_way, write)
+        tideline_postings::merge_in_pieces(&inputs.collect::<Vec<_>>(), Layout::Sparse, give_way, write)?;
+        sink.end_section(POSTINGS)
     }
 
-    /// Writes the compressed vectors. A vector's codes are reused if its basis stays the same, and
-    /// are otherwise computed again from the f32 vector.
-    fn write_codes(&self, mut write: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let Some(dimensions) = self.schema.dimensions else { return Ok(()) };
-        let sections = self.sections(Section::Vectors);
-        let mut vector = Vec::new();
-        let mut codes = Vec::new();
-        let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
+    fn write_codes(&self, sink: &mut impl Sink) -> Result<()> {
+        let Some(dimensions) = self.schema.dimensions else { return sink.end_section(codes::CODES) };
         let basis = self.basis.as_ref().map(|fitted| fitted.basis.clone());
-        let mut builder = Builder::new(Isa::best(), dimensions, basis, &mut codes);
-        for &Source { input, ordinal } in self.upserts() {
-            give_way();
-            check_open(self.closed)?;
-            let segment = &self.inputs[input];
-            let read = segment.rows.vectors.read_floats(&sections[input], ordinal, &mut vector);
-            read.map_err(|error| segment.with_location(error))?;
-            let old = readers[input].codes.as_ref().expect("the collection has vectors");
-            builder.push_again((!vector.is_empty()).then_some(&vector), old, ordinal, &mut codes);
-            write(&codes)?;
-            codes.clear();
-        }
-        builder.finish(&mut codes);
-        write(&codes)
+        codes::write(sink, self.inputs, self.paced_upserts(), dimensions, basis)
     }
+}
 
-    /// Each input's section of vectors or of records, through the map that reads ahead.
-    fn sections(&self, section: Section) -> Vec<Bytes> {
-        let of = |input: &Arc<Segment>| match (&input.file, section) {
-            (Some(file), _) => file.unchecked(section),
-            (None, Section::Vectors) => input.vectors.clone(),
-            (None, _) => input.records.clone(),
-        };
-        self.inputs.iter().map(of).collect()
+/// The inputs' removals above `after` and up to `through`, with the new ordinals, in ascending order.
+pub(crate) fn moved_removals(
+    inputs: &[Arc<Segment>],
+    new_ordinals: &[Vec<u32>],
+    after: Snapshot,
+    through: Snapshot,
+) -> Result<Vec<(Snapshot, u32)>> {
+    let mut all = Vec::new();
+    for (input, new_ordinals) in inputs.iter().zip(new_ordinals) {
+        let removals = input.removals.between(after, through)?.into_iter();
+        let moved = removals.map(|(number, ordinal)| (number, new_ordinals[ordinal as usize]));
+        all.extend(moved.filter(|removal| removal.1 != DROPPED));
     }
+    all.sort_unstable();
+    Ok(all)
 }
 
 /// Fails if the replica has been closed. Long work calls this regularly, so that it stops promptly.
@@ -257,10 +272,18 @@ pub(crate) fn check_open(closed: &AtomicBool) -> Result<()> {
     }
 }
 
-fn keys_by_input<'a>(inputs: &'a [Arc<Segment>], attribute: &str) -> Vec<Vec<Option<&'a [u8]>>> {
-    let keys = |input: &'a Arc<Segment>| match input.rows.columns.get(attribute) {
-        Some(column) => column.keys_by_ordinal(input.rows.documents()),
-        None => vec![None; input.rows.documents() as usize],
-    };
-    inputs.iter().map(keys).collect()
+/// Sorts upserts by `cluster_by`, id and number. Each input has them in that order, and the stable sort takes
+/// advantage of such runs.
+fn sort_upserts(sources: &mut [Source], inputs: &[Arc<Segment>], cluster_by: Option<&str>) -> Result<()> {
+    let upserts = inputs.iter().map(|input| input.upserts()).collect::<Result<Vec<_>>>()?;
+    let column = |input: &Arc<Segment>| cluster_by.map_or(Ok(None), |name| input.column_in_passing(name));
+    let columns = inputs.iter().map(column).collect::<Result<Vec<_>>>()?;
+    let keys =
+        columns.iter().zip(&upserts).map(|(column, it)| Some(column.as_ref()?.keys_by_ordinal(it.count())));
+    let keys = Vec::from_iter(keys);
+    sources.sort_by_key(|&Source { input, ordinal }| {
+        let cluster = keys[input].as_ref().and_then(|keys| keys[ordinal as usize]);
+        (cluster, upserts[input].id(ordinal), upserts[input].number(ordinal))
+    });
+    Ok(())
 }

@@ -1,61 +1,58 @@
 //! A segment is an immutable batch of changes, either in memory or in one file.
 //!
 //! Each change has an *ordinal*, which is its index in the segment. Upserts come first, sorted by
-//! `cluster_by`, id and number, and only they have postings, codes and content. Deletes, purges and
-//! erased changes follow, and patches come last. Deletes that removed nothing may be set apart: see `idle`.
-//! So may patches: see `shelf`.
+//! `cluster_by`, id and number, and only they have postings, codes and content. The other kinds of change
+//! follow: see `rows`. `resident` says what is in memory.
 
 mod build;
+mod cached;
 mod clusters;
+mod codes;
 mod column;
 mod content;
 mod dots;
 mod file;
-mod idle;
+mod format_1;
 mod members;
 mod memory;
 mod merge;
-mod patch_rows;
 pub(crate) mod patched;
 pub(crate) mod removals;
+mod resident;
 mod rows;
-mod shelf;
-mod stored_rows;
+mod sink;
 mod vectors;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
-use file::Section;
 use parking_lot::Mutex;
-use rows::IdTable;
-use tideline_kernels::Isa;
-use tideline_model::{Change, Document, ErasedScope, Error, Patch, Result, Snapshot};
-use tideline_postings::Postings;
-use tideline_runtime::Disk;
-use tideline_vectors::{Basis, Codes};
+use tideline_container::Sections;
+use tideline_model::{Change, DocId, Document, ErasedScope, Error, Patch, Result, Snapshot};
 
-use self::idle::IdleDelete;
+use self::cached::Cached;
 use self::patched::PatchLog;
 use self::removals::Removals;
-use self::shelf::Shelf;
-use crate::folder::{SegmentFile, decode};
+use self::resident::Resident;
+use self::rows::{REMOVALS, RowList, RowReader, VECTORS};
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
 pub(crate) use clusters::Clusters;
+pub(crate) use codes::intern;
 pub(crate) use column::{Column, keys_of, places_within};
-#[cfg(test)]
-pub(crate) use file::Sink;
-pub(crate) use file::{FileSink, Mapped, MemorySink, intern};
+pub(crate) use file::SavedFile;
 pub(crate) use members::MembershipBits;
-pub(crate) use merge::{Merge, check_open};
-pub(crate) use rows::{Rows, Tombstone};
-pub(crate) use shelf::Piece;
+pub(crate) use memory::BYTES_PER_ROW;
+pub(crate) use merge::{Merge, check_open, moved_removals};
+pub(crate) use resident::Readers;
+pub(crate) use rows::{CHAINS, HashedId, Kind, PARTS, Rows, Tombstone, Upserts};
+pub(crate) use sink::{FileSink, MemorySink};
 pub(crate) use vectors::{FittedBasis, Vectors, version_hash};
 
+/// The section with the inverted index. `tideline-postings` has its layout.
+const POSTINGS: &str = "postings";
 /// A lower bound on the disk space that one token of ordinary text takes.
 const LEAST_TOKEN_BYTES: u64 = 2;
 
@@ -63,195 +60,75 @@ const LEAST_TOKEN_BYTES: u64 = 2;
 /// What later writes do to its documents is recorded beside it, in `removals` and `patch_log`.
 pub(crate) struct Segment {
     pub rows: Rows,
+    pub sections: Sections,
     pub removals: Removals,
     /// The patches that later writes have applied to this segment's documents. Thinning replaces
     /// the log, and leaves the old one to the views that have it.
     patch_log: Mutex<Arc<PatchLog>>,
-    /// Describes the patches that the file has and `rows` leaves out.
-    pub shelf: Option<Shelf>,
     /// The segment's file. It is `None` until a checkpoint has saved the segment.
-    pub file: Option<Mapped>,
+    pub file: Option<SavedFile>,
     /// The size of the file, or an estimate of it for a segment in memory.
     pub bytes: u64,
     /// The size that the merge policy uses. It equals `bytes` unless the text is very repetitive.
     /// Such text takes almost no space, but a merge still has to unpack every token.
     pub merge_bytes: u64,
-    pub id_descents: Box<[u32]>,
     /// Built by the first view of the segment, because a segment doesn't know the schema.
     pub clusters: OnceLock<Option<Clusters>>,
-    /// The ordinals of the erased changes that no purge explained when the segment was first searched.
-    pub unexplained: OnceLock<Box<[u32]>>,
+    /// The ids of the erased changes that no purge explained when the segment was first searched.
+    pub unexplained: OnceLock<Box<[DocId]>>,
     /// The round in which no basis was found for this segment, so that
     /// [`crate::ShardStore::file_to_rotate`] doesn't try it again in the same round.
     pub basis_round: AtomicU64,
-    /// The deletes that the file has and `rows` leaves out.
-    idle: Box<[IdleDelete]>,
-    /// The total size of their ids.
-    idle_id_bytes: u64,
-    ids: IdTable,
-    vectors: Bytes,
-    records: Bytes,
-    resident: Mutex<Resident>,
-}
-
-#[derive(Default)]
-struct Resident {
-    /// The postings and codes. They are kept while the segment has live documents, and afterwards
-    /// for as long as searches of old snapshots keep using them.
-    readers: Option<Arc<Readers>>,
-    was_asked_for: bool,
+    /// Whether the file has a basis from version 0.3.0 or earlier, which may have been fitted on any
+    /// vectors of the collection.
+    pub has_basis_of_unknown_sample: bool,
     /// Whether the structure of the postings and codes still has to be checked, because this
     /// process did not write the file.
-    is_untrusted: bool,
-}
-
-/// The parts of a segment that a scan reads, already verified.
-pub(crate) struct Readers {
-    pub postings: Postings,
-    /// The compressed vectors, or `None` in a collection without vectors.
-    pub codes: Option<Codes>,
-}
-
-/// The sections of a segment that exists only in memory, except for its rows.
-struct Body {
-    vectors: Bytes,
-    records: Bytes,
-    postings: Bytes,
-    codes: Bytes,
-}
-
-impl Readers {
-    fn new(rows: &Rows, postings: Postings, codes: Option<Codes>) -> Result<Arc<Self>> {
-        if postings.documents() != rows.documents() {
-            return Err(Error::corrupt("the postings are of other documents"));
-        }
-        Ok(Arc::new(Self { postings, codes }))
-    }
+    is_untrusted: AtomicBool,
+    resident: Resident,
+    purges: Cached<Vec<(DocId, Snapshot)>>,
 }
 
 impl Segment {
-    fn new(rows: Rows, vectors: Bytes, records: Bytes, bytes: u64, file: Option<Mapped>) -> Self {
-        let rows = rows.with_id_length();
-        let ids = IdTable::new(&rows);
-        let removals = Removals::new(&rows);
-        let merge_bytes = bytes.max(LEAST_TOKEN_BYTES * rows.tokens());
-        let id_descents = rows.id_descents();
+    fn new(rows: Rows, sections: Sections, bytes: u64, file: Option<SavedFile>) -> Self {
         Self {
-            rows,
-            removals,
+            removals: Removals::new(&rows, sections.get(REMOVALS).cloned().unwrap_or_default()),
             patch_log: Mutex::default(),
-            shelf: None,
             file,
             bytes,
-            merge_bytes,
-            id_descents,
+            merge_bytes: bytes.max(LEAST_TOKEN_BYTES.saturating_mul(rows.tokens)),
             clusters: OnceLock::new(),
             unexplained: OnceLock::new(),
             basis_round: AtomicU64::new(0),
-            idle: Box::default(),
-            idle_id_bytes: 0,
-            ids,
-            vectors,
-            records,
-            resident: Mutex::default(),
+            has_basis_of_unknown_sample: false,
+            is_untrusted: AtomicBool::new(false),
+            resident: Resident::new(&sections),
+            purges: Cached::default(),
+            rows,
+            sections,
         }
     }
 
-    fn in_memory(rows: Rows, body: Body) -> Self {
-        let parts = [&body.vectors, &body.records, &body.postings, &body.codes];
-        let bytes = parts.map(Bytes::len).iter().sum::<usize>() + rows.rough_bytes();
-        let codes = rows.dimensions.map(|dimensions| Codes::read(&body.codes, dimensions, rows.documents()));
-        let readers = Postings::open(body.postings)
-            .and_then(|it| Readers::new(&rows, it, codes.transpose()?))
-            .expect("just built");
-        let segment = Self::new(rows, body.vectors, body.records, bytes as u64, None);
-        segment.resident.lock().readers = Some(readers);
+    /// Completes a segment whose content is in `sink`.
+    pub fn in_memory(list: RowList, mut sink: MemorySink) -> Self {
+        let rows = list.write_tables(&mut sink).expect("memory takes any bytes");
+        let columns = list.columns.values().map(|column| column.heap_bytes());
+        let bytes: usize = sink.sections.iter().map(|(_, section)| section.len()).chain(columns).sum();
+        let mut segment = Self::new(rows, sink.sections, bytes as u64, None);
+        segment.resident.columns =
+            list.columns.into_iter().map(|(name, column)| (name, column.into())).collect();
+        segment.readers().expect("just built");
         segment
     }
 
-    /// Opens a file and reads its rows. The postings and codes stay on disk until
-    /// [`Self::make_resident`].
-    pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_untrusted: bool) -> Result<Self> {
-        let open = || {
-            let file = Mapped::open(disk, path, listed)?;
-            let rows = file.copy(disk, path, Section::Rows).and_then(|copy| decode::<Rows>(&copy))?.shrunk();
-            if is_untrusted && !rows.are_well_formed() {
-                return Err(Error::corrupt("malformed rows"));
-            }
-            let [vectors, records] = [Section::Vectors, Section::Records].map(|part| file.scattered(part));
-            let mut segment = Self::new(rows, vectors, records, listed.length, Some(file));
-            segment.resident.get_mut().is_untrusted = is_untrusted;
-            Ok(segment)
-        };
-        open().map_err(|error: Error| error.within(path))
-    }
-
-    /// Copies the parts that scans read to the heap, where later damage to the file can't affect
-    /// them.
-    pub fn make_resident(&self, disk: &dyn Disk, path: &str) -> Result<()> {
-        let Some(file) = self.file.as_ref().filter(|_| !self.removals.is_history()) else { return Ok(()) };
-        let mut resident = self.resident.lock();
-        let readers = file
-            .codes(&self.rows, Some((disk, path)))
-            .and_then(|codes| self.load(file, codes, &mut resident));
-        resident.readers = Some(readers.map_err(|error| error.within(path))?);
-        Ok(())
-    }
-
-    /// Frees the copy on the heap if only old snapshots can need it.
-    pub fn release_if_history(&self) {
-        if self.file.is_some() && self.removals.is_history() {
-            self.resident.lock().readers = None;
-        }
-    }
-
-    /// Like [`Self::release_if_history`], but keeps the copy if a view has used it since the last
-    /// call.
-    pub fn release_if_idle(&self) {
-        // If the lock is taken, a view is using the segment right now.
-        if self.resident.try_lock().is_some_and(|mut it| !std::mem::take(&mut it.was_asked_for)) {
-            self.release_if_history();
-        }
-    }
-
-    pub fn readers(&self) -> Result<Arc<Readers>> {
-        let mut resident = self.resident.lock();
-        resident.was_asked_for = true;
-        let readers = resident.readers.take().map_or_else(|| self.copy_history(&mut resident), Ok)?;
-        Ok(resident.readers.insert(readers).clone())
-    }
-
-    /// Whether the postings and codes are in memory. A lock that is taken counts as no, since it is
-    /// held for long only by a view that is reading the file.
-    pub fn is_resident(&self) -> bool {
-        self.resident.try_lock().is_some_and(|resident| resident.readers.is_some())
-    }
-
-    /// Loads the postings and codes for an old snapshot. It reads them from the map, because a
-    /// merge may have deleted the file since.
-    fn copy_history(&self, resident: &mut Resident) -> Result<Arc<Readers>> {
-        let file = self.file.as_ref().expect("a segment without a file stays resident");
-        let readers = file.codes(&self.rows, None).and_then(|codes| self.load(file, codes, resident));
-        readers.map_err(|error| self.with_location(error))
-    }
-
-    fn load(&self, file: &Mapped, codes: Option<Codes>, resident: &mut Resident) -> Result<Arc<Readers>> {
-        let readers = Readers::new(&self.rows, file.postings(resident.is_untrusted)?, codes)?;
-        if resident.is_untrusted && readers.codes.as_ref().is_some_and(|codes| !codes.is_well_formed()) {
-            return Err(Error::corrupt("malformed codes"));
-        }
-        resident.is_untrusted = false;
-        Ok(readers)
-    }
-
-    /// The basis of the segment's codes, if it has one and the codes are in memory.
-    pub fn basis(&self) -> Option<Arc<Basis>> {
-        self.resident.lock().readers.as_ref()?.codes.as_ref()?.basis().cloned()
+    /// Reads the upserts of a segment in memory. Its rows must have their numbers by now.
+    pub fn with_upserts(self) -> Self {
+        self.upserts().expect("just built");
+        self
     }
 
     pub fn vector_count(&self) -> usize {
-        let vector_bytes = |dimensions: u32| dimensions as usize * size_of::<f32>();
-        self.rows.dimensions.map_or(0, |it| self.rows.vectors.total_bytes() / vector_bytes(it))
+        (self.sections.bytes(VECTORS) as usize).checked_div(self.rows.vector_bytes()).unwrap_or(0)
     }
 
     pub fn patch_log(&self) -> Arc<PatchLog> {
@@ -268,49 +145,103 @@ impl Segment {
         let _old = std::mem::replace(&mut *self.patch_log.lock(), log);
     }
 
-    /// The ordinals of all changes to `id` in this segment, oldest first.
-    pub fn versions_of(&self, id: &str) -> impl Iterator<Item = u32> {
-        self.ids.versions_of(&self.rows, id)
+    pub fn row_reader(&self) -> RowReader<'_> {
+        RowReader::new(&self.sections, &self.rows)
     }
 
-    pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
-        self.rows.vectors.dots(&self.vectors, isa, query, ordinals).map_err(|error| self.with_location(error))
+    /// Gives `take` the number and the ordinal of each change of these kinds to `id`.
+    pub fn find(&self, id: HashedId, kinds: &[Kind], mut take: impl FnMut(Snapshot, u32)) -> Result<()> {
+        for &kind in kinds.iter().filter(|&&kind| self.rows.count(kind) > 0) {
+            match (kind == Kind::Upsert).then(|| self.resident_upserts()).flatten() {
+                Some(upserts) => {
+                    upserts.versions_of(id).for_each(|ordinal| take(upserts.number(ordinal), ordinal))
+                }
+                None => self.row_reader().find(kind, id, &mut take)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The id and the number of each change of one kind. Except for upserts, they are in that order.
+    pub fn ids_and_numbers(&self, kind: Kind) -> impl Iterator<Item = Result<(DocId, Snapshot)>> {
+        let mut reader = self.row_reader();
+        self.rows.ordinals(kind).map(move |ordinal| Ok((reader.id(ordinal)?.into(), reader.number(ordinal)?)))
+    }
+
+    /// The segment's purges as `find` lists them. They stay in memory while they are being asked for.
+    pub fn purges(
+        &self,
+        find: impl FnOnce() -> Result<Vec<(DocId, Snapshot)>>,
+    ) -> Result<Arc<Vec<(DocId, Snapshot)>>> {
+        self.purges.get_or_load(find)
+    }
+
+    /// Sets [`Self::clusters`], unless that has been done.
+    pub fn find_clusters(&self, cluster_by: Option<&str>) -> Result<()> {
+        if let Some(name) = cluster_by.filter(|_| self.clusters.get().is_none()) {
+            _ = self
+                .clusters
+                .set(self.column_in_passing(name)?.and_then(|column| Clusters::new(&column, name)));
+        }
+        Ok(())
+    }
+
+    /// The ordinals of the documents that have one key of `cluster_by`. They are consecutive,
+    /// because segments are sorted by that attribute.
+    pub fn run_of(&self, cluster_by: &str, key: &[u8]) -> Result<Range<u32>> {
+        let Some(column) = self.column(cluster_by)? else { return Ok(0..0) };
+        let holders = column.place_of(key).map_or(&[][..], |place| column.holders(place..place + 1));
+        match (holders.first(), holders.last()) {
+            (Some(&first), Some(&last)) if (last - first) as usize + 1 == holders.len() => {
+                Ok(first..last + 1)
+            }
+            (Some(_), _) => Err(Error::corrupt(format!("a segment is not in the order of {cluster_by:?}"))),
+            (None, _) => Ok(0..0),
+        }
+    }
+
+    /// The size of an upsert's record.
+    pub fn record_bytes(&self, ordinal: u32) -> Result<usize> {
+        Ok(self.row_reader().record_span(ordinal)?.len().min(self.bytes as usize))
     }
 
     /// Reads a document as it was upserted, without any later patch.
     pub fn document(&self, ordinal: u32) -> Result<Document> {
-        let mut vector = Vec::new();
-        self.rows
-            .vectors
-            .read_floats(&self.vectors, ordinal, &mut vector)
-            .map_err(|it| self.with_location(it))?;
-        let vector = Some(vector).filter(|vector| !vector.is_empty());
-        let record = self.rows.records.read(&self.records, ordinal);
-        let stored = record.and_then(|record| content::decode_record(&record));
-        let (attributes, text) = stored.map_err(|error| self.with_location(error))?;
-        Ok(Document { id: self.rows.id(ordinal).into(), text, vector, attributes, passages: Vec::new() })
+        self.read_document(&mut self.row_reader(), ordinal)
     }
 
-    /// Reads a change as it was written, and verifies it against its digest.
-    pub fn change(&self, ordinal: u32) -> Result<Change> {
-        if ordinal >= self.rows.changes() {
-            return self.idle_delete(ordinal);
-        }
-        let id = self.rows.id(ordinal).into();
-        let change = match self.rows.tombstones.get(&ordinal) {
-            None if self.rows.is_upsert(ordinal) => Change::Upsert(self.document(ordinal)?),
-            None => match self.rows.patch(ordinal) {
-                Some((edit, salt)) => Change::Patch(Patch { id, salt, edit: edit.clone() }),
-                None => Change::Delete(id),
-            },
-            Some(Tombstone::Purge) => Change::Purge(id),
-            Some(&Tombstone::Erased(content)) => Change::Erased { id, content, scope: ErasedScope::Unknown },
-            Some(Tombstone::ErasedFrom(content, value)) => {
-                Change::Erased { id, content: *content, scope: ErasedScope::Known(value.clone()) }
-            }
-            Some(&Tombstone::ErasedPatch(content)) => Change::ErasedPatch { id, content },
+    fn read_document(&self, reader: &mut RowReader, ordinal: u32) -> Result<Document> {
+        let mut vector = Vec::new();
+        self.vector_reader()?.read_floats(ordinal, &mut vector)?;
+        let vector = Some(vector).filter(|vector| !vector.is_empty());
+        let (attributes, text) =
+            content::decode_record(reader.record(ordinal)?).map_err(|it| self.with_location(it))?;
+        let id = match self.resident_upserts() {
+            Some(upserts) => upserts.id(ordinal).into(),
+            None => reader.id(ordinal)?.into(),
         };
-        let is_intact = change.digest() == self.rows.digests[ordinal as usize];
+        Ok(Document { id, text, vector, attributes, passages: Vec::new() })
+    }
+
+    /// Reads a change as it was written, and verifies it against its digest. `reader` is one of this segment's.
+    pub fn change(&self, reader: &mut RowReader, ordinal: u32) -> Result<Change> {
+        let id = reader.id(ordinal)?.into();
+        let change = match (self.rows.kind(ordinal), reader.tombstone(ordinal)?) {
+            (Kind::Upsert, _) => Change::Upsert(self.read_document(reader, ordinal)?),
+            (Kind::Patch, _) => {
+                reader.patch(ordinal).map(|(edit, salt)| Change::Patch(Patch { id, salt, edit }))?
+            }
+            (_, None) => Change::Delete(id),
+            (_, Some(Tombstone::Purge)) => Change::Purge(id),
+            (_, Some(Tombstone::Erased(content))) => {
+                Change::Erased { id, content, scope: ErasedScope::Unknown }
+            }
+            (_, Some(Tombstone::ErasedFrom(content, value))) => {
+                Change::Erased { id, content, scope: ErasedScope::Known(value) }
+            }
+            (_, Some(Tombstone::ErasedPatch(content))) => Change::ErasedPatch { id, content },
+        };
+        let is_intact = change.digest() == reader.digest(ordinal)?;
         is_intact.then_some(change).ok_or_else(|| self.with_location(Error::corrupt("digest mismatch")))
     }
 

@@ -1,36 +1,48 @@
 //! Works out which of a segment's documents a snapshot can see, and what they add to the
 //! statistics.
 //!
-//! Each segment has a log, in memory only, of the writes that replaced or deleted its documents, in
+//! Each segment has a log of the writes that replaced or deleted its documents, in
 //! the order of their numbers. A snapshot sees a prefix of that log. The set of live documents and
 //! their totals are kept up to date for the whole log. Reading the present therefore costs nothing,
 //! and reading an older snapshot costs in proportion to what has changed since.
+//!
+//! A file stores the log as it was when the file was written, and `crate::shard` finds the later entries when it
+//! opens. If the file has an entry for every document, the log is *complete*, and is read only for old snapshots.
 //!
 //! A scope is a range of ordinals. Its token count is cached, and so is the document frequency of
 //! each common term, together with the length of the log at the time. A later snapshot then has to
 //! look only at the removals in between.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
-use tideline_model::{Result, Snapshot};
+use parking_lot::{Mutex, MutexGuard};
+use tideline_container::Section;
+use tideline_model::{DocId, Result, Snapshot};
 use tideline_postings::{DocSet, Term};
 
-use crate::segment::{Rows, Segment};
+use super::Segment;
+use super::rows::{HashedId, Kind, Rows, Upserts, malformed};
 
 /// Looking one document up in a posting list costs about as much as reading this many postings in
 /// sequence.
 const POSTINGS_PER_PROBE: usize = 16;
+/// The size of an entry in a file.
+const STORED_BYTES: usize = 12;
 
 /// The number of the write that replaced or deleted a document, and the document's ordinal.
 pub(crate) type Removal = (Snapshot, u32);
 
 /// One segment's log of removed documents.
-pub(crate) struct Removals(Mutex<Log>);
+pub(crate) struct Removals {
+    log: Mutex<Log>,
+    documents: u32,
+    /// The entries that the file has.
+    stored: Section,
+    /// The number of the last of those.
+    last_stored: Snapshot,
+}
 
 struct Log {
     entries: Vec<Removal>,
@@ -72,102 +84,157 @@ impl Visible {
         Self { documents: set.len(), tokens: 0, ordinals: set.bounds(), removals: None, set }
     }
 
-    fn hide(&mut self, rows: &Rows, ordinal: u32) {
+    fn hide(&mut self, upserts: &Upserts, ordinal: u32) {
         assert!(self.set.contains(ordinal), "a version is removed once");
         self.set.remove(ordinal);
         self.documents -= 1;
-        self.tokens -= u64::from(rows.lengths[ordinal as usize]);
+        self.tokens -= u64::from(upserts.length(ordinal));
     }
 
     /// Hides a document for a reason that is not in the log, which makes the cached sums unusable
     /// for this set.
-    pub fn withhold(&mut self, rows: &Rows, ordinal: u32) {
-        self.hide(rows, ordinal);
+    pub fn withhold(&mut self, upserts: &Upserts, ordinal: u32) {
+        if self.set.contains(ordinal) {
+            self.hide(upserts, ordinal);
+        }
         self.removals = None;
     }
 
-    fn show(&mut self, rows: &Rows, ordinal: u32) {
+    fn show(&mut self, upserts: &Upserts, ordinal: u32) {
         self.set.insert(ordinal);
         self.documents += 1;
-        self.tokens += u64::from(rows.lengths[ordinal as usize]);
+        self.tokens += u64::from(upserts.length(ordinal));
     }
 }
 
 impl Removals {
-    pub fn new(rows: &Rows) -> Self {
-        let documents = rows.documents();
-        let tokens = rows.tokens();
-        let live = Visible {
-            set: DocSet::range(0..documents),
-            documents,
-            tokens,
-            ordinals: 0..documents,
-            removals: None,
+    /// Unless the log is complete, it begins empty. [`Self::read_stored`] then gives its first entries.
+    pub fn new(rows: &Rows, stored: Section) -> Self {
+        let all = rows.documents();
+        let is_complete = stored.len() == all as usize * STORED_BYTES;
+        let (documents, tokens) = if is_complete { (0, 0) } else { (all, rows.tokens) };
+        let live =
+            Visible { set: DocSet::range(0..documents), documents, tokens, ordinals: 0..all, removals: None };
+        let log = Mutex::new(Log { entries: Vec::new(), live, sums: HashMap::default() });
+        Self { log, documents: all, stored, last_stored: rows.last_removal }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.stored.len() == self.documents as usize * STORED_BYTES
+    }
+
+    pub fn read_stored(&self) -> Result<Vec<Removal>> {
+        let entry = |&[number @ .., a, b, c, d]: &[u8; STORED_BYTES]| {
+            (Snapshot(u64::from_le_bytes(number)), u32::from_le_bytes([a, b, c, d]))
         };
-        Self(Mutex::new(Log { entries: Vec::new(), live, sums: HashMap::default() }))
+        let entries = Vec::from_iter(self.stored.read_all()?.as_chunks().0.iter().map(entry));
+        let is_well_formed = entries.is_sorted()
+            && entries.iter().all(|entry| entry.1 < self.documents)
+            && entries.last().is_none_or(|last| last.0 == self.last_stored)
+            && entries.iter().map(|entry| entry.1).collect::<DocSet>().len() as usize == entries.len();
+        if is_well_formed { Ok(entries) } else { Err(malformed()) }
+    }
+
+    /// The log with all its entries.
+    fn loaded(&self) -> Result<MutexGuard<'_, Log>> {
+        let mut log = self.log.lock();
+        if self.is_complete() && log.entries.len() < self.documents as usize {
+            let entries = MutexGuard::unlocked(&mut log, || self.read_stored())?;
+            log.entries = entries;
+        }
+        Ok(log)
+    }
+
+    /// Frees the entries if they can be read again.
+    pub fn release(&self) {
+        let mut log = self.log.lock();
+        log.sums = HashMap::default();
+        if self.is_complete() {
+            log.entries = Vec::new();
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.log.lock().entries.capacity() * size_of::<Removal>()
     }
 
     /// Appends removals. None may be older than those that the log already has.
-    pub fn extend(&self, rows: &Rows, mut removals: Vec<Removal>) {
+    pub fn extend(&self, upserts: &Upserts, mut removals: Vec<Removal>) {
         removals.sort_unstable();
-        let mut log = self.0.lock();
+        let mut log = self.log.lock();
+        log.entries.reserve(removals.len());
         for removal in removals {
             assert!(log.entries.last().is_none_or(|last| last.0 <= removal.0), "removals come in order");
             log.entries.push(removal);
-            log.live.hide(rows, removal.1);
+            log.live.hide(upserts, removal.1);
         }
     }
 
     /// The removals whose numbers are above `after` and at most `through`.
-    pub fn between(&self, after: Snapshot, through: Snapshot) -> Vec<Removal> {
-        let log = self.0.lock();
-        log.entries[log.seen_at(after)..log.seen_at(through)].to_vec()
+    pub fn between(&self, after: Snapshot, through: Snapshot) -> Result<Vec<Removal>> {
+        if after >= through || self.hides_all_at(after) {
+            return Ok(Vec::new());
+        }
+        let log = self.loaded()?;
+        Ok(log.entries[log.seen_at(after)..log.seen_at(through)].to_vec())
     }
 
     pub fn live(&self) -> DocSet {
-        self.0.lock().live.set.clone()
+        self.log.lock().live.set.clone()
     }
 
-    pub fn dead(&self) -> u32 {
-        self.0.lock().entries.len() as u32
+    /// How many documents the writes up to `saved` have removed. It must be no earlier than the file's own entries.
+    pub fn dead_at(&self, saved: Snapshot) -> u32 {
+        if self.is_complete() { self.documents } else { self.log.lock().seen_at(saved) as u32 }
     }
 
     /// Whether all of the segment's documents have been removed, so that only older snapshots need
     /// it.
     pub fn is_history(&self) -> bool {
-        self.0.lock().live.documents == 0
+        self.log.lock().live.documents == 0
     }
 
     pub fn hides_all_at(&self, snapshot: Snapshot) -> bool {
-        let log = self.0.lock();
-        log.live.documents == 0 && log.seen_at(snapshot) == log.entries.len()
+        let log = self.log.lock();
+        log.live.documents == 0 && log.entries.last().map_or(self.last_stored, |last| last.0) <= snapshot
     }
 
     /// The documents that `snapshot` sees, or `None` if it sees none.
-    pub fn visible(&self, rows: &Rows, snapshot: Snapshot) -> Option<Visible> {
-        if snapshot < rows.first_number {
-            return None;
-        }
+    pub fn visible(&self, rows: &Rows, upserts: &Upserts, snapshot: Snapshot) -> Result<Option<Visible>> {
         let (mut visible, later) = {
-            let log = self.0.lock();
+            let log = self.loaded()?;
             let seen = log.seen_at(snapshot);
             (Visible { removals: Some(seen), ..log.live.clone() }, log.entries[seen..].to_vec())
         };
-        later.into_iter().for_each(|(_, ordinal)| visible.show(rows, ordinal));
-        if snapshot < rows.last_number {
-            let too_new = (0..rows.documents()).filter(|&ordinal| rows.number(ordinal) > snapshot);
-            too_new.for_each(|ordinal| visible.withhold(rows, ordinal));
+        if self.is_complete() {
+            // The set of live documents is empty, and so has no room for the others.
+            visible.set = later.iter().map(|removal| removal.1).collect();
         }
-        (visible.documents > 0).then_some(visible)
+        later.into_iter().for_each(|(_, ordinal)| visible.show(upserts, ordinal));
+        if snapshot < rows.last_number {
+            let too_new = (0..rows.documents()).filter(|&ordinal| upserts.number(ordinal) > snapshot);
+            too_new.for_each(|ordinal| visible.withhold(upserts, ordinal));
+        }
+        Ok((visible.documents > 0).then_some(visible))
+    }
+
+    pub fn is_live(&self, ordinal: u32) -> bool {
+        self.log.lock().live.set.contains(ordinal)
     }
 
     /// Narrows `visible` to the range of ordinals that a scope occupies.
-    pub fn narrowed(&self, rows: &Rows, visible: Visible, run: Range<u32>, common: u32) -> Result<Visible> {
+    pub fn narrowed(
+        &self,
+        upserts: &Upserts,
+        visible: Visible,
+        run: Range<u32>,
+        common: u32,
+    ) -> Result<Visible> {
         if run == visible.ordinals {
             return Ok(visible);
         }
         let set = visible.set.within(run.clone());
-        let length = |ordinal: u32| u64::from(rows.lengths[ordinal as usize]);
+        let length = |ordinal: u32| u64::from(upserts.length(ordinal));
         let from_scratch = || Ok(set.iter().map(length).sum());
         let tokens = match visible.removals.filter(|_| run.len() >= common as usize) {
             None => from_scratch()?,
@@ -215,7 +282,7 @@ impl Removals {
         from_scratch: impl Fn() -> Result<u64>,
     ) -> Result<u64> {
         let (known, between) = {
-            let log = self.0.lock();
+            let log = self.loaded()?;
             let known = log.sums.get(&sum).copied().or(at_first.map(|value| (0, value)));
             (known, known.and_then(|(known_at, _)| log.removed_between(known_at, seen, sum, most_probes)))
         };
@@ -229,7 +296,7 @@ impl Removals {
             }
         };
         if known.is_none_or(|(known_at, _)| seen > known_at) {
-            self.0.lock().sums.insert(sum, (seen, value));
+            self.log.lock().sums.insert(sum, (seen, value));
         }
         Ok(value)
     }
@@ -254,55 +321,35 @@ impl Log {
     }
 }
 
-/// Rebuilds the logs of removals of segments that were just opened. It merges all their
-/// changes in the order of id and number, so that each change comes right after the version that it
-/// affects.
-pub(crate) fn link(segments: &[Arc<Segment>]) {
-    let head = |segment: usize, place: usize| {
-        let rows = &segments[segment].rows;
-        let ordinal = *rows.by_id.get(place)?;
-        Some(Reverse((rows.id(ordinal), rows.number(ordinal), segment, place, ordinal)))
-    };
-    let mut heads: BinaryHeap<_> = (0..segments.len()).filter_map(|segment| head(segment, 0)).collect();
-    let mut removals = vec![Vec::new(); segments.len()];
-    // The id, segment and ordinal of the most recent upsert that no later change has ended yet.
-    let mut current: Option<(&str, usize, u32)> = None;
-    while let Some(Reverse((id, number, segment, place, ordinal))) = heads.pop() {
-        heads.extend(head(segment, place + 1));
-        let rows = &segments[segment].rows;
-        let changed = current.filter(|version| version.0 == id);
-        if rows.supersedes(ordinal) {
-            changed.into_iter().for_each(|(_, holder, version)| removals[holder].push((number, version)));
-            current = rows.is_upsert(ordinal).then_some((id, segment, ordinal));
-        }
-    }
-    for (segment, removals) in segments.iter().zip(removals) {
-        segment.removals.extend(&segment.rows, removals);
-    }
-}
-
 /// Records what the changes in a new segment do to the live documents of the older ones: a removal
 /// for each that is replaced or deleted, and a patch for each that is patched. No id may appear
 /// twice in `new`.
-pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
+pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Segment) {
+    let mut reader = new.row_reader();
+    let read = |ordinal| {
+        let kind = new.rows.kind(ordinal);
+        let edit = (kind == Kind::Patch).then(|| reader.patch(ordinal)).transpose()?.map(|patch| patch.0);
+        Ok((DocId::from(reader.id(ordinal)?), reader.number(ordinal)?, edit))
+    };
+    let effective = (0..new.rows.changes()).filter(|&ordinal| new.rows.kind(ordinal) != Kind::ErasedPatch);
+    let changes = effective.map(read).collect::<Result<Vec<_>>>().expect("a new segment is in memory");
+    let ids = Vec::from_iter(changes.iter().map(|change| HashedId::new(change.0.as_str())));
     for segment in segments.iter().filter(|segment| !segment.removals.is_history()) {
-        let mut removals: Vec<Removal> = Vec::new();
-        let mut patches = Vec::new();
-        let live = segment.removals.live();
-        for change in 0..new.changes() {
-            let Some(ordinal) = segment.versions_of(new.id(change)).find(|&it| live.contains(it)) else {
+        let (upserts, live) = (segment.live_upserts(), segment.removals.live());
+        let (mut removals, mut patches) = (Vec::new(), Vec::new());
+        for (&id, (_, number, edit)) in ids.iter().zip(&changes) {
+            let Some(ordinal) = upserts.version_at(id, *number).filter(|&it| live.contains(it)) else {
                 continue;
             };
-            if new.supersedes(change) {
-                removals.push((new.number(change), ordinal));
-            } else if let Some((edit, _)) = new.patch(change) {
-                patches.push((new.number(change), ordinal, &**edit));
+            match edit {
+                None => removals.push((*number, ordinal)),
+                Some(edit) => patches.push((*number, ordinal, &**edit)),
             }
         }
         // Drop this reference first. While it exists, removing a document would have to copy the
         // whole set.
         drop(live);
-        segment.removals.extend(&segment.rows, removals);
+        segment.removals.extend(&upserts, removals);
         segment.patch_log().extend(patches);
         segment.release_if_history();
     }
@@ -310,23 +357,26 @@ pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
 
 #[cfg(test)]
 mod tests {
-    use tideline_model::Digest;
+    use tideline_model::{Change, Digest, Document, Schema};
 
     use super::*;
+    use crate::segment::{CommittedWrite, build_run};
 
     /// If it didn't, answers would still be right, but every search would count a common term's
     /// postings again.
     #[test]
     fn a_snapshot_knows_how_much_of_the_log_it_sees_unless_a_document_is_too_new_for_it() {
-        let mut rows = Rows::new(None);
-        for (id, number) in [("a", 1), ("b", 1), ("c", 2)] {
-            rows.push(id, Snapshot(number), Digest::default());
-            rows.lengths.push(1);
-        }
-        rows.finish();
-        let removals = Removals::new(&rows);
-        removals.extend(&rows, vec![(Snapshot(3), 0)]);
-        let seen = |snapshot| removals.visible(&rows, Snapshot(snapshot)).unwrap().removals;
+        let upsert = |&id: &&str| Change::Upsert(Document { id: id.into(), ..Document::default() });
+        let writes = [(1, &["a", "b"][..]), (2, &["c"])].map(|(number, ids)| CommittedWrite {
+            number: Snapshot(number),
+            chain: Digest::default(),
+            part: None,
+            changes: ids.iter().map(upsert).collect(),
+        });
+        let segment = build_run(&Schema::default(), &writes).unwrap();
+        let (Segment { rows, removals, .. }, upserts) = (&segment, segment.upserts().unwrap());
+        removals.extend(&upserts, vec![(Snapshot(3), 0)]);
+        let seen = |snapshot| removals.visible(rows, &upserts, Snapshot(snapshot)).unwrap().unwrap().removals;
         assert_eq!([1, 2, 3].map(seen), [None, Some(0), Some(1)]);
     }
 }

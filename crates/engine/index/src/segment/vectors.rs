@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use tideline_model::{Digest, Result, Snapshot};
-use tideline_vectors::{Basis, Head};
+use tideline_vectors::Basis;
 
-use super::file::Section;
+use super::rows::FITTED_ON;
 use super::{Segment, Source};
 
 /// A basis, with the versions that it was fitted on. It has to go if one of them is purged.
@@ -25,19 +25,16 @@ pub(crate) fn version_hash(id: &str, number: Snapshot) -> u64 {
 }
 
 impl Segment {
-    /// The segment's basis, if it is in memory and its sample is known.
-    pub fn fitted_basis(&self) -> Option<FittedBasis> {
-        Some(FittedBasis { basis: self.basis()?, fitted_on: self.rows.fitted_on.clone()? })
+    /// The versions that the segment's basis was fitted on. There are none if it has no basis, or if its sample
+    /// is unknown.
+    pub fn fitted_on(&self) -> Result<Arc<[u64]>> {
+        Ok(self.sections.read(FITTED_ON)?.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }
 
-    /// Whether the file has a basis from version 0.3.0 or earlier, which may have been fitted on any
-    /// vectors of the collection.
-    pub fn has_basis_of_unknown_sample(&self) -> bool {
-        let Some(file) = self.file.as_ref().filter(|_| self.rows.fitted_on.is_none()) else { return false };
-        match self.resident.lock().readers.as_ref() {
-            Some(readers) => readers.codes.as_ref().is_some_and(|codes| codes.basis().is_some()),
-            None => Head::has_basis(&file.scattered(Section::Codes)),
-        }
+    /// The segment's basis, if it is in memory and its sample is known.
+    pub fn fitted_basis(&self) -> Result<Option<FittedBasis>> {
+        let Some(basis) = self.basis() else { return Ok(None) };
+        Ok(Some(FittedBasis { basis, fitted_on: self.fitted_on()? }).filter(|it| !it.fitted_on.is_empty()))
     }
 }
 
@@ -48,9 +45,12 @@ pub(crate) struct Vectors<'a> {
 
 impl<'a> Vectors<'a> {
     /// Takes those of the `upserts` that have a vector.
-    pub fn new(inputs: &'a [Arc<Segment>], upserts: impl Iterator<Item = Source>) -> Self {
-        let sources = upserts.filter(|it| inputs[it.input].rows.vectors.has_bytes(it.ordinal));
-        Self { inputs, sources: sources.collect() }
+    pub fn new(inputs: &'a [Arc<Segment>], upserts: impl Iterator<Item = Source>) -> Result<Self> {
+        let row_maps = inputs.iter().map(|input| input.row_map()).collect::<Result<Vec<_>>>()?;
+        let has_vector = |&Source { input, ordinal }: &Source| {
+            inputs[input].rows.dimensions.is_some() && !row_maps[input].rows_of(ordinal).is_empty()
+        };
+        Ok(Self { inputs, sources: upserts.filter(has_vector).collect() })
     }
 
     pub fn len(&self) -> usize {
@@ -60,19 +60,17 @@ impl<'a> Vectors<'a> {
     /// Reads up to `count` of the vectors, evenly spaced.
     pub fn sample(&self, count: usize) -> Result<Vec<Vec<f32>>> {
         let read = |Source { input, ordinal }| {
-            let segment = &self.inputs[input];
             let mut vector = Vec::new();
-            let read = segment.rows.vectors.read_floats(&segment.vectors, ordinal, &mut vector);
-            read.map(|()| vector).map_err(|error| segment.with_location(error))
+            self.inputs[input].vector_reader()?.read_floats(ordinal, &mut vector).map(|()| vector)
         };
         self.spaced(count).map(read).collect()
     }
 
     /// The versions that [`Self::sample`] reads, as [`FittedBasis::fitted_on`] has them.
-    pub fn sampled_versions(&self, count: usize) -> Arc<[u64]> {
+    pub fn sampled_versions(&self, count: usize) -> Result<Arc<[u64]>> {
         let hash = |Source { input, ordinal }| {
-            let rows = &self.inputs[input].rows;
-            version_hash(rows.id(ordinal), rows.number(ordinal))
+            let upserts = self.inputs[input].upserts()?;
+            Ok(version_hash(upserts.id(ordinal), upserts.number(ordinal)))
         };
         self.spaced(count).map(hash).collect()
     }

@@ -18,8 +18,8 @@ use tideline_kernels::Isa;
 use tideline_model::{Digest, Result, Snapshot};
 use tideline_vectors::Basis;
 
-use crate::purge::{changes_to, purges_after};
-use crate::segment::{FittedBasis, Segment, Source, Vectors, intern, version_hash};
+use crate::purge::{Purge, changes_to, purges_after};
+use crate::segment::{FittedBasis, Kind, Segment, Source, Vectors, intern, version_hash};
 use crate::{RewriteCost, ShardStore};
 
 /// How many vectors are sampled to compare bases, and how many to fit a new one.
@@ -108,7 +108,7 @@ impl ShardStore {
         }
         tracing::info!(cost, vectors = vectors.len(), "fitted a basis");
         shared.fits_used += 1;
-        let fitted_on = vectors.sampled_versions(FIT_VECTORS);
+        let fitted_on = vectors.sampled_versions(FIT_VECTORS)?;
         shared.latest = Some(FittedBasis { basis: intern(Arc::new(fresh)), fitted_on });
         Ok(shared.latest.clone())
     }
@@ -120,11 +120,13 @@ impl ShardStore {
         let erased = Snapshot(self.erased_through.load(Acquire));
         let segments = self.state().segments;
         let mut known = Vec::from_iter(self.bases.shared.lock().latest.clone());
-        known.extend(segments.iter().filter_map(|segment| segment.fitted_basis()));
+        for segment in segments.iter().filter(|_| vectors.len() >= least) {
+            known.extend(segment.fitted_basis()?);
+        }
         if known.is_empty() || vectors.len() < least {
             return Ok(None);
         }
-        let purged = PurgedVersions::after(&segments, erased);
+        let purged = PurgedVersions::after(&segments, erased)?;
         known.retain(|fitted| !purged.are_among(&fitted.fitted_on));
         if known.is_empty() {
             return Ok(None);
@@ -138,12 +140,15 @@ impl ShardStore {
 
     /// Finds a file whose basis was fitted on a version that was purged after `erased`, and forgets
     /// the latest basis if that was.
-    pub(super) fn file_with_purged_basis(&self, erased: Snapshot) -> Option<Arc<Segment>> {
-        self.dimensions_to_rotate()?;
+    pub(super) fn file_with_purged_basis(&self, erased: Snapshot) -> Result<Option<Arc<Segment>>> {
+        let Some(_) = self.dimensions_to_rotate() else { return Ok(None) };
         let segments = self.state().segments;
-        let purged = PurgedVersions::after(&segments, erased);
+        let purged = PurgedVersions::after(&segments, erased)?;
         self.bases.shared.lock().latest.take_if(|latest| purged.are_among(&latest.fitted_on));
-        segments.iter().find(|file| purged.spoil_basis_of(file)).cloned()
+        segments
+            .iter()
+            .find_map(|file| purged.spoil_basis_of(file).map(|it| it.then(|| file.clone())).transpose())
+            .transpose()
     }
 
     /// Finds a file of live documents that has no basis, but would get one if it were rewritten.
@@ -158,14 +163,14 @@ impl ShardStore {
         let Some(_) = self.dimensions_to_rotate() else { return Ok(None) };
         let round = self.bases.shared.lock().fits_used + 1;
         for segment in self.state().segments.iter() {
-            if segment.has_basis_of_unknown_sample() {
+            if segment.has_basis_of_unknown_sample {
                 return Ok(Some(segment.clone()));
             }
             let is_unrotated =
                 segment.file.is_some() && !segment.removals.is_history() && segment.basis().is_none();
             if is_unrotated && segment.basis_round.load(Relaxed) != round {
                 let sources = (0..segment.rows.documents()).map(|ordinal| Source { input: 0, ordinal });
-                let vectors = Vectors::new(std::slice::from_ref(segment), sources);
+                let vectors = Vectors::new(std::slice::from_ref(segment), sources)?;
                 if self.known_or_fitted_basis(&vectors, |cost| reserve(cost).map(Some))?.is_some() {
                     return Ok(Some(segment.clone()));
                 }
@@ -198,22 +203,23 @@ impl Bases {
 pub(super) struct PurgedVersions(Vec<u64>);
 
 impl PurgedVersions {
-    fn after(segments: &[Arc<Segment>], erased: Snapshot) -> Self {
-        Self::of(segments, purges_after(segments, erased))
+    fn after(segments: &[Arc<Segment>], erased: Snapshot) -> Result<Self> {
+        Self::of(segments, &purges_after(segments, erased)?)
     }
 
-    pub fn of<'a>(segments: &[Arc<Segment>], purges: impl Iterator<Item = (&'a str, Snapshot)>) -> Self {
-        let hashes = purges.flat_map(|(id, purge)| {
-            let covered = changes_to(segments, id).filter(move |change| change.0 < purge);
-            covered.map(move |(number, ..)| version_hash(id, number))
-        });
-        let mut hashes: Vec<u64> = hashes.collect();
+    pub fn of(segments: &[Arc<Segment>], purges: &[Purge]) -> Result<Self> {
+        let mut hashes = Vec::new();
+        for (id, purge) in purges {
+            let versions = changes_to(segments, id.as_str(), &[Kind::Upsert, Kind::Erased], Snapshot(0))?;
+            hashes
+                .extend(versions.iter().filter(|it| it.0 < *purge).map(|it| version_hash(id.as_str(), it.0)));
+        }
         hashes.sort_unstable();
-        Self(hashes)
+        Ok(Self(hashes))
     }
 
-    pub fn spoil_basis_of(&self, file: &Segment) -> bool {
-        file.rows.fitted_on.as_ref().is_some_and(|sample| self.are_among(sample))
+    pub fn spoil_basis_of(&self, file: &Segment) -> Result<bool> {
+        Ok(!self.0.is_empty() && self.are_among(&file.fitted_on()?))
     }
 
     fn are_among(&self, sample: &[u64]) -> bool {
@@ -247,26 +253,8 @@ mod tests {
 
     use super::*;
     use crate::folder::{DRAFT, FileListing};
-    use crate::segment::{FileSink, Merge, Rows, Sink};
-    use crate::{Settings, prepare};
-
-    /// Writes a file as version 0.3.0 did.
-    struct WithoutSample<'a>(FileSink<'a>);
-
-    impl Sink for WithoutSample<'_> {
-        fn write(&mut self, bytes: &[u8]) -> Result<()> {
-            self.0.write(bytes)
-        }
-
-        fn end_section(&mut self) -> Result<()> {
-            self.0.end_section()
-        }
-
-        fn finish(self, mut rows: Rows) -> Result<Segment> {
-            rows.fitted_on = None;
-            self.0.finish(rows)
-        }
-    }
+    use crate::segment::{FileSink, Merge};
+    use crate::{Format, Settings, prepare};
 
     #[test]
     fn a_basis_from_before_samples_were_recorded_is_replaced_once() {
@@ -288,10 +276,13 @@ mod tests {
 
         let (inputs, path) = (shard.state().segments, shard.folder.path_of(&format!("old{DRAFT}")));
         let sources = (0..1500).map(|ordinal| Source { input: 0, ordinal }).collect();
-        let merge =
-            Merge::new(&shard.schema, &inputs, sources, &shard.closed).rotating(inputs[0].fitted_basis());
-        let old = merge.write(WithoutSample(FileSink::create(&shard.folder, &path).unwrap())).unwrap();
-        assert!(old.has_basis_of_unknown_sample());
+        let merge = Merge::new(&shard.schema, &inputs, sources, &shard.closed).unwrap();
+        // This is how version 0.3.0 wrote a file.
+        let mut sink = FileSink::create(&disk, &path, Format::One).unwrap();
+        let mut rows = merge.rotating(inputs[0].fitted_basis().unwrap()).write(&mut sink).unwrap();
+        rows.fitted_on = None;
+        let old = Segment::save(&shard.folder, rows, sink).unwrap();
+        assert!(old.has_basis_of_unknown_sample);
         let listed = old.file.as_ref().unwrap().listed;
         shard
             .folder
@@ -300,6 +291,6 @@ mod tests {
 
         let shard = open();
         assert!(shard.merge_once().unwrap() && !shard.merge_once().unwrap());
-        assert!(shard.state().segments[0].fitted_basis().is_some());
+        assert!(shard.state().segments[0].fitted_basis().unwrap().is_some());
     }
 }

@@ -8,16 +8,19 @@ use itertools::Itertools;
 use tideline_model::{DocId, Result, Snapshot};
 
 use super::bases::PurgedVersions;
-use crate::purge::purges_after;
-use crate::segment::Segment;
+use crate::purge::{Purge, purges_after};
+use crate::segment::{HashedId, Kind, Segment};
 use crate::{RewriteCost, ShardStore};
 
 impl ShardStore {
-    /// The last write up to which the shard is saved and every purge has been carried out on disk.
+    /// A write up to which the shard is saved and every purge has been carried out on disk.
     pub fn erased_through(&self) -> Snapshot {
         let state = self.state();
         let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
-        let unerased = purges_after(&state.segments, erased).map(|(_, number)| Snapshot(number.0 - 1));
+        let purges = state.segments.iter().filter_map(|segment| segment.rows.purges);
+        let unerased = purges
+            .filter(|&(_, last)| last > erased)
+            .map(|(first, _)| erased.max(Snapshot(first.0.saturating_sub(1))));
         unerased.fold(state.durable, Snapshot::min)
     }
 
@@ -34,7 +37,7 @@ impl ShardStore {
         self.erase_once_within(|_| Ok(()))
     }
 
-    /// Like [`Self::erase_once`], but before it rewrites a file or reads its shelved patches it calls
+    /// Like [`Self::erase_once`], but before it rewrites a file it calls
     /// `reserve` with the cost, and keeps the result until that has ended.
     pub fn erase_once_within<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<()> {
         let state = self.state();
@@ -43,20 +46,17 @@ impl ShardStore {
             self.erasing_through.store(state.durable.0, Ordering::Relaxed);
         }
         let goal = Snapshot(self.erasing_through.load(Ordering::Relaxed)).min(state.durable);
-        let purges = Vec::from_iter(purges_after(&state.segments, erased).filter(|it| it.1 <= state.durable));
+        let mut purges = purges_after(&state.segments, erased)?;
+        purges.retain(|purge| purge.1 <= state.durable);
         for segment in &*state.segments {
-            let to_read = RewriteCost { disk_bytes: 0, memory_bytes: segment.memory_to_unshelve() };
-            let reading = segment.may_shelve_any_of(&purges).then(|| reserve(to_read)).transpose()?;
             let ordinals = to_erase(segment, &purges, goal)?;
-            drop(reading);
             if ordinals.is_empty() {
-                segment.shelf.iter().for_each(|shelf| shelf.note_erased(goal));
                 continue;
             }
             let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
             return self.rewrite_without(segment, &ordinals, Self::known_basis);
         }
-        if let Some(segment) = self.file_with_purged_basis(erased) {
+        if let Some(segment) = self.file_with_purged_basis(erased)? {
             let _reservation = reserve(RewriteCost::to_rewrite([&segment]))?;
             return self.rewrite_without(&segment, &[], Self::known_basis);
         }
@@ -73,12 +73,12 @@ impl ShardStore {
         reserve: impl Fn(RewriteCost) -> Result<R>,
     ) -> Result<()> {
         let after_all = Snapshot(u64::MAX);
-        let purges = Vec::from_iter(ids.iter().map(|id| (id.as_str(), after_all)));
+        let purges = Vec::from_iter(ids.iter().map(|id| (id.clone(), after_all)));
         let segments = self.state().segments;
-        let purged = PurgedVersions::of(&segments, purges.iter().copied());
+        let purged = PurgedVersions::of(&segments, &purges)?;
         for segment in &*segments {
             let ordinals = to_erase(segment, &purges, after_all)?;
-            if !ordinals.is_empty() || purged.spoil_basis_of(segment) {
+            if !ordinals.is_empty() || purged.spoil_basis_of(segment)? {
                 let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
                 self.rewrite_without(segment, &ordinals, |_, _| Ok(None))?;
             }
@@ -87,16 +87,17 @@ impl ShardStore {
     }
 }
 
-/// The upserts and patches of the segment that these purges erase, by their ordinals in its file. There are
-/// none if only purges after `goal` have any.
-fn to_erase(segment: &Segment, purges: &[(&str, Snapshot)], goal: Snapshot) -> Result<Vec<u32>> {
-    let shelved = segment.unerased_before(purges)?;
-    let content = |&(id, purge)| segment.content_before(id, purge);
-    let due = BTreeSet::from_iter(purges.iter().copied().filter(|it| it.1 <= goal));
-    let is_due = |id, number: Snapshot| due.range((id, number)..=(id, Snapshot(u64::MAX))).next().is_some();
-    if due.iter().flat_map(content).next().is_none() && !shelved.iter().any(|it| is_due(it.0, it.2)) {
-        return Ok(Vec::new());
+/// The ordinals of the segment's upserts and patches that these purges erase. There are none if only purges
+/// after `goal` have any.
+fn to_erase(segment: &Segment, purges: &[Purge], goal: Snapshot) -> Result<Vec<u32>> {
+    let (mut ordinals, mut is_due) = (Vec::new(), false);
+    for (id, purge) in purges.iter().filter(|purge| purge.1 > segment.rows.first_number) {
+        segment.find(HashedId::new(id.as_str()), &[Kind::Upsert, Kind::Patch], |number, ordinal| {
+            if number < *purge {
+                ordinals.push(ordinal);
+                is_due |= *purge <= goal;
+            }
+        })?;
     }
-    let ordinals = purges.iter().flat_map(content).map(|ordinal| segment.ordinal_in_file(ordinal));
-    Ok(ordinals.chain(shelved.into_iter().map(|(_, ordinal, _)| ordinal)).sorted_unstable().dedup().collect())
+    Ok(ordinals.into_iter().filter(|_| is_due).sorted_unstable().dedup().collect())
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use tideline_model::Change;
 
-use crate::segment::Segment;
+use crate::segment::removals::Removal;
+use crate::segment::{BYTES_PER_ROW, Kind, Rows, Segment};
 use crate::{RewriteCost, ShardStore};
 
 impl ShardStore {
@@ -24,14 +25,15 @@ impl ShardStore {
     }
 
     pub fn removal_bytes(&self) -> RemovalBytes {
-        let mut sum = RemovalBytes::default();
-        for segment in &*self.state().segments {
-            let Segment { rows, removals, .. } = &**segment;
-            let documents = u64::from(rows.documents());
-            let live = documents - u64::from(removals.dead());
+        const KINDS: [Kind; 2] = [Kind::Delete, Kind::Purge];
+        let (state, mut sum) = (self.state(), RemovalBytes::default());
+        for segment in &*state.segments {
+            let Segment { rows, removals, sections, file, .. } = &**segment;
+            let count = u64::from(KINDS.map(|kind| rows.count(kind)).iter().sum::<u32>());
             sum.held +=
-                segment.idle_bytes() + rows.bytes_of(rows.documents()..rows.patch_ordinals().start) as u64;
-            sum.owed += segment.bytes_of_a_delete() * live;
+                if file.is_none() { Rows::id_bytes(sections, &KINDS) + BYTES_PER_ROW * count } else { 0 };
+            sum.owed +=
+                size_of::<Removal>() as u64 * u64::from(rows.documents() - removals.dead_at(state.applied));
         }
         sum
     }
@@ -40,7 +42,7 @@ impl ShardStore {
 /// The memory of deletes and purges. Each is a row of its own, since the shard's history records it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RemovalBytes {
-    /// What those that have been applied take.
+    /// What those take that have been applied and not yet saved.
     pub held: u64,
     /// What it would take to delete every live document.
     pub owed: u64,

@@ -4,6 +4,7 @@
 mod bases;
 mod erase;
 mod memory;
+mod open;
 mod rewrite;
 mod scrub;
 
@@ -12,20 +13,19 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
-use tideline_model::{CollectionUid, Error, Result, Schema, Snapshot};
+use tideline_container::Format;
+use tideline_model::{CollectionUid, Result, Schema, Snapshot};
 use tideline_runtime::Disk;
 
 use self::bases::Bases;
 pub use self::memory::RemovalBytes;
+use self::open::{Reserve, load};
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
-use crate::past_patches::{self, PastPatches};
-use crate::segment::{Rows, Segment, build_run, check_open, removals};
+use crate::past_patches::PastPatches;
+use crate::segment::{Segment, build_run, check_open, removals};
 use crate::view::Searchable;
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
-
-/// Reserves the bytes of memory that a shard holds so far, and the most that its next step adds, or fails.
-type Reserve<'a> = &'a dyn Fn([u64; 2]) -> Result<()>;
 
 /// The storage of one replica of one shard. It can be shared among threads.
 ///
@@ -38,7 +38,8 @@ pub struct ShardStore {
     past_patches: Arc<PastPatches>,
     pub(crate) closed: AtomicBool,
     uid: OnceLock<CollectionUid>,
-    pub(crate) drafts: AtomicU64,
+    /// The format of new files.
+    format: Mutex<Format>,
     /// Every purge up to this number has been carried out on disk.
     pub(crate) erased_through: AtomicU64,
     /// The number up to which the current pass of the erasure goes. None is under way unless it is higher.
@@ -125,7 +126,9 @@ impl ShardStore {
             past_patches: Arc::default(),
             closed: AtomicBool::new(false),
             uid: listing.uid.map_or_else(OnceLock::new, OnceLock::from),
-            drafts: AtomicU64::new(0),
+            format: Mutex::new(
+                listing.files.iter().map(SegmentFile::format).fold(settings.format, Format::max),
+            ),
             erased_through: AtomicU64::new(0),
             erasing_through: AtomicU64::new(0),
             scrubbing: Mutex::default(),
@@ -149,9 +152,8 @@ impl ShardStore {
         Self::check_files(disk.clone(), folder)?;
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
-        let open = |&file: &SegmentFile| {
-            Segment::open(&*folder.disk, &folder.path_of(&file.name(SEGMENT)), file, true)
-        };
+        let open =
+            |&file: &SegmentFile| Segment::open(&folder, &folder.path_of(&file.name(SEGMENT)), file, true);
         let dimensions = listing.files.last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
         let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
         let segments = load(&folder, &listing, &schema, &settings, None)?;
@@ -174,6 +176,18 @@ impl ShardStore {
             return Ok(());
         }
         self.folder.commit(&listing, &[])
+    }
+
+    /// Lets new files have this format from now on, and merges rewrite the older ones. Every node that might
+    /// copy them must be able to read it.
+    pub fn allow_format(&self, format: Format) {
+        let mut own = self.format.lock();
+        *own = format.max(*own);
+    }
+
+    /// The format of new files.
+    pub fn format(&self) -> Format {
+        *self.format.lock()
     }
 
     /// Makes a write visible, atomically. A write whose number is not above [`Self::applied`] is
@@ -208,7 +222,7 @@ impl ShardStore {
             return Ok(());
         }
         if let Some(new) = new {
-            removals::supersede(&segments, &new.rows);
+            removals::supersede(&segments, &new);
             segments = segments.iter().cloned().chain([Arc::new(new)]).collect();
         }
         *self.state.lock() = State::new(number, durable, segments);
@@ -267,7 +281,8 @@ impl ShardStore {
     /// node can copy it.
     pub fn export(&self) -> CheckpointExport {
         let state = self.state();
-        let contents = state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.whole.clone()));
+        let contents =
+            state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.content.clone()));
         CheckpointExport { listing: state.listing(self.uid()), contents: contents.collect() }
     }
 
@@ -304,67 +319,4 @@ fn count_with_distinct_ids(writes: &[CommittedWrite]) -> usize {
     let is_all_new =
         |write: &&CommittedWrite| write.changes.iter().all(|change| ids.insert(change.id().clone()));
     writes.iter().take_while(is_all_new).count().max(1)
-}
-
-fn load(
-    folder: &Folder,
-    listing: &FileListing,
-    schema: &Schema,
-    settings: &Settings,
-    reserve: Option<Reserve>,
-) -> Result<Arc<[Arc<Segment>]>> {
-    let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
-    let open = |place: usize, opened: &[Arc<Segment>]| {
-        let (path, listed) = (&paths[place], listing.files[place]);
-        if let Some(reserve) = reserve {
-            let held_bytes: u64 = opened.iter().map(|segment| segment.all_rows_bytes()).sum();
-            reserve([held_bytes, Segment::memory_to_open(&*folder.disk, path, listed)?])?;
-        }
-        Ok(Segment::open(&*folder.disk, path, listed, true)?.shelved(settings))
-    };
-    let segments = open_all(paths.len(), open, settings)?;
-    let belongs = |rows: &Rows| rows.dimensions == schema.dimensions && rows.last_number <= listing.durable;
-    if !segments.iter().all(|segment| belongs(&segment.rows)) {
-        return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
-    }
-    removals::link(&segments);
-    past_patches::fill_logs(&segments, listing.durable, settings)?;
-    let reserve_more = |bytes| match reserve {
-        Some(reserve) => reserve([segments.iter().map(|it| it.heap_bytes()).sum(), bytes]),
-        None => Ok(()),
-    };
-    for (segment, path) in segments.iter().zip(&paths) {
-        reserve_more(segment.memory_for_postings())?;
-        segment.make_resident(&*folder.disk, path)?;
-        segment.fold_patches(listing.durable)?;
-    }
-    reserve_more(0)?;
-    Ok(segments)
-}
-
-/// Opens the segments without their idle deletes, which may not fit in memory all at once. Which deletes are
-/// idle is known only when every version has been read. So a file with many is first opened without any, and
-/// then once more.
-fn open_all(
-    count: usize,
-    open: impl Fn(usize, &[Arc<Segment>]) -> Result<Segment>,
-    settings: &Settings,
-) -> Result<Arc<[Arc<Segment>]>> {
-    let mut segments = Vec::new();
-    let mut incomplete = Vec::new();
-    for place in 0..count {
-        let mut segment = open(place, &segments)?;
-        if segment.has_many_deletes(settings) {
-            let deletes: Vec<u32> = segment.rows.deletes().collect();
-            segment = segment.without_deletes(&deletes);
-            incomplete.push(place);
-        }
-        segments.push(Arc::new(segment));
-    }
-    // In this order, the first delete of a version is usually known before any repeat of it.
-    incomplete.sort_by_key(|&place| segments[place].rows.first_number);
-    for place in incomplete {
-        segments[place] = Arc::new(open(place, &segments)?.without_idle_deletes(&segments, settings));
-    }
-    Ok(segments.into())
 }

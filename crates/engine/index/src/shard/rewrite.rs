@@ -7,19 +7,23 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use tideline_container::Format;
 use tideline_model::{ErrorCode, Result, Snapshot};
-use tideline_postings::{DROPPED, DocSet};
+use tideline_postings::DocSet;
 
 use crate::folder::PART;
 use crate::policy::{self, Size};
-use crate::segment::{FileSink, FittedBasis, MemorySink, Merge, Segment, Source, Vectors, check_open};
+use crate::segment::{
+    BYTES_PER_ROW, FileSink, FittedBasis, MemorySink, Merge, Segment, Source, Vectors, check_open,
+    moved_removals,
+};
 use crate::shard::State;
-use crate::{RewriteCost, Settings, ShardStore};
+use crate::{RewriteCost, Settings, ShardStore, purge};
 
-/// Files of history are merged only while their shelved patches stay below this size, and below that of the
-/// largest file divided by the weight.
-const MAX_SHELF_BYTES: u64 = 32 << 20;
-const LEAST_SHELF_WEIGHT: u64 = 4;
+/// Files of history are merged only while their changes other than upserts take less memory than this, and less
+/// than the size of the largest file divided by the weight.
+const MAX_BARE_CHANGE_BYTES: u64 = 32 << 20;
+const LEAST_BARE_CHANGE_WEIGHT: u64 = 4;
 
 /// A new segment, and the mapping from its inputs' ordinals to its own.
 struct Output {
@@ -55,15 +59,18 @@ impl ShardStore {
         for inputs in
             policy::batches(&claim.segments.clone(), |it| it.merge_bytes, self.settings.max_segment_bytes)
         {
-            outputs.push(claim.write(inputs, inputs, sources(inputs).collect(), &[], Self::known_basis)?);
+            outputs.push(claim.write(
+                inputs,
+                state.applied,
+                sources(inputs).collect(),
+                &[],
+                Self::known_basis,
+            )?);
         }
         let (applied, files) = (state.applied, Vec::from_iter(outputs.iter().map(|it| it.segment.clone())));
         drop(state);
         claim.commit(outputs, applied)?;
-        files
-            .iter()
-            .filter(|file| !file.removals.is_history())
-            .try_for_each(|file| file.readers().map(drop))?;
+        files.iter().try_for_each(|file| file.make_resident())?;
         self.folder.remove_where(|name| name.ends_with(PART));
         self.release_idle_history();
         self.thin_patch_logs();
@@ -93,7 +100,8 @@ impl ShardStore {
 
     /// Does one merge of files if any is due, and returns whether it did. Versions that have been
     /// replaced or deleted go to a separate segment, which searches of the present can skip.
-    /// Rewriting a file to give it a basis also counts as a merge. Several calls may run at once.
+    /// Rewriting a file to give it a basis or the new format also counts as a merge.
+    /// Several calls may run at once.
     pub fn merge_once(&self) -> Result<bool> {
         self.merge_once_within(|_| Ok(()))
     }
@@ -106,15 +114,29 @@ impl ShardStore {
         check_open(&self.closed)?;
         let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
         if claim.segments.is_empty() {
-            let Some(segment) = self.file_to_rotate(&reserve)? else { return Ok(false) };
-            // Another merge may have taken the file by now. In that case, that merge gives it a
-            // basis.
+            let due =
+                self.outdated_file().map_or_else(|| self.file_to_rotate(&reserve), |file| Ok(Some(file)));
+            let Some(segment) = due? else { return Ok(false) };
+            // Another merge may have taken the file by now. In that case, that merge brings it up to date.
             claim = self.claim_file(&segment);
             if claim.segments.is_empty() {
                 return Ok(false);
             }
         }
         Self::merge_claimed(claim, reserve).map(|()| true)
+    }
+
+    /// A file that no merge may ever reach, but that is worth rewriting. Either it has the old format, or all its
+    /// documents have been removed and a long log of that has to stay in memory.
+    fn outdated_file(&self) -> Option<Arc<Segment>> {
+        let (state, format) = (self.state(), self.format());
+        let least = self.settings.min_dead_versions;
+        let is_outdated = |segment: &&Arc<Segment>| {
+            let Segment { file: Some(file), rows, removals, .. } = &***segment else { return false };
+            let is_dead = rows.documents() >= least && removals.hides_all_at(state.durable);
+            file.listed.format() < format || is_dead && format == Format::Two && !removals.is_complete()
+        };
+        state.segments.iter().find(is_outdated).cloned()
     }
 
     /// Whether a bulk load left files that [`Self::merge_leftovers`] would merge.
@@ -140,9 +162,15 @@ impl ShardStore {
     ) -> Result<()> {
         let reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
-        let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
-        let whole = claim.with_all_rows()?;
-        let (present, past) = sources(&whole).partition(|source| live[source.input].contains(source.ordinal));
+        // A file records only removals that are saved, so a version whose removal isn't counts as present.
+        let saved = claim.shard.durable();
+        let removed = |input: &Arc<Segment>| {
+            Ok(input.removals.between(Snapshot(0), saved)?.iter().map(|it| it.1).collect())
+        };
+        let removed = inputs.iter().map(removed).collect::<Result<Vec<DocSet>>>()?;
+        let (present, past) = sources(&inputs).partition(|it| {
+            inputs[it.input].rows.is_upsert(it.ordinal) && !removed[it.input].contains(it.ordinal)
+        });
         let choose_basis = |shard: &Self, vectors: &Vectors| {
             shard.bases.count_merged(vectors.len());
             // The merge goes ahead without a fit if there is no memory for one.
@@ -150,7 +178,7 @@ impl ShardStore {
         };
         let mut outputs = Vec::new();
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
-            outputs.push(claim.write(&inputs, &whole, part, &[], choose_basis)?);
+            outputs.push(claim.write(&inputs, saved, part, &[], choose_basis)?);
         }
         // Writes leave room only for a copy of the files that exist. If they have taken the rest meanwhile,
         // the larger file could never be erased from.
@@ -162,7 +190,7 @@ impl ShardStore {
     }
 
     /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge is using the
-    /// file or has replaced it, and the caller then tries again. `purged` are ordinals in the file, and
+    /// file or has replaced it, and the caller then tries again. `purged` are ordinals, and
     /// `choose_basis` must not choose one that was fitted on purged vectors.
     pub(super) fn rewrite_without(
         &self,
@@ -178,8 +206,8 @@ impl ShardStore {
             return Ok(());
         }
         let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
-        let whole = claim.with_all_rows()?;
-        let output = claim.write(&inputs, &whole, sources(&whole).collect(), &purged, choose_basis)?;
+        let output =
+            claim.write(&inputs, self.durable(), sources(&inputs).collect(), &purged, choose_basis)?;
         claim.commit(vec![output], Snapshot::default())
     }
 
@@ -202,8 +230,10 @@ impl ShardStore {
             if inputs.is_empty() {
                 break;
             }
-            let merge = Merge::new(&self.schema, inputs, sources(inputs).collect(), &self.closed);
-            let output = Output::new(merge.write(MemorySink::default())?, inputs, &merge);
+            let merge = Merge::new(&self.schema, inputs, sources(inputs).collect(), &self.closed)?;
+            let mut sink = MemorySink::default();
+            let rows = merge.write(&mut sink)?;
+            let output = Output::new(Segment::in_memory(rows, sink).with_upserts(), inputs, &merge);
             self.swap(inputs, vec![output], Snapshot::default());
         }
         Ok(())
@@ -213,10 +243,11 @@ impl ShardStore {
     /// disk or, if `on_disk` is false, those in memory.
     fn claim(&self, on_disk: bool, choose: impl FnOnce(&[Size]) -> Vec<usize>) -> RewriteGuard<'_> {
         let mut claimed = self.claimed.lock();
-        let all = self.state().segments;
+        let State { segments: all, durable, .. } = self.state();
+        let saved = if on_disk { durable } else { Snapshot(u64::MAX) };
         let free = all.iter().filter(|it| it.file.is_some() == on_disk && !is_among(it, &claimed));
         let (free, sizes): (Vec<_>, Vec<_>) =
-            free.map(|segment| (segment, size(segment, &self.settings))).unzip();
+            free.map(|segment| (segment, size(segment, saved, &self.settings))).unzip();
         let segments: Vec<_> = choose(&sizes).into_iter().map(|place| free[place].clone()).collect();
         claimed.extend_from_slice(&segments);
         RewriteGuard { shard: self, segments, drafts: Vec::new() }
@@ -235,7 +266,9 @@ impl ShardStore {
     /// caller must hold the `changing` lock.
     fn swap(&self, inputs: &[Arc<Segment>], mut outputs: Vec<Output>, durable: Snapshot) {
         let state = self.state();
-        outputs.iter_mut().for_each(|output| output.carry_logs(state.applied));
+        for output in &mut outputs {
+            output.carry_logs(state.applied).expect("the latest removals are in memory");
+        }
         *self.state.lock() = state.rewritten(inputs, &outputs, durable);
     }
 }
@@ -251,37 +284,41 @@ impl State {
 }
 
 impl RewriteGuard<'_> {
-    fn with_all_rows(&self) -> Result<Vec<Arc<Segment>>> {
-        self.segments.iter().map(|segment| segment.with_all_rows(&self.shard.folder)).collect()
-    }
-
-    /// Writes one file. Its changes come from `whole`, which are the `inputs` with all their rows.
+    /// Writes one file, which records the removals up to `saved`.
     fn write(
         &mut self,
         inputs: &[Arc<Segment>],
-        whole: &[Arc<Segment>],
+        saved: Snapshot,
         sources: Vec<Source>,
         purged: &[Source],
         choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<Output> {
         let shard = self.shard;
-        let path = shard.folder.reserve_draft(shard.drafts.fetch_add(1, Ordering::Relaxed));
+        let path = shard.folder.reserve_draft();
         self.drafts.push(path.clone());
-        let merge = Merge::new(&shard.schema, whole, sources, &shard.closed).erasing(purged)?;
-        let basis = choose_basis(shard, &merge.vectors())?;
-        let merge = merge.rotating(basis);
-        let written = merge.write(FileSink::create(&shard.folder, &path)?)?;
-        let written =
-            written.shelved(&shard.settings).without_idle_deletes(&shard.state().segments, &shard.settings);
-        let mut output = Output::new(written, inputs, &merge);
-        output.carry_logs(shard.applied());
+        let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed)?.erasing(purged)?;
+        let basis = choose_basis(shard, &merge.vectors()?)?;
+        let merge = merge.rotating(basis).recording_removals(saved);
+        let mut sink = FileSink::create(&*shard.folder.disk, &path, shard.format())?;
+        let rows = merge.write(&mut sink)?;
+        let mut output = Output::new(Segment::save(&shard.folder, rows, sink)?, inputs, &merge);
+        purge::once_unexplained(&shard.state().segments, &output.segment)?;
+        output.carry_logs(shard.applied())?;
         output
             .segment
             .set_patch_log(output.segment.patch_log().thinned(&output.segment, &shard.settings).into());
         output.segment.fold_patches(output.carried_through)?;
         // The checkpoint of a huge write loads its file only once the copy in memory is gone.
         if !matches!(inputs, [only] if only.file.is_none() && only.bytes > shard.settings.max_segment_bytes) {
-            output.segment.make_resident(&*shard.folder.disk, &path)?;
+            output.segment.make_resident()?;
+        }
+        // Searches will go on using these columns, and should not have to wait for them.
+        for name in inputs
+            .iter()
+            .flat_map(|it| it.attributes_in_use())
+            .filter(|_| !output.segment.removals.is_history())
+        {
+            output.segment.column(name)?;
         }
         Ok(output)
     }
@@ -316,19 +353,18 @@ impl Output {
 
     /// Copies the inputs' removals and patches up to `through` to the new segment. That write must
     /// be fully applied.
-    fn carry_logs(&mut self, through: Snapshot) {
-        let mut carried = Vec::new();
-        for (input, new_ordinals) in self.inputs.iter().zip(&self.new_ordinals) {
-            let removals = input.removals.between(self.carried_through, through).into_iter();
-            let moved = removals.map(|(number, ordinal)| (number, new_ordinals[ordinal as usize]));
-            carried.extend(moved.filter(|removal| removal.1 != DROPPED));
+    fn carry_logs(&mut self, through: Snapshot) -> Result<()> {
+        let after = self.carried_through.max(self.segment.rows.removals_through);
+        let carried = moved_removals(&self.inputs, &self.new_ordinals, after, through)?;
+        if !carried.is_empty() {
+            self.segment.removals.extend(&self.segment.live_upserts(), carried);
         }
-        self.segment.removals.extend(&self.segment.rows, carried);
         let logs = Vec::from_iter(self.inputs.iter().map(|input| input.patch_log()));
         let logs = logs.iter().zip(&self.new_ordinals).map(|(log, new)| (&**log, &new[..]));
         self.segment.patch_log().carry(logs, self.carried_through, through);
         self.segment.release_if_history();
         self.carried_through = through;
+        Ok(())
     }
 }
 
@@ -337,12 +373,18 @@ fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {
     all.flat_map(|(input, segment)| (0..segment.rows.changes()).map(move |ordinal| Source { input, ordinal }))
 }
 
-/// A file's shelved patches are read all at once, so they count for more than their size, to keep such files small.
-fn size(segment: &Segment, settings: &Settings) -> Size {
-    let shelf = segment.shelf.as_ref().filter(|_| segment.removals.is_history());
-    let weight = (settings.max_segment_bytes / MAX_SHELF_BYTES).max(LEAST_SHELF_WEIGHT);
-    let bytes = segment.merge_bytes.max(shelf.map_or(0, |shelf| weight * shelf.bytes));
-    Size { bytes, documents: segment.rows.documents(), dead: segment.removals.dead() }
+/// A merge streams documents but holds all rows in memory. So changes that are only rows count for more than
+/// their size, to keep files of them small.
+fn size(segment: &Segment, saved: Snapshot, settings: &Settings) -> Size {
+    let (documents, dead) = (segment.rows.documents(), segment.removals.dead_at(saved));
+    let bare_bytes = u64::from(segment.rows.changes() - documents) * BYTES_PER_ROW + segment.rows.patch_bytes;
+    let is_heavy = segment.file.is_some() && dead == documents && bare_bytes >= settings.smallest_tier_bytes;
+    let weight = (settings.max_segment_bytes / MAX_BARE_CHANGE_BYTES).max(LEAST_BARE_CHANGE_WEIGHT);
+    Size {
+        bytes: segment.merge_bytes.max(if is_heavy { weight.saturating_mul(bare_bytes) } else { 0 }),
+        documents,
+        dead,
+    }
 }
 
 fn is_among(segment: &Arc<Segment>, segments: &[Arc<Segment>]) -> bool {

@@ -75,12 +75,12 @@ fn files_from_before_there_were_bases_get_one() {
     let disk = MemoryDisk::default();
     save_files(&open(&disk, usize::MAX).unwrap(), &corpus(2, Shape::Embedding), 0..3);
     let shard = open(&disk, 4000).unwrap();
-    let content = shard.view(shard.applied()).digest();
+    let content = shard.view(shard.applied()).digest().unwrap();
     let before = digests(&shard);
     while shard.merge_once().unwrap() {}
     let after = digests(&shard);
     assert!(before == [None; 3] && after[0].is_some() && after == [after[0]; 3]);
-    assert_eq!(shard.view(shard.applied()).digest(), content);
+    assert_eq!(shard.view(shard.applied()).digest().unwrap(), content);
 }
 
 #[test]

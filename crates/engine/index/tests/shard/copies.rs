@@ -99,7 +99,11 @@ fn a_repair_fetches_only_the_damaged_file() {
 #[test]
 fn a_large_file_is_checked_in_steps_that_miss_no_byte() {
     let content = Vec::from_iter((0..20u32 << 20).map(|at| (at / 4099) as u8));
-    let file = SegmentFile { digest: Digest(blake3::hash(&content).into()), length: content.len() as u64 };
+    let file = SegmentFile {
+        digest: Digest(blake3::hash(&content).into()),
+        length: content.len() as u64,
+        directory: None,
+    };
     for damaged in [None, Some(9), Some(content.len() / 2), Some(content.len() - 1)] {
         let listing = FileListing { files: vec![file], ..FileListing::default() };
         let mut import = CheckpointImport::begin(Arc::new(MemoryDisk::default()), FOLDER, listing).unwrap();

@@ -29,7 +29,7 @@ fn assert_right_or_corrupt(outcome: Result<()>) {
 
 /// About `count` evenly spaced offsets in a file, plus every byte of its end, where a segment has
 /// its footer.
-fn offsets(length: u64, count: u64) -> impl Iterator<Item = u64> {
+pub fn offsets(length: u64, count: u64) -> impl Iterator<Item = u64> {
     (0..length).step_by((length / count) as usize | 1).chain(length.saturating_sub(72)..length)
 }
 

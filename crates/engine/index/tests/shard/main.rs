@@ -5,6 +5,7 @@ mod copies;
 mod crashes;
 mod damage;
 mod effort;
+mod formats;
 mod hidden;
 mod last_versions;
 mod overlaps;

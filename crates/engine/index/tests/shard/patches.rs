@@ -107,7 +107,7 @@ fn a_patch_leaves_the_documents_file_alone_and_a_purge_erases_it_with_its_salt()
     }
     assert_eq!(secrets.map(is_on_disk), [false; 2]);
     let view = open(&disk).view(Snapshot(3));
-    assert_eq!(view.digest(), digest);
+    assert_eq!(view.digest().unwrap(), digest.unwrap());
     let history = view.history(Snapshot(1), usize::MAX).unwrap();
     assert_eq!(history.writes[0].1.changes, [Change::Patch(patch).erased(None)]);
     assert!(history.purged.contains(&Snapshot(2)));

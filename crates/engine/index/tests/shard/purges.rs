@@ -60,7 +60,7 @@ fn a_purge_is_seen_at_once_and_erased_without_a_change() {
         let changes: Vec<Change> = purged.iter().cloned().map(Change::Purge).collect();
         let purge = Snapshot(world.last().0 + 1);
         shard.apply(purge, prepare(world.adversary.schema(), &changes)).unwrap();
-        let digest = shard.view(purge).digest();
+        let digest = shard.view(purge).digest().unwrap();
         check(&mut world, &shard, &purged);
 
         shard.checkpoint().unwrap();
@@ -72,7 +72,7 @@ fn a_purge_is_seen_at_once_and_erased_without_a_change() {
         while shard.merge_once().unwrap() {}
         let reopened = world.open(&disk.after_power_loss(seed)).unwrap();
         check(&mut world, &reopened, &purged);
-        assert_eq!(reopened.view(purge).digest(), digest);
+        assert_eq!(reopened.view(purge).digest().unwrap(), digest);
     }
 }
 
@@ -246,11 +246,15 @@ fn documents_are_erased_without_a_purge_and_the_hash_chain_stays() {
             let changes = writes.into_iter().flat_map(|(_, write)| write.changes);
             Vec::from_iter(changes.filter(|it| it.document().is_some() || it.patch().is_some()))
         };
-        let (mut expected, chain) = (contents(&shard), shard.view(world.last()).digest());
+        let (mut expected, chain) = (contents(&shard), shard.view(world.last()).digest().unwrap());
         let ids = BTreeSet::from_iter(expected.iter().step_by(7).map(|change| change.id().clone()));
         expected.retain(|change| !ids.contains(change.id()));
         shard.erase_documents(&ids, |_| Ok(())).unwrap();
         let shard = world.open(&disk).unwrap();
-        assert_eq!((contents(&shard), shard.view(world.last()).digest()), (expected, chain), "seed {seed}");
+        assert_eq!(
+            (contents(&shard), shard.view(world.last()).digest().unwrap()),
+            (expected, chain),
+            "seed {seed}"
+        );
     }
 }

@@ -194,5 +194,5 @@ fn check_the_unpurged(world: &mut World, shard: &ShardStore, purges: &[(DocId, S
         }
     }
     let digest = world.writes.iter().fold(Digest::default(), |all, it| all.then(it.0, it.1.digest()));
-    assert_eq!(shard.view(world.last()).digest(), digest);
+    assert_eq!(shard.view(world.last()).digest().unwrap(), digest);
 }

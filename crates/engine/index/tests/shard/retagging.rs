@@ -1,12 +1,11 @@
 //! Checks shards whose few documents are patched again and again, so that their patches are shelved and
 //! their logs thinned.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tideline_corpus::Adversary;
-use tideline_index::{RewriteCost, Settings, ShardStore, View, prepare};
+use tideline_index::{Settings, ShardStore, View, prepare};
 use tideline_model::{
     Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Snapshot, Value, Write,
 };
@@ -121,7 +120,7 @@ impl Review {
     fn check_history(&self) {
         let view = self.shard.view(self.shard.applied());
         let digest = self.writes.iter().fold(Digest::default(), |all, it| all.then(it.0, it.1.digest()));
-        assert_eq!(view.digest(), digest);
+        assert_eq!(view.digest().unwrap(), digest);
         let mut exported = Vec::new();
         let mut after = Snapshot(0);
         while after < view.snapshot() {
@@ -278,26 +277,4 @@ fn purges_erase_shelved_patches_and_name_their_writes() {
         let content = review.disk.read(&path).unwrap().unwrap();
         assert!(!content.windows(6).any(|bytes| bytes == b"secret"), "{path}");
     }
-}
-
-#[test]
-fn an_erasure_reserves_the_memory_to_look_through_shelved_patches() {
-    let mut review = Review::new(0);
-    review.apply(vec![tagged("a", vec!["hot".into()])]);
-    review.apply(vec![patch("a", Operation::Set(Value::Keyword("long".repeat(1000))))]);
-    review.save();
-    review.apply(vec![tagged("b", vec!["hot".into()])]);
-    review.apply(vec![Change::Purge("b".into())]);
-    review.shard.checkpoint().unwrap();
-    let reserved_to_read = Cell::new(0);
-    let reserve = |cost: RewriteCost| {
-        if cost.disk_bytes == 0 {
-            reserved_to_read.set(cost.memory_bytes);
-        }
-        Ok(())
-    };
-    while review.shard.erased_through() < review.shard.durable() {
-        review.shard.erase_once_within(reserve).unwrap();
-    }
-    assert!(reserved_to_read.get() > 4000, "the patches were read without a reservation");
 }

@@ -156,7 +156,7 @@ impl World {
         let seen = || self.writes.iter().filter(|write| write.0 <= view.snapshot());
         let digests = |(number, write): &(Snapshot, Write)| (*number, write.digest());
         let chain = seen().map(digests).fold(Digest::default(), |chain, it| chain.then(it.0, it.1));
-        assert_eq!(view.digest(), chain);
+        assert_eq!(view.digest()?, chain);
         let exported = view.history(after, usize::MAX)?.writes;
         assert!(exported.iter().map(digests).eq(seen().filter(|write| write.0 > after).map(digests)));
         Ok(())

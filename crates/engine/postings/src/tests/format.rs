@@ -7,9 +7,9 @@ use proptest::proptest;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tideline_model::{Digest, ErrorCode, Match, Pattern, TextQuery, TokenRule};
-use tideline_runtime::{Disk, RealDisk};
+use tideline_runtime::{Disk, OpenFile, RealDisk};
 
-use super::{Corpus, WORDS, random_set, random_text, seeded};
+use super::{Corpus, WORDS, file_with, random_set, random_text, section_in, seeded, stored};
 use crate::{DROPPED, DocSet, Postings, add_attribute, build, merge};
 
 proptest! {
@@ -92,8 +92,7 @@ fn untrusted_attributes_are_refused_or_safe_to_search() {
     for (at, bit) in (0..bytes.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
         let mut changed = bytes.clone();
         changed[at] ^= 1 << bit;
-        let checksum = crc32fast::hash(&changed);
-        if let Ok(postings) = Postings::open_untrusted(changed.into(), checksum) {
+        if let Ok(postings) = Postings::open_untrusted(&stored(&changed)) {
             postings.matching(&expression, &DocSet::range(0..postings.documents()), &|| false).unwrap();
         }
     }
@@ -129,9 +128,10 @@ fn damaged_bytes_do_not_open() {
         let truncated = Postings::open(bytes[..at].to_vec().into());
         assert_eq!(truncated.err().map(|error| error.code), Some(ErrorCode::CorruptData));
         for bit in 0..8 {
-            let mut flipped = bytes.clone();
+            let (mut flipped, directory) = file_with(&bytes);
             flipped[at] ^= 1 << bit;
-            let opened = Postings::open_mapped(flipped.into(), crc32fast::hash(&bytes));
+            let opened =
+                Postings::open_untrusted(&section_in(&OpenFile::in_memory(flipped.into()), directory));
             assert_eq!(opened.err().map(|error| error.code), Some(ErrorCode::CorruptData));
         }
     }
@@ -144,9 +144,10 @@ fn later_damage_is_named_and_never_changes_an_answer() {
     let texts: Vec<String> = (0..9_000).map(|_| random_text(&mut rng)).collect();
     let bytes = build(texts.iter().map(String::as_str), TokenRule::V1);
     let folder = tempfile::tempdir().unwrap();
-    std::fs::write(folder.path().join("postings"), &bytes).unwrap();
-    let map = RealDisk::open(folder.path().into()).unwrap().map("postings").unwrap();
-    let postings = Postings::open_mapped(map, crc32fast::hash(&bytes)).unwrap();
+    let (content, directory) = file_with(&bytes);
+    std::fs::write(folder.path().join("postings"), content).unwrap();
+    let opened = RealDisk::open(folder.path().into()).unwrap().open("postings").unwrap();
+    let postings = Postings::open_section(&section_in(&opened, directory)).unwrap();
     let all = DocSet::range(0..9_000);
     let same_order = Vec::from_iter(0..9_000);
     let phrase = |word: &str| Match::Phrase(vec![Pattern::Term(word.into()), Pattern::Term("ab".into())]);

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tideline_model::{ErrorCode, Match, Pattern, TokenRule, analyzer};
 
-use super::{Corpus, WORDS, random_set, random_text, seeded};
+use super::{Corpus, WORDS, random_set, random_text, seeded, stored};
 use crate::{Condition, DocSet, Matcher, Pacer, Postings, run_steps};
 
 /// The first and last position of every occurrence.
@@ -137,8 +137,7 @@ let within = random_set(rng, corpus.all());
         let texts = Vec::from_iter(subjects.all().map(|_| random_text(rng)));
         let mut bytes = crate::build(texts.iter().map(String::as_str), TokenRule::V1);
         crate::add_attribute(&mut bytes, "subject", subjects.texts.iter().map(String::as_str), TokenRule::V1);
-        let checksum = crc32fast::hash(&bytes);
-        let postings = Postings::open_untrusted(bytes.into(), checksum).unwrap();
+        let postings = Postings::open_untrusted(&stored(&bytes)).unwrap();
         let inner = random_expression(rng, 2);
 let all = DocSet::range(subjects.all());
         let matching_in = |attribute: &str| {
@@ -186,8 +185,7 @@ fn a_large_mapped_index_matches_as_listing_every_span_does() {
     let rng = &mut seeded(7);
     let texts = Vec::from_iter((0..30_000).map(|_| random_text(rng)));
     let bytes = crate::build(texts.iter().map(String::as_str), TokenRule::V1);
-    let checksum = crc32fast::hash(&bytes);
-    let postings = Postings::open_mapped(bytes.into(), checksum).unwrap();
+    let postings = Postings::open_section(&stored(&bytes)).unwrap();
     let tokens = Vec::from_iter(texts.iter().map(|text| analyzer::tokens(text)));
     for _ in 0..24 {
         let expression = random_expression(rng, 1);

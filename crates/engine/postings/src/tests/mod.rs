@@ -12,7 +12,9 @@ use std::ops::Range;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tideline_container::{Format, Layout, Section, Sections};
 use tideline_model::{TokenRule, analyzer};
+use tideline_runtime::OpenFile;
 
 use crate::{DocSet, Postings};
 
@@ -28,13 +30,9 @@ impl Corpus {
     fn of(texts: Vec<String>) -> Self {
         let bytes = crate::build(texts.iter().map(String::as_str), TokenRule::V1);
         let tokens = texts.iter().map(|text| analyzer::tokens(text)).collect();
-        let checksum = crc32fast::hash(&bytes);
         let is_mapped = bytes.len().is_multiple_of(2);
-        let postings = if is_mapped {
-            Postings::open_mapped(bytes.into(), checksum)
-        } else {
-            Postings::open(bytes.into())
-        };
+        let postings =
+            if is_mapped { Postings::open_section(&stored(&bytes)) } else { Postings::open(bytes.into()) };
         Self { texts, tokens, postings: postings.unwrap() }
     }
 
@@ -83,4 +81,24 @@ fn random_set(rng: &mut ChaCha8Rng, all: Range<u32>) -> DocSet {
         None => DocSet::range(range),
         Some(share) => DocSet::from_fn(all, |_| rng.random_bool(*share)).within(range),
     }
+}
+
+/// A file whose first section is `bytes`, and the hash of its directory.
+fn file_with(bytes: &[u8]) -> (Vec<u8>, Option<tideline_model::Digest>) {
+    let mut layout = Layout::new(Format::Two);
+    layout.set_page_bytes(512);
+    layout.push(bytes);
+    let trailer = layout.end_section("postings");
+    let (end, directory) = layout.finish();
+    ([bytes, &trailer, &end].concat(), directory)
+}
+
+fn section_in(file: &OpenFile, directory: Option<tideline_model::Digest>) -> Section {
+    Sections::open(file, "test", directory).unwrap().require("postings").unwrap().clone()
+}
+
+/// The bytes as a section that is not pinned.
+fn stored(bytes: &[u8]) -> Section {
+    let (file, directory) = file_with(bytes);
+    section_in(&OpenFile::in_memory(file.into()), directory)
 }

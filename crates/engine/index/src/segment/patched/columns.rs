@@ -76,7 +76,7 @@ impl Cache {
         }
         let mut draft = self.begin(source, seen);
         draft.advance(source, usize::MAX)?;
-        Ok(self.finish(source, draft, must_fold))
+        self.finish(source, draft, must_fold)
     }
 
     /// Does one step towards a fold that is at most `max_unfolded` operations from `seen`, and returns
@@ -92,7 +92,7 @@ impl Cache {
             self.draft = Some(draft);
             return Ok(false);
         }
-        self.finish(source, draft, true);
+        self.finish(source, draft, true)?;
         Ok(!self.is_far(seen, max_unfolded))
     }
 
@@ -121,17 +121,18 @@ impl Cache {
         }
     }
 
-    fn finish(&mut self, source: &Source, draft: Draft, must_fold: bool) -> PatchedColumns {
+    fn finish(&mut self, source: &Source, draft: Draft, must_fold: bool) -> Result<PatchedColumns> {
         let Draft { seen, fold, overlaid, decisions, amended, .. } = draft;
-        let upserted = source.upserted().filter(|_| !amended.is_empty());
+        let own = source.segment.column(source.name)?;
+        let upserted = own.as_deref().filter(|_| !amended.is_empty());
         let overlay = Arc::new(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended));
         drop(decisions);
         let mut columns = PatchedColumns { fold, overlaid, overlay };
         if must_fold {
-            columns = self.fold(source, seen, &columns);
+            columns = self.fold(own.as_deref(), seen, &columns);
         }
         self.last_asked = Some((seen, columns.clone()));
-        columns
+        Ok(columns)
     }
 
     /// The size of the keys in the columns that are kept. The log counts their holders.
@@ -140,8 +141,8 @@ impl Cache {
         folds.chain(self.last_asked.iter().map(|(_, last)| &last.overlay)).map(|it| it.key_bytes()).sum()
     }
 
-    fn fold(&mut self, source: &Source, seen: usize, columns: &PatchedColumns) -> PatchedColumns {
-        let fold = match columns.fold.as_deref().or(source.upserted()) {
+    fn fold(&mut self, upserted: Option<&Column>, seen: usize, columns: &PatchedColumns) -> PatchedColumns {
+        let fold = match columns.fold.as_deref().or(upserted) {
             Some(below) => Arc::new(below.overlaid(&columns.overlaid, &columns.overlay)),
             None => columns.overlay.clone(),
         };
@@ -163,9 +164,9 @@ impl Draft {
             let mut stored = None;
             if operations.first().is_none_or(|first| !first.is_absolute()) {
                 self.amended.push(ordinal);
-                if source.may_fill_up(ordinal, &operations) {
+                if source.may_fill_up(ordinal, &operations)? {
                     stored = source.segment.document(ordinal)?.attributes.remove(source.name);
-                    effort += source.segment.rows.records.bytes(ordinal);
+                    effort += source.segment.record_bytes(ordinal)?;
                 }
             }
             let list = if let Some(Value::Keywords(list)) = &stored { &list[..] } else { &[] };
@@ -178,16 +179,12 @@ impl Draft {
 }
 
 impl Source<'_> {
-    fn upserted(&self) -> Option<&Column> {
-        self.segment.rows.columns.get(self.name)
-    }
-
     /// Whether amending this document's list could reach the limit on its length. Only then do the
     /// list's length and duplicates matter, which a column doesn't record, so only then must the
     /// stored list be read. Each keyword takes at least a byte, so the record's size bounds the
     /// list's length.
-    fn may_fill_up(&self, ordinal: u32, operations: &[Arc<Operation>]) -> bool {
+    fn may_fill_up(&self, ordinal: u32, operations: &[Arc<Operation>]) -> Result<bool> {
         let named: usize = operations.iter().map(|operation| operation.values()).sum();
-        self.segment.rows.records.bytes(ordinal) + named > Value::MAX_KEYWORDS
+        Ok(self.segment.record_bytes(ordinal)? + named > Value::MAX_KEYWORDS)
     }
 }

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use tideline_model::{Operation, Value};
 
 use super::{Logged, logged_bytes};
-use crate::segment::Segment;
+use crate::segment::{Column, Segment};
 
 /// A document with fewer operations than this keeps them all.
 const LEAST_THINNED: usize = 3;
@@ -22,10 +22,13 @@ const LEAST_THINNED: usize = 3;
 /// Those of an attribute's operations that are enough to give each document the same value. They include
 /// each document's last, so they also tell when it was last patched.
 pub(super) fn thinned(segment: &Segment, name: &str, mut operations: Vec<Logged>) -> Vec<Logged> {
+    // Thinning only saves memory, so it can wait until the column can be read.
+    let Ok(column) = segment.column_in_passing(name) else { return operations };
     operations.sort_unstable_by_key(|&(number, ordinal, _)| (ordinal, number));
     let mut thinner = Thinner {
         segment,
         name,
+        column: column.as_deref(),
         numbers: HashMap::default(),
         words: Vec::new(),
         holders: Vec::new(),
@@ -56,6 +59,7 @@ pub(super) fn thinned(segment: &Segment, name: &str, mut operations: Vec<Logged>
 struct Thinner<'a> {
     segment: &'a Segment,
     name: &'a str,
+    column: Option<&'a Column>,
     numbers: HashMap<&'a str, usize>,
     words: Vec<&'a str>,
     /// For each keyword by its number, the documents that were upserted with it.
@@ -152,8 +156,7 @@ impl<'a> Thinner<'a> {
 
     fn number(&mut self, word: &'a str) -> usize {
         *self.numbers.entry(word).or_insert_with(|| {
-            let column = self.segment.rows.columns.get(self.name);
-            let holders = column.and_then(|column| {
+            let holders = self.column.and_then(|column| {
                 let place = column.place_of(&Value::key_of_keyword(word))?;
                 Some(column.holders(place..place + 1))
             });
@@ -170,7 +173,7 @@ impl<'a> Thinner<'a> {
             return is_too_long(first.values());
         }
         // Each keyword takes at least a byte, so only a long record has to be read.
-        is_too_long(self.segment.rows.records.bytes(ordinal))
+        self.segment.record_bytes(ordinal).ok().is_none_or(is_too_long)
             && self.segment.document(ordinal).ok().is_none_or(|document| {
                 match document.attributes.get(self.name) {
                     Some(Value::Keywords(list)) => is_too_long(list.len()),

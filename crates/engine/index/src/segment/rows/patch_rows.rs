@@ -15,9 +15,9 @@ use tideline_model::{Edit, Salt};
 pub(crate) struct PatchRows {
     /// The distinct edits. A review applies the same few edits again and again, so each is stored
     /// once.
-    edits: Vec<Arc<Edit>>,
+    pub edits: Vec<Arc<Edit>>,
     /// For each patch, the index of its edit in `edits`, and its salt.
-    rows: Vec<(u32, Salt)>,
+    pub rows: Vec<(u32, Salt)>,
 }
 
 impl PatchRows {
@@ -34,17 +34,8 @@ impl PatchRows {
         all
     }
 
-    pub fn from_parts(edits: Vec<Arc<Edit>>, rows: Vec<(u32, Salt)>) -> Self {
-        Self { edits, rows }
-    }
-
     pub fn count(&self) -> u32 {
         self.rows.len() as u32
-    }
-
-    pub fn get(&self, place: u32) -> (&Arc<Edit>, Salt) {
-        let (edit, salt) = self.rows[place as usize];
-        (&self.edits[edit as usize], salt)
     }
 
     pub fn are_well_formed(&self) -> bool {

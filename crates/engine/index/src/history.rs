@@ -1,0 +1,178 @@
+//! Reads a shard's past writes and their hash chains, for backups, receipts and the check of a replica.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use tideline_model::{Change, Digest, Document, HistoryPage, Result, Snapshot, Write};
+
+use crate::segment::{CHAINS, Kind, PARTS, Segment};
+use crate::sweep::{Batch, CHANGE_BYTES, Sweep};
+use crate::{View, purge};
+
+/// Every change, and every attribute, counts as at least this in a page of history.
+const PER_FIELD: usize = CHANGE_BYTES as usize;
+
+impl View {
+    /// The name of the part that brought each of these writes. Those that programs up to 0.6.0 applied have none.
+    pub fn part_names(&self, writes: RangeInclusive<Snapshot>) -> Result<BTreeMap<Snapshot, Digest>> {
+        let mut names = BTreeMap::new();
+        for segment in self.all_segments() {
+            names.extend(writes_within(segment, PARTS, &writes, usize::MAX)?);
+        }
+        Ok(names)
+    }
+
+    /// How many changes the write with the snapshot's own number made to this shard.
+    pub fn changes_in_last_write(&self) -> Result<u64> {
+        let (number, mut count) = (self.snapshot(), 0);
+        for segment in self
+            .all_segments()
+            .iter()
+            .filter(|it| (it.rows.first_number..=it.rows.last_number).contains(&number))
+        {
+            let mut reader = segment.row_reader();
+            for ordinal in 0..segment.rows.changes() {
+                count += u64::from(reader.number(ordinal)? == number);
+            }
+        }
+        Ok(count)
+    }
+
+    /// The number of the last write to this shard up to the snapshot, and the collection's hash
+    /// chain after that write.
+    pub fn chain(&self) -> Result<Option<(Snapshot, Digest)>> {
+        let mut latest = None;
+        for segment in self.all_segments() {
+            let link = match self.is_amid(segment) {
+                true => segment.row_reader().writes_from(CHAINS, self.snapshot())?.next().transpose()?,
+                false => segment.rows.last_chain,
+            };
+            latest = latest.max(link.filter(|link| link.0 <= self.snapshot()));
+        }
+        Ok(latest)
+    }
+
+    /// Whether [`Self::chain`] can answer without reading a file.
+    pub fn is_chain_in_memory(&self) -> bool {
+        !self.all_segments().iter().any(|segment| segment.file.is_some() && self.is_amid(segment))
+    }
+
+    fn is_amid(&self, segment: &Segment) -> bool {
+        (segment.rows.first_number..segment.rows.last_number).contains(&self.snapshot())
+    }
+
+    /// Like [`Self::chain`], for each of the first `count` writes after `after`.
+    pub fn chains(&self, after: Snapshot, count: usize) -> Result<Vec<(Snapshot, Digest)>> {
+        let mut links = Vec::new();
+        for segment in self.all_segments().iter().sorted_by_key(|segment| segment.rows.first_number) {
+            let through = links.get(count.saturating_sub(1)).map_or(self.snapshot(), |&(last, _)| last);
+            let own =
+                writes_within(segment, CHAINS, &(Snapshot(after.0.saturating_add(1))..=through), count)?;
+            links = own.into_iter().merge(links).dedup().take(count).collect();
+        }
+        Ok(links)
+    }
+
+    /// The hash chain of this shard's part of every write up to the snapshot, computed from the
+    /// segments' rows. It should be the same on every replica, and equal to the one in the cluster
+    /// state.
+    pub fn digest(&self) -> Result<Digest> {
+        let mut sweep = self.changes_after(Snapshot(0));
+        let (bytes, mut chain) = (sweep.batch_bytes(self.settings().shelf_piece_bytes), Digest::default());
+        while let Some(Batch { changes, .. }) = sweep.next_batch(bytes)? {
+            let mut digests = Vec::with_capacity(changes.len());
+            for of_one in changes.chunk_by(|a, b| a.1 == b.1) {
+                let mut reader = self.all_segments()[of_one[0].1 as usize].row_reader();
+                for &(number, _, ordinal) in of_one {
+                    digests.push((number, reader.digest(ordinal)?));
+                }
+            }
+            digests.sort_unstable_by_key(|change| change.0);
+            for write in digests.chunk_by(|a, b| a.0 == b.0) {
+                chain = chain.then(write[0].0, Digest::of_set(write.iter().map(|change| change.1)));
+            }
+        }
+        Ok(chain)
+    }
+
+    /// One page of the writes numbered above `after` and up to the snapshot, of about `bytes` in
+    /// size. Each write's changes are sorted by id and verified against their digests. Content that
+    /// has been purged is returned as erased, even if the purge came after the snapshot.
+    pub fn history(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
+        let mut page = self.writes_after(after, bytes)?;
+        for (number, write) in &mut page.writes {
+            write.changes.sort_by(|a, b| a.id().cmp(b.id()));
+            for purge in write.changes.iter().filter(|change| matches!(change, Change::Purge(_))) {
+                let changes =
+                    purge::changes_to(self.all_segments(), purge.id().as_str(), &Kind::ALL, Snapshot(0))?;
+                page.purged
+                    .extend(changes.into_iter().map(|change| change.0).filter(|earlier| earlier < number));
+            }
+        }
+        Ok(page)
+    }
+
+    /// About how much memory a page of [`Self::history`] needs besides the page itself.
+    pub fn memory_to_read_history(&self, after: Snapshot) -> u64 {
+        self.changes_after(after).bytes_left().min(self.settings().shelf_piece_bytes as u64)
+    }
+
+    fn writes_after(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
+        let batch = self.changes_after(after).next_batch(bytes as u64)?;
+        let Batch { mut changes, through } =
+            batch.unwrap_or(Batch { changes: Vec::new(), through: self.snapshot() });
+        changes.sort_unstable();
+        let (mut page, mut size) = (HistoryPage { through, ..HistoryPage::default() }, 0);
+        let mut readers = BTreeMap::new();
+        for (number, place, ordinal) in changes {
+            match page.writes.last() {
+                Some(&(last, _)) if last == number => {}
+                Some(_) if size >= bytes => {
+                    return Ok(HistoryPage { through: Snapshot(number.0 - 1), ..page });
+                }
+                _ => page.writes.push((number, Write::default())),
+            }
+            let segment = &self.all_segments()[place as usize];
+            let reader = readers.entry(place).or_insert_with(|| segment.row_reader());
+            let change = self.erased_if_purged(segment.change(reader, ordinal)?, number)?;
+            size += rough_bytes(&change);
+            page.writes.last_mut().expect("a write was begun").1.changes.push(change);
+        }
+        Ok(page)
+    }
+
+    fn erased_if_purged(&self, change: Change, number: Snapshot) -> Result<Change> {
+        let is_purged = purge::is_purged_after(self.all_segments(), change.id().as_str(), number)?;
+        Ok(if is_purged { change.erased(self.schema().cluster_by.as_deref()) } else { change })
+    }
+
+    fn changes_after(&self, after: Snapshot) -> Sweep<'_> {
+        Sweep::new(self.all_segments(), &Kind::ALL, after, self.snapshot())
+    }
+}
+
+/// What one of a segment's sections says of the first `count` of these writes.
+fn writes_within(
+    segment: &Segment,
+    name: &str,
+    writes: &RangeInclusive<Snapshot>,
+    count: usize,
+) -> Result<Vec<(Snapshot, Digest)>> {
+    if segment.rows.last_number < *writes.start() || *writes.end() < segment.rows.first_number {
+        return Ok(Vec::new());
+    }
+    segment.row_reader().writes_from(name, *writes.start())?.process_results(|entries| {
+        entries
+            .skip_while(|it| it.0 < *writes.start())
+            .take_while(|it| it.0 <= *writes.end())
+            .take(count)
+            .collect()
+    })
+}
+
+fn rough_bytes(change: &Change) -> usize {
+    let content = |document: &Document| document.total_bytes() + PER_FIELD * document.attributes.len();
+    let edit = change.patch().map_or(0, |patch| patch.edit.bytes());
+    PER_FIELD + edit + change.document().map_or(change.id().as_str().len(), content)
+}

@@ -1,0 +1,168 @@
+//! The table of a segment's upserts, in memory.
+//!
+//! Nearly every search breaks ties by id and returns ids, and every write looks its ids up. Were they read on
+//! demand, a search would wait for the disk twice as often, to save about a thirtieth of the memory.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tideline_container::Sections;
+use tideline_kernels::prefetch;
+use tideline_model::{Result, Snapshot};
+
+use super::integers::Integers;
+use super::{HashedId, Kind, LENGTHS, Rows, malformed};
+
+/// The id, the number and the length of each upsert. It has been checked, so that no use of it can fail.
+pub(crate) struct Upserts {
+    count: u32,
+    ids: String,
+    id_ends: Integers,
+    /// The length of every id, if there are no ends.
+    id_length: usize,
+    first_number: Snapshot,
+    numbers: Integers,
+    by_id: Integers,
+    id_filter: Bytes,
+    lengths: Integers,
+    /// The upserts whose id is less than the previous one's, in ascending order. Each is the first
+    /// document of some value of `cluster_by`.
+    pub id_descents: Box<[u32]>,
+}
+
+impl Upserts {
+    pub fn read(sections: &Sections, rows: &Rows) -> Result<Self> {
+        let (names, count) = (Kind::Upsert.names(), rows.documents());
+        let integers = |name| Integers::read(sections, name, count);
+        let ids = str::from_utf8(&sections.read(names.ids[0])?).map_err(|_| malformed())?.to_owned();
+        let mut upserts = Self {
+            count,
+            id_length: ids.len().checked_div(count as usize).unwrap_or(0),
+            ids,
+            id_ends: integers(names.ids[1])?,
+            first_number: rows.first_number,
+            numbers: integers(names.numbers)?,
+            by_id: integers(names.by_id)?,
+            id_filter: sections.read(names.id_filter)?,
+            lengths: integers(LENGTHS)?,
+            id_descents: Box::default(),
+        };
+        if !upserts.are_well_formed(rows) {
+            return Err(malformed());
+        }
+        upserts.id_descents =
+            (1..count).filter(|&ordinal| upserts.id(ordinal) < upserts.id(ordinal - 1)).collect();
+        Ok(upserts)
+    }
+
+    fn are_well_formed(&self, rows: &Rows) -> bool {
+        let is_in_range = |place| {
+            self.ids.get(self.id_span(place)).is_some()
+                && self.numbers.get(place) <= rows.last_number.0 - rows.first_number.0
+                && self.by_id.get(place) < self.count.into()
+        };
+        let keys = self.by_id(0..self.count).map(|ordinal| (self.id(ordinal), self.number(ordinal)));
+        (0..self.count).all(is_in_range)
+            && keys.is_sorted_by(|a, b| a < b)
+            && (0..self.count).map(|ordinal| u64::from(self.length(ordinal))).sum::<u64>() == rows.tokens
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    #[inline]
+    fn id_span(&self, ordinal: u32) -> Range<usize> {
+        if self.id_ends.is_absent() {
+            return ordinal as usize * self.id_length..(ordinal as usize + 1) * self.id_length;
+        }
+        let end = |ordinal| self.id_ends.get(ordinal) as usize;
+        ordinal.checked_sub(1).map_or(0, end)..end(ordinal)
+    }
+
+    #[inline]
+    pub fn id(&self, ordinal: u32) -> &str {
+        &self.ids[self.id_span(ordinal)]
+    }
+
+    /// The ids of many ordinals. Both an id's offset and its bytes may miss the cache, so all of
+    /// them are prefetched first.
+    #[inline]
+    pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
+        if !self.id_ends.is_absent() {
+            ordinals.clone().filter_map(|ordinal| self.id_ends.stored(ordinal).first()).for_each(prefetch);
+        }
+        for span in ordinals.clone().map(|ordinal| self.id_span(ordinal)) {
+            if let [first, .., last] = &self.ids.as_bytes()[span] {
+                prefetch(first);
+                prefetch(last);
+            }
+        }
+        ordinals.map(|ordinal| self.id(ordinal))
+    }
+
+    #[inline]
+    pub fn number(&self, ordinal: u32) -> Snapshot {
+        Snapshot(self.first_number.0 + self.numbers.get(ordinal))
+    }
+
+    /// The number of tokens in the upsert's text.
+    #[inline]
+    pub fn length(&self, ordinal: u32) -> u32 {
+        self.lengths.get(ordinal) as u32
+    }
+
+    #[inline]
+    fn ordinal_at(&self, place: u32) -> u32 {
+        if self.by_id.is_absent() { place } else { self.by_id.get(place) as u32 }
+    }
+
+    /// The ordinals at some places in the order of id and number.
+    pub fn by_id(&self, places: Range<u32>) -> impl Iterator<Item = u32> {
+        places.map(|place| self.ordinal_at(place))
+    }
+
+    /// The number of leading ids in that order that pass the test, as in [`slice::partition_point`].
+    pub fn ids_while(&self, is_before: impl Fn(&str) -> bool) -> u32 {
+        let is_before = |place| Ok::<_, std::convert::Infallible>(is_before(self.id(self.ordinal_at(place))));
+        let Ok(count) = bisect(self.count, is_before);
+        count
+    }
+
+    /// The ordinals of the upserts of `id`, oldest first.
+    #[inline]
+    pub fn versions_of(&self, id: HashedId) -> impl Iterator<Item = u32> {
+        let may_be_here = id.may_be_in(&self.id_filter[id.block(self.id_filter.len())]);
+        let first = if may_be_here { self.ids_while(|other| other < id.id) } else { self.count };
+        self.by_id(first..self.count).take_while(move |&ordinal| self.id(ordinal) == id.id)
+    }
+
+    /// The ordinal of the last upsert of `id` whose number is at most `snapshot`.
+    #[inline]
+    pub fn version_at(&self, id: HashedId, snapshot: Snapshot) -> Option<u32> {
+        id.may_be_in(&self.id_filter[id.block(self.id_filter.len())]).then_some(())?;
+        let is_before = |place| {
+            let ordinal = self.ordinal_at(place);
+            let order = self.id(ordinal).cmp(id.id).then_with(|| self.number(ordinal).cmp(&snapshot));
+            Ok::<_, ()>(order.is_le())
+        };
+        let ordinal = self.ordinal_at(bisect(self.count, is_before).ok()?.checked_sub(1)?);
+        (self.id(ordinal) == id.id).then_some(ordinal)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let arrays = [&self.id_ends, &self.numbers, &self.by_id, &self.lengths].map(Integers::heap_bytes);
+        self.ids.len() + self.id_filter.len() + size_of_val(&*self.id_descents) + arrays.iter().sum::<usize>()
+    }
+}
+
+/// How many of the places from 0 to `count` pass a test that may fail. Those that pass must come first.
+#[inline]
+pub(super) fn bisect<E>(count: u32, mut is_before: impl FnMut(u32) -> Result<bool, E>) -> Result<u32, E> {
+    let (mut low, mut high) = (0, count);
+    while low < high {
+        let middle = low.midpoint(high);
+        if is_before(middle)? { low = middle + 1 } else { high = middle }
+    }
+    Ok(low)
+}
