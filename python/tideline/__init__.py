@@ -28,6 +28,8 @@ from .errors import (
 from .reports import Counts, Explanation, Group, Term, TermReport
 from .results import Answer, Document, Highlight, Hit, Patched, Ranking, Receipt, Uploaded
 
+__version__ = "0.6.0"
+
 __all__ = [
     "Answer",
     "Client",
