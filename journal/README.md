@@ -67,6 +67,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Admission with two states](admission.md): when a queue counts as an overload, and which rules of version 0.1 came back.
 - [The slow searches set the limit](slow-searches-set-the-limit.md): why answers were late just past the highest rate, and where an overload's failovers come from.
 - [Beside a greedy user](greedy-user.md): what made the others slow, and how small writes are charged.
+- [Cheap searches](cheap-searches.md): refusing until the async threads have caught up, and where the fixed cost of a search goes.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [HTTP/2 on the public port](http2.md): one connection for all requests, and what it took to bound its streams.
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
