@@ -26,11 +26,6 @@ pub trait Disk: Send + Sync {
     /// read in another way first.
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
-    /// Like `map`, for a file that is read in small pieces in no order. Touching a page does not read its neighbours.
-    fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
-        self.map(path)
-    }
-
     /// Opens a file that no longer changes, to read pieces of it in any order. See [`OpenFile`] and
     /// [`read_many`](crate::read_many).
     fn open(&self, path: &str) -> io::Result<OpenFile> {

@@ -32,9 +32,9 @@ pub use failures::Failures;
 pub use maps::{Maps, SMALL_FILE_BYTES};
 pub use memory::{Memory, available_memory_bytes};
 pub use memory_disk::{DiskFault, MemoryDisk};
-pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
+pub use pages::{aligned_bytes, prefer_huge_pages};
 pub use pools::Purpose;
-pub use reading::{DiskReads, OpenFile, SimulatedCache, read_many};
+pub use reading::{DiskReads, FileRange, OpenFile, SimulatedCache, read_many, read_many_here};
 pub use real_disk::RealDisk;
 pub use recent_searches::{RecentSearches, SearchSummary};
 pub use tideline_scheduler::give_way;
@@ -117,6 +117,16 @@ impl Env {
         let Some(scheduler) = &self.scheduler else { return self.blocking(work).await };
         self.simulate_thread_delay().await;
         scheduler.run(lane, work).await
+    }
+
+    /// Like [`Self::compute`], for short work that waits for [`read_many`]. No thread is held meanwhile.
+    pub async fn compute_parking<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        self.simulate_thread_delay().await;
+        let Some(scheduler) = &self.scheduler else { return work.await };
+        scheduler.run_parking(Lane::Short, work).await
     }
 
     /// Like [`Self::blocking`], but charges these requests for the work. See [`Scheduler::run_for`].

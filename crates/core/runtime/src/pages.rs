@@ -14,7 +14,7 @@ const LINE_BYTES: usize = 64;
 const MIN_HUGE_BYTES: usize = 4 << 20;
 
 /// Asks the kernel to start reading the mapped pages that hold `bytes`, and returns without waiting.
-pub fn read_ahead(bytes: &[u8]) {
+pub(crate) fn read_ahead(bytes: &[u8]) {
     _ = advise(bytes, Advice::WillNeed);
 }
 

@@ -82,11 +82,6 @@ fn read_whole(mut file: fs::File) -> io::Result<Bytes> {
     aligned_bytes(file.metadata()?.len() as usize, |bytes| file.read_exact(bytes))
 }
 
-fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
-    let file = fs::File::open(path)?;
-    map_if_large(&file, advice)?.map_or_else(|| read_whole(file), Ok)
-}
-
 /// Reads past the page cache. Direct IO only moves whole sectors to aligned memory, so this reads a little
 /// more than was asked for.
 #[cfg(target_os = "linux")]
@@ -131,11 +126,8 @@ impl Disk for RealDisk {
     }
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
-        map_or_read(&self.root.join(path), None)
-    }
-
-    fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
-        map_or_read(&self.root.join(path), Some(Advice::Random))
+        let file = fs::File::open(self.root.join(path))?;
+        map_if_large(&file, None)?.map_or_else(|| read_whole(file), Ok)
     }
 
     fn open(&self, path: &str) -> io::Result<OpenFile> {

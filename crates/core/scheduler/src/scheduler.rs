@@ -362,8 +362,8 @@ impl Pool {
         let mut unspent = Duration::ZERO;
         for turns in 0.. {
             let Some(Task { context, work, .. }) = self.next_task(&mut self.state.lock()) else { break };
-            let mut turn = Turn::simulated(context, turn_cost);
-            work(&mut turn);
+            let mut turn = Turn::simulated(context.clone(), turn_cost);
+            context.sync_scope(|| work(&mut turn));
             unspent += if turns < PAUSED_TURNS { turn_cost.max(TICK) } else { turn_cost };
             if unspent >= TICK {
                 tokio::time::sleep(std::mem::take(&mut unspent)).await;

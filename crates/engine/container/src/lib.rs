@@ -19,3 +19,4 @@ pub use cursor::Cursor;
 pub use layout::{FORMAT_1_SECTIONS, Format, Layout, Sections};
 pub use section::{Lookup, Section};
 pub use stored::{StoredSection, Wanted, unreadable};
+pub use tideline_runtime::FileRange;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tideline_model::{Error, ErrorCode, Result};
-use tideline_runtime::{OpenFile, is_shortage};
+use tideline_runtime::{FileRange, OpenFile, is_shortage};
 
 /// A range of a file, with the names by which errors call it.
 #[derive(Clone)]
@@ -81,6 +81,13 @@ impl StoredSection {
     #[inline]
     pub fn cached(&self, range: Range<usize>) -> Option<&[u8]> {
         (range.end <= self.len()).then(|| self.file().cached(self.in_file(range)))?
+    }
+
+    /// The pages of a range, if reading them would wait for the disk.
+    #[inline]
+    pub fn uncached(&self, range: &Range<usize>) -> Option<FileRange> {
+        let pages = self.pages_of(range).ok().filter(|pages| self.cached(pages.clone()).is_none())?;
+        Some((self.file().clone(), self.in_file(pages)))
     }
 
     /// Widens a range to whole pages. It fails if the range is not within the section.

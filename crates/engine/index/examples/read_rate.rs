@@ -34,7 +34,7 @@ fn main() -> Result<()> {
         shard.checkpoint()?;
     }
     let name = disk.list("shard").expect("just opened").into_iter().find(|name| name.ends_with(".segment"));
-    let file = disk.map_scattered(&format!("shard/{}", name.expect("one was written"))).expect("just opened");
+    let file = disk.map(&format!("shard/{}", name.expect("one was written"))).expect("just opened");
     let view = shard.view(Snapshot(1));
     let query = vec![0.5; corpus.settings().dimensions as usize];
     let segment = &view.segments()?[0];

@@ -30,6 +30,7 @@
 mod copy;
 mod cost;
 mod deleted;
+mod documents;
 mod file_check;
 mod filter;
 mod folder;
@@ -56,7 +57,7 @@ pub use copy::{CheckpointExport, CheckpointImport};
 pub use cost::{RewriteCost, memory_to_prepare};
 pub use folder::{FileListing, SegmentFile};
 pub use report::{TermCounter, TermHits};
-pub use segment::{CommittedWrite, PreparedWrite, prepare};
+pub use segment::{CommittedWrite, Dots, PreparedWrite, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
 pub use shard::{RemovalBytes, ShardStore};

@@ -7,8 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, DocId, Document, Filter, Held, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics,
-    TextQuery,
+    Change, DocId, Filter, Held, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists, run_steps};
 use tideline_vectors::Codes;
@@ -377,24 +376,6 @@ impl View {
         Ok(versions.map(|(change, end)| (change.0, end)).collect())
     }
 
-    /// The document with this id at the view's snapshot. It fails with `snapshot_purged` if that
-    /// version has been purged.
-    pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
-        let ViewState { segments, snapshot, .. } = &*self.0;
-        let Some(version @ (_, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot)? else {
-            return Ok(None);
-        };
-        if purge::is_purged_after(segments, id.as_str(), *snapshot)?
-            || purge::is_erased(segments, id.as_str(), version, *snapshot)?
-        {
-            return Err(purge::refusal(*snapshot));
-        }
-        let segment = &segments[place as usize];
-        let mut document = segment.document(ordinal)?;
-        self.patch_log(place, *snapshot)?.apply(ordinal, *snapshot, &mut document.attributes);
-        Ok(Some(document))
-    }
-
     /// Whether the snapshot has a document with this id that no later write has replaced or removed. This
     /// reads no file.
     pub fn has(&self, id: &DocId) -> bool {
@@ -546,5 +527,10 @@ impl SegmentView {
     /// ascending order.
     pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
         self.segment.dots(isa, query, ordinals)
+    }
+
+    /// Like [`Self::dots`], but it leaves the reading of what isn't cached to the caller, and so never waits.
+    pub fn begin_dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<crate::Dots> {
+        self.segment.begin_dots(isa, query, ordinals)
     }
 }

@@ -5,12 +5,14 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tideline_container::{Section, StoredSection};
+use tideline_container::{FileRange, Section, StoredSection};
 use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::Result;
 
 /// So much of a page is prefetched.
 const PREFETCHED_BYTES: usize = 512;
+/// So much is read ahead when a series of reads in sequence misses the page cache, as for the lists of a wildcard.
+const READ_AHEAD_BYTES: usize = 32 << 10;
 
 /// Bytes that are on the heap, where they need no checking, or else in a file.
 pub struct Pages {
@@ -57,6 +59,11 @@ impl Pages {
         lines.filter_map(|offset| stored.file().address_to_prefetch(offset)).for_each(prefetch);
     }
 
+    /// What [`Self::read`] would have to wait for.
+    pub fn uncached(&self, range: Range<usize>) -> Option<FileRange> {
+        self.stored.as_ref()?.uncached(&range)
+    }
+
     pub fn read(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>> {
         if !self.is_mapped() {
             return Ok(Cow::Borrowed(&self.on_heap[range]));
@@ -74,19 +81,47 @@ impl Pages {
     /// end of the range, because unpacking is quicker when it can read beyond its last value.
     #[inline]
     pub fn read_in<'a>(&'a self, range: Range<usize>, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
+        let last_end = buffer.start + buffer.copy.len();
+        let is_in_sequence = !buffer.copy.is_empty() && (buffer.start..=last_end).contains(&range.start);
+        let ahead = is_in_sequence.then(|| range.end..range.end + READ_AHEAD_BYTES);
+        self.read_before(range, ahead.into_iter(), buffer)
+    }
+
+    /// Like [`Self::read_in`]. If it has to wait for the disk, it fetches the ascending `later` ranges as well.
+    #[inline]
+    pub fn read_before<'a>(
+        &'a self,
+        range: Range<usize>,
+        later: impl Iterator<Item = Range<usize>>,
+        buffer: &'a mut PageBuffer,
+    ) -> Result<&'a [u8]> {
         let Some(stored) = &self.stored else { return Ok(&self.on_heap[range.start..]) };
         if range.start < buffer.start || buffer.start + buffer.copy.len() < range.end || range.is_empty() {
-            Self::fill(stored, &range, buffer)?;
+            Self::fill(stored, &range, later, buffer)?;
         }
         Ok(&buffer.copy[range.start - buffer.start..])
     }
 
-    fn fill(stored: &StoredSection, range: &Range<usize>, buffer: &mut PageBuffer) -> Result<()> {
+    fn fill(
+        stored: &StoredSection,
+        range: &Range<usize>,
+        later: impl Iterator<Item = Range<usize>>,
+        buffer: &mut PageBuffer,
+    ) -> Result<()> {
         let (PageBuffer { start, copy }, pages) = (buffer, stored.pages_of(range)?);
         let passed = pages.start.checked_sub(*start).map_or(copy.len(), |passed| passed.min(copy.len()));
         copy.drain(..passed);
         *start = pages.start;
         let kept = copy.len();
+        let lacking = (*start + kept).min(pages.end)..pages.end;
+        if let Some(cached) = stored.cached(lacking.clone()) {
+            copy.extend_from_slice(cached);
+            return stored.check(lacking.start, &copy[kept..]).inspect_err(|_| copy.clear());
+        }
+        let mut later = later.map(|range| range.start..range.end.min(stored.len())).peekable();
+        if later.peek().is_some() {
+            stored.file().fetch(std::iter::once(lacking).chain(later).map(|range| stored.in_file(range)));
+        }
         copy.resize(pages.len().max(kept), 0);
         stored.read_pages_into(*start + kept, &mut copy[kept..]).inspect_err(|_| copy.clear())
     }

@@ -369,6 +369,16 @@ impl Postings {
         }
     }
 
+    pub(crate) fn uncached_list(&self, entry: &TermEntry) -> Option<tideline_container::FileRange> {
+        (entry.list.len() < RESIDENT_LIST_BYTES)
+            .then(|| self.pages.uncached(part_of(&self.lists, entry.list.clone())))?
+    }
+
+    /// Whether some of its lists are read from a file.
+    pub fn is_stored(&self) -> bool {
+        self.pages.is_mapped()
+    }
+
     pub(crate) fn list_of(&self, entry: &TermEntry) -> Result<List<'_>> {
         let bytes = match self.resident_list(entry) {
             Some(bytes) => Cow::Borrowed(bytes),

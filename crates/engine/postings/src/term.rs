@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use tideline_container::FileRange;
 use tideline_model::Result;
 
 use crate::dictionary::TermEntry;
@@ -78,6 +79,11 @@ impl<'a> Term<'a> {
     /// The term's document frequency: how many of the segment's documents hold it.
     pub fn holding(&self) -> u32 {
         self.entry.as_ref().map_or(0, |entry| entry.postings as u32)
+    }
+
+    /// What opening the term's list would have to wait for.
+    pub fn uncached_list(&self) -> Option<FileRange> {
+        self.postings.uncached_list(self.entry.as_ref()?)
     }
 
     /// How many members of `set` hold the term.

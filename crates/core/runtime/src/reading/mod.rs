@@ -27,6 +27,12 @@ pub(crate) use real_file::RealFile;
 pub use simulated::SimulatedCache;
 pub(crate) use simulated::SimulatedFile;
 
+/// A gap of up to this size is read too, since that costs less than a second read.
+const BRIDGED_BYTES: u64 = 16 << 10;
+const MOST_FETCHED_BYTES: u64 = 2 << 20;
+
+pub type FileRange = (OpenFile, Range<u64>);
+
 static READS: AtomicU64 = AtomicU64::new(0);
 static READ_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -110,15 +116,26 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Brings ranges into the page cache in one batch, so that the reads that follow needn't wait one by one.
-    /// Those reads also report any error.
-    pub fn fetch(&self, ranges: &[Range<u64>]) {
-        let Kind::Real(_) = &self.0 else { return };
-        let missing = ranges.iter().filter(|&range| self.cached(range.clone()).is_none());
-        let reads: Vec<_> = missing.map(|range| (self.clone(), range.clone())).collect();
-        if !reads.is_empty() {
-            hand_over_core(|| futures::executor::block_on(read_many(reads)));
+    /// Brings ascending ranges into the page cache in one batch, so that the reads that follow needn't wait one by
+    /// one. Those reads also report any error. Ranges that are close share a read, and it stops at a few megabytes.
+    pub fn fetch(&self, ranges: impl Iterator<Item = Range<u64>>) {
+        let (mut reads, mut bytes) = (Vec::<FileRange>::new(), 0);
+        for range in ranges {
+            match reads.last_mut() {
+                Some((_, last)) if (last.start..last.end + BRIDGED_BYTES).contains(&range.start) => {
+                    bytes += range.end.saturating_sub(last.end);
+                    last.end = last.end.max(range.end);
+                }
+                _ => {
+                    bytes += BRIDGED_BYTES.max(range.end - range.start);
+                    reads.extend(self.cached(range.clone()).is_none().then(|| (self.clone(), range)));
+                }
+            }
+            if bytes >= MOST_FETCHED_BYTES {
+                break;
+            }
         }
+        read_many_here(reads);
     }
 
     #[inline]
@@ -138,7 +155,10 @@ impl OpenFile {
 
 /// Reads ranges of any files as one batch, and returns a result for each, aligned to 64 bytes. The disk is shared
 /// fairly, and the current request is charged. Dropping the future cancels the reads that have not begun.
-pub async fn read_many(reads: Vec<(OpenFile, Range<u64>)>) -> Vec<io::Result<Bytes>> {
+pub async fn read_many(reads: Vec<FileRange>) -> Vec<io::Result<Bytes>> {
+    if reads.is_empty() {
+        return Vec::new();
+    }
     let context = RequestContext::current();
     let simulated = reads.iter().find_map(|(file, _)| match &file.0 {
         Kind::Simulated(file) => Some(file),
@@ -149,7 +169,7 @@ pub async fn read_many(reads: Vec<(OpenFile, Range<u64>)>) -> Vec<io::Result<Byt
         timed(Phase::Disk, file.wait_for_device()).await;
     }
     let mut queued = Vec::new();
-    let mut read_or_queue = |(file, range): (OpenFile, Range<u64>)| match &file.0 {
+    let mut read_or_queue = |(file, range): FileRange| match &file.0 {
         Kind::Real(real) if file.check_bounds(&range).is_ok() && file.cached(range.clone()).is_none() => {
             queued.push((real.clone(), range));
             None
@@ -159,6 +179,15 @@ pub async fn read_many(reads: Vec<(OpenFile, Range<u64>)>) -> Vec<io::Result<Byt
     let at_once: Vec<_> = reads.into_iter().map(&mut read_or_queue).collect();
     let mut later = timed(Phase::Disk, readers::read(&context, queued)).await.into_iter();
     at_once.into_iter().map(|read| read.or_else(|| later.next()).expect("each read has a result")).collect()
+}
+
+/// Like [`read_many`], for code that can't park. A thread of the scheduler hands its core over while it waits.
+pub fn read_many_here(reads: Vec<FileRange>) -> Vec<io::Result<Bytes>> {
+    // A simulation has one thread, and its time stands still until that returns.
+    if !reads.iter().any(|(file, _)| matches!(file.0, Kind::Real(_))) {
+        return reads.into_iter().map(|(file, range)| file.read(range)).collect();
+    }
+    hand_over_core(|| futures::executor::block_on(read_many(reads)))
 }
 
 #[cfg(test)]

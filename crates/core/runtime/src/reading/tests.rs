@@ -59,9 +59,9 @@ async fn a_batch_has_the_right_bytes_even_of_removed_files() {
 fn what_has_been_read_is_then_lent() {
     for (_root, file, content) in SIZES.map(cold_file) {
         let ranges = some_ranges(content.len(), 100);
-        let (one_by_one, together) = ranges.split_at(50);
+        let (one_by_one, together) = ranges.split_at(70);
         one_by_one.iter().for_each(|it| assert_eq!(file.read(it.clone()).unwrap(), part(&content, it)));
-        file.fetch(together);
+        file.fetch(together.iter().cloned());
         ranges.iter().for_each(|it| assert_eq!(file.cached(it.clone()), Some(part(&content, it))));
         let beyond = file.length() - 1..file.length() + 1;
         assert!(file.cached(beyond.clone()).is_none() && file.read(beyond).is_err());

@@ -30,18 +30,20 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tideline_container::Sections;
 use tideline_model::{Change, DocId, Document, ErasedScope, Error, Patch, Result, Snapshot};
+use tideline_runtime::FileRange;
 
 use self::cached::Cached;
 use self::patched::PatchLog;
 use self::removals::Removals;
 use self::resident::Resident;
-use self::rows::{REMOVALS, RowList, RowReader, VECTORS};
+use self::rows::{RECORDS, REMOVALS, RowList, RowReader, VECTORS};
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
 pub(crate) use clusters::Clusters;
 pub(crate) use codes::intern;
 pub(crate) use column::{Column, keys_of, places_within};
+pub use dots::Dots;
 pub(crate) use file::SavedFile;
 pub(crate) use members::MembershipBits;
 pub(crate) use memory::BYTES_PER_ROW;
@@ -207,12 +209,34 @@ impl Segment {
 
     /// Reads a document as it was upserted, without any later patch.
     pub fn document(&self, ordinal: u32) -> Result<Document> {
-        self.read_document(&mut self.row_reader(), ordinal)
+        self.read_document(&mut self.row_reader(), ordinal, true)
     }
 
-    fn read_document(&self, reader: &mut RowReader, ordinal: u32) -> Result<Document> {
+    /// Adds to `reads` what [`Self::read_document`] would have to wait for. Returns the size of all that it reads.
+    pub fn name_reads(&self, ordinal: u32, with_vectors: bool, reads: &mut Vec<FileRange>) -> Result<usize> {
+        let rows = if with_vectors { self.row_map()?.rows_of(ordinal) } else { 0..0 };
+        let vectors =
+            rows.start as usize * self.rows.vector_bytes()..rows.end as usize * self.rows.vector_bytes();
+        let record = self.row_reader().record_span(ordinal)?;
+        let bytes = vectors.len() + record.len();
+        for (name, range) in [(VECTORS, vectors), (RECORDS[0], record)] {
+            if let Some(section) = self.sections.get(name).filter(|_| !range.is_empty()) {
+                reads.extend(section.stored()?.and_then(|stored| stored.uncached(&range)));
+            }
+        }
+        Ok(bytes)
+    }
+
+    pub fn read_document(
+        &self,
+        reader: &mut RowReader,
+        ordinal: u32,
+        with_vectors: bool,
+    ) -> Result<Document> {
         let mut vector = Vec::new();
-        self.vector_reader()?.read_floats(ordinal, &mut vector)?;
+        if with_vectors {
+            self.vector_reader()?.read_floats(ordinal, &mut vector)?;
+        }
         let vector = Some(vector).filter(|vector| !vector.is_empty());
         let (attributes, text) =
             content::decode_record(reader.record(ordinal)?).map_err(|it| self.with_location(it))?;
@@ -227,7 +251,7 @@ impl Segment {
     pub fn change(&self, reader: &mut RowReader, ordinal: u32) -> Result<Change> {
         let id = reader.id(ordinal)?.into();
         let change = match (self.rows.kind(ordinal), reader.tombstone(ordinal)?) {
-            (Kind::Upsert, _) => Change::Upsert(self.read_document(reader, ordinal)?),
+            (Kind::Upsert, _) => Change::Upsert(self.read_document(reader, ordinal, true)?),
             (Kind::Patch, _) => {
                 reader.patch(ordinal).map(|(edit, salt)| Change::Patch(Patch { id, salt, edit }))?
             }

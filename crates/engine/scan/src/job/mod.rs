@@ -339,6 +339,9 @@ impl Job {
 
     /// A turn of the work that comes before the plan.
     fn prepare(&self) -> Result<Progress> {
+        if self.fetch_lists()? {
+            return Ok(Progress::Turns(0));
+        }
         if let Some(search) = self.best_text_search.get() {
             return search.take_turn(self);
         }

@@ -22,6 +22,9 @@ use crate::speculation::{Speculation, estimate};
 const MAX_WAITING: usize = 16_384;
 const MAX_WAITING_PER_HIT: usize = 8;
 const READS_PER_TURN: usize = 1024;
+/// This many parts keep the disk busy. More would only hold memory.
+const MAX_PARKED_PARTS: usize = 2;
+const PUT_OFF_SLICES_A_ROUND: usize = 4;
 /// Reading one vector takes as long as scanning this many documents for one search.
 const DOCUMENTS_PER_READ: u32 = 8;
 
@@ -38,20 +41,35 @@ pub struct RescoreQueue {
     limit: usize,
     waiting: Shortlist,
     speculation: Speculation,
-    /// What is left of this round, and how many threads are reading parts of it.
+    /// What is left of this round, and how many parts of it are being read.
     due: Vec<Survivor>,
     missed: Vec<Slice>,
     readers: usize,
+    /// How many of those wait for the disk.
+    parked_parts: usize,
+    /// Slices whose survivors came while too many were waiting for the disk. They are swept again at the end.
+    put_off: Vec<Slice>,
     /// The number of survivors in all rounds so far.
     taken: usize,
 }
 
 impl RescoreQueue {
     pub fn new(limit: u32) -> Self {
-        let (speculation, due, missed, readers, taken) = Default::default();
+        let (speculation, due, missed, readers, parked_parts, put_off, taken) = Default::default();
         let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
         let limit = limit as usize;
-        Self { stage: Stage::Sweeping, limit, waiting, speculation, due, missed, readers, taken }
+        Self {
+            stage: Stage::Sweeping,
+            limit,
+            waiting,
+            speculation,
+            due,
+            missed,
+            readers,
+            parked_parts,
+            put_off,
+            taken,
+        }
     }
 
     pub fn taken(&self) -> usize {
@@ -59,11 +77,18 @@ impl RescoreQueue {
     }
 
     pub fn turns_due(&self) -> usize {
-        self.due.len().div_ceil(READS_PER_TURN) + self.missed.len()
+        let turns = self.due.len().div_ceil(READS_PER_TURN) + self.missed.len();
+        if self.parked_parts < MAX_PARKED_PARTS { turns } else { 0 }
+    }
+
+    fn end_part(&mut self, job: &Job) {
+        self.readers -= 1;
+        self.start_round(job);
     }
 
     pub fn is_settled(&self) -> bool {
         self.waiting.is_empty()
+            && self.put_off.is_empty()
             && self.turns_due() + self.readers == 0
             && !self.speculation.has_unproven_slices()
     }
@@ -91,6 +116,8 @@ impl RescoreQueue {
         }
         if self.stage == Stage::ReadingRest && self.due.is_empty() {
             self.missed = self.speculation.take_missed(self.waiting.threshold(), &job.plan().slices);
+            self.missed
+                .extend(self.put_off.drain(self.put_off.len().saturating_sub(PUT_OFF_SLICES_A_ROUND)..));
         }
         self.taken += self.due.len();
         self.turns_due() > 0
@@ -152,18 +179,18 @@ impl Job {
     }
 
     /// Takes a slice's survivors. Returns whether the caller must now see to it that the job gets a
-    /// turn. A job with too many survivors reads them at once, which bounds its memory.
+    /// turn. A job with too many survivors reads them at once, which bounds its memory. If that has to wait for the
+    /// disk, the sweep goes on for the other jobs that share it, and this one puts its slices off.
     pub fn shortlist(&self, slice: &Slice, matches: u64, new: Shortlist) -> Result<bool> {
         let mut estimates = Vec::from_iter(new.survivors().iter().map(|it| self.estimate(it)));
         let mut rescore_queue = self.rescore_queue.lock();
-        rescore_queue.speculation.learn(
-            slice,
-            self.query.limit as usize,
-            self.expected_hits(slice),
-            &new,
-            &mut estimates,
-        );
-        rescore_queue.waiting.append(new);
+        if rescore_queue.parked_parts > 0 && rescore_queue.is_overfull() {
+            rescore_queue.put_off.push(slice.clone());
+        } else {
+            let (limit, expected) = (self.query.limit as usize, self.expected_hits(slice));
+            rescore_queue.speculation.learn(slice, limit, expected, &new, &mut estimates);
+            rescore_queue.waiting.append(new);
+        }
         self.count_scanned(slice, matches);
         self.advisor.report(&mut estimates.into_iter().map(Score::new), self.share_scanned() as f32);
         let started = rescore_queue.start_round(self);
@@ -186,12 +213,19 @@ impl Job {
         let mut part = rescore_queue.due.split_off(rest);
         let missed = rescore_queue.missed.pop();
         drop(rescore_queue);
-        part.sort_by_key(|survivor| survivor.segment);
-        part.chunk_by(|a, b| a.segment == b.segment).try_for_each(|survivors| self.rescore(survivors))?;
+        let unread = self.rescore_cached(&mut part)?;
         missed.iter().try_for_each(|slice| self.sweep_again(slice))?;
         let mut rescore_queue = self.rescore_queue.lock();
-        rescore_queue.readers -= 1;
-        rescore_queue.start_round(self);
+        if unread.is_empty() {
+            rescore_queue.end_part(self);
+        } else {
+            rescore_queue.parked_parts += 1;
+            self.rescore_from_disk(unread, |job| {
+                let mut rescore_queue = job.rescore_queue.lock();
+                rescore_queue.parked_parts -= 1;
+                rescore_queue.end_part(job);
+            })?;
+        }
         drop(rescore_queue);
         Ok(Some(part.len() as u32 * DOCUMENTS_PER_READ + missed.map_or(0, |slice| slice.documents)))
     }
@@ -247,6 +281,7 @@ mod tests {
         assert!(!is_settled(&|it| it.due.push(survivor(0, 0.0, 0.0))));
         assert!(!is_settled(&|it| it.missed.push(slice.clone())));
         assert!(!is_settled(&|it| it.readers = 1));
+        assert!(!is_settled(&|it| it.put_off.push(slice.clone())));
         assert!(!is_settled(&|it| it.speculation.learn(
             &slice,
             1,

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{Held, Result, Room, ShardQuery, TextQuery};
 use tideline_postings::{DocSet, QueryLists, Scorer, Term, least_units};
+use tideline_runtime::read_many;
 
 use super::Job;
 use super::collector::Collector;
 use crate::plan::Slice;
+
+/// A search of more terms and segments than this reads the other lists as it opens them.
+const MOST_FETCHED_LISTS: usize = 2048;
 
 /// What a job needs in order to score texts.
 pub struct TextSide {
@@ -20,16 +25,35 @@ pub struct TextSide {
     /// The lists of those segments that have several slices, and their memory. Opening a short list means reading and
     /// checking all of it, which can cost more than a slice's scan.
     kept: Mutex<(BTreeMap<u32, Arc<QueryLists>>, Held)>,
+    has_fetched: AtomicBool,
 }
 
 impl TextSide {
     pub fn new(query: &ShardQuery, required: Vec<usize>, room: &Room) -> Self {
         let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
-        Self { bm25, required, kept: Mutex::new((BTreeMap::new(), room.held())) }
+        Self { bm25, required, kept: Mutex::new((BTreeMap::new(), room.held())), has_fetched: false.into() }
     }
 }
 
 impl Job {
+    /// At its first call, this has all of the ranking's lists that aren't cached read in one batch, so that no later
+    /// turn waits for them one by one. Returns whether the job has parked for that.
+    pub(super) fn fetch_lists(&self) -> Result<bool> {
+        let is_first = |_: &&TextQuery| !self.text_side.has_fetched.swap(true, Relaxed);
+        let Some(text) = self.query.ranking.text().filter(is_first) else { return Ok(false) };
+        let segments = self.shards.segments()?;
+        let stored = (0..segments.len() as u32).filter(|&it| segments[it as usize].postings().is_stored());
+        let terms = segments.terms(stored.take(MOST_FETCHED_LISTS / text.terms.len().max(1)), text);
+        let reads = Vec::from_iter(terms.iter().filter_map(Term::uncached_list));
+        if reads.is_empty() {
+            return Ok(false);
+        }
+        let buffers =
+            self.room.hold(reads.iter().map(|(_, range)| (range.end - range.start) as usize).sum())?;
+        self.park(async { (read_many(reads).await.len(), buffers) }, |_, _| Ok(()));
+        Ok(true)
+    }
+
     /// The ranking's lists in a segment.
     pub(super) fn lists_of(&self, segment: u32) -> Result<Arc<QueryLists>> {
         let text = self.query.ranking.text().expect("only a ranking by text has lists");
@@ -46,7 +70,7 @@ impl Job {
     }
 
     fn open_lists(&self, segment: u32, terms: &[Term]) -> Result<Arc<QueryLists>> {
-        let TextSide { bm25, required, kept } = &self.text_side;
+        let TextSide { bm25, required, kept, .. } = &self.text_side;
         let lists =
             Arc::new(QueryLists::open(self.segments()[segment as usize].postings(), terms, bm25, required)?);
         if self.keeps_lists(segment) {

@@ -1,4 +1,5 @@
 mod against_reference;
+mod cold;
 mod matching;
 mod prefixes;
 mod running;

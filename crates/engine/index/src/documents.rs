@@ -1,0 +1,71 @@
+//! Reads a snapshot's documents by their ids.
+
+use tideline_model::{DocId, Document, Result};
+use tideline_runtime::read_many;
+
+use crate::{View, purge};
+
+/// A document's segment, by its place among all of a view's, and its ordinal there.
+type Location = (u32, u32);
+
+impl View {
+    /// The document with this id at the view's snapshot. It fails with `snapshot_purged` if that
+    /// version has been purged.
+    pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
+        self.locate(id)?.map(|location| self.document_at(location, true)).transpose()
+    }
+
+    /// Like [`Self::document`], for the first of `ids`: at least one, and about `bytes` of them at most. What isn't
+    /// cached is read in one batch, and vectors are read only if they are wanted.
+    pub async fn documents(
+        &self,
+        ids: &[DocId],
+        with_vectors: bool,
+        bytes: usize,
+    ) -> Result<Vec<Option<Document>>> {
+        let (mut locations, mut reads, mut stored_bytes) = (Vec::new(), Vec::new(), 0);
+        for id in ids {
+            let location = self.locate(id)?;
+            locations.push(location);
+            if let Some((place, ordinal)) = location {
+                stored_bytes +=
+                    self.all_segments()[place as usize].name_reads(ordinal, with_vectors, &mut reads)?;
+            }
+            if stored_bytes >= bytes {
+                break;
+            }
+        }
+        // This only fills the page cache. The reads below check the bytes, and report any error.
+        drop(read_many(reads).await);
+        let (mut page, mut size) = (Vec::new(), 0);
+        for location in locations {
+            let document = location.map(|location| self.document_at(location, with_vectors)).transpose()?;
+            size += document.as_ref().map_or(1, Document::total_bytes);
+            page.push(document);
+            if size >= bytes {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    fn locate(&self, id: &DocId) -> Result<Option<Location>> {
+        let (segments, snapshot) = (self.all_segments(), self.snapshot());
+        let Some(version @ (_, place, ordinal)) = purge::version_at(segments, id.as_str(), snapshot)? else {
+            return Ok(None);
+        };
+        if purge::is_purged_after(segments, id.as_str(), snapshot)?
+            || purge::is_erased(segments, id.as_str(), version, snapshot)?
+        {
+            return Err(purge::refusal(snapshot));
+        }
+        Ok(Some((place, ordinal)))
+    }
+
+    fn document_at(&self, (place, ordinal): Location, with_vectors: bool) -> Result<Document> {
+        let segment = &self.all_segments()[place as usize];
+        let mut document = segment.read_document(&mut segment.row_reader(), ordinal, with_vectors)?;
+        self.patch_log(place, self.snapshot())?.apply(ordinal, self.snapshot(), &mut document.attributes);
+        Ok(document)
+    }
+}

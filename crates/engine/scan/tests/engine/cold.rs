@@ -1,0 +1,87 @@
+//! Searches of files that the page cache doesn't hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::{
+    Change, Document, ErrorCode, NoAdvice, Ranking, Result, Schema, Search, ShardHits, Write,
+};
+use tideline_runtime::{Disk, SimulatedCache};
+use tideline_scan::{Engine, Settings};
+use tideline_scheduler::{Account, RequestContext};
+use tokio::time::timeout;
+
+use crate::twin::{Case, Twin};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// The documents share three vectors, of which the last is the best.
+fn cold_shard(documents: u32, longest_read: Duration) -> Twin {
+    let mut twin = Twin::new(&Schema { dimensions: Some(2), ..Schema::default() });
+    for first in (0..documents).step_by(100) {
+        let upsert = |number: u32| {
+            let vector = Some([[0.0, 1.0], [0.6, 0.8], [0.8, 0.6]][number as usize % 3].into());
+            let (id, text) = (format!("{number:06}").into(), format!("word{}", number % 7));
+            Change::Upsert(Document { id, text, vector, ..Document::default() })
+        };
+        twin.write(&Write { changes: (first..first + 100).map(upsert).collect() });
+    }
+    twin.reopen();
+    twin.disk.set_cache(SimulatedCache { hit_rate: 0.0, longest_read });
+    twin
+}
+
+fn case(twin: &Twin, ranking: Ranking) -> Case {
+    let search = Search::top(10, ranking);
+    twin.case(&search, twin.shard.applied()).unwrap()
+}
+
+fn by_vector() -> Ranking {
+    Ranking::Vector(vec![1.0, 0.0])
+}
+
+async fn search(engine: &Engine, case: &Case) -> Result<ShardHits> {
+    engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_waits_for_the_disk_holds_no_thread_and_no_place_once_it_is_dropped() {
+    let twin = cold_shard(300, 1000 * HOUR);
+    let engine = Engine::with_settings(Settings { max_searches: 2, ..Settings::small() });
+    let (slow, listing) = (case(&twin, by_vector()), case(&twin, Ranking::Listing));
+    for _ in 0..3 {
+        let beside = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            search(&engine, &listing).await
+        };
+        let (slow, listed) = tokio::join!(timeout(Duration::from_secs(2), search(&engine, &slow)), beside);
+        assert!(slow.is_err());
+        assert_eq!(listed, Ok(listing.unadvised()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_duplicates_than_may_wait_for_a_slow_disk_give_the_right_answer() {
+    let twin = cold_shard(150_000, HOUR);
+    let (case, context) = (case(&twin, by_vector()), RequestContext::new(Account::default()));
+    let engine = Engine::with_settings(Settings { slice_rows: 256, ..Settings::small() });
+    assert_eq!(context.clone().scope(search(&engine, &case)).await, Ok(case.unadvised()));
+    assert!((1..2000).contains(&context.disk_reads()), "copies share a read: {}", context.disk_reads());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_that_is_damaged_or_unreadable_fails_the_search_by_its_place() {
+    for is_unreadable in [false, true] {
+        let twin = cold_shard(100, HOUR);
+        let (path, _) = twin.disk.files().into_iter().find(|file| file.0.ends_with(".segment")).unwrap();
+        let best = [0.8f32, 0.6].map(f32::to_le_bytes).concat();
+        let offset = twin.disk.read(&path).unwrap().unwrap().chunks(8).position(|it| it == best).unwrap() * 8;
+        match is_unreadable {
+            true => twin.disk.set_unreadable(&path, Some(offset)),
+            false => twin.disk.flip_bit(&path, 8 * offset as u64),
+        }
+        let error = search(&Engine::inline(), &case(&twin, by_vector())).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::CorruptData);
+        assert!(error.message.contains(&format!("bytes {:?} of the file", offset..offset + 8)), "{error}");
+    }
+}
