@@ -1,5 +1,8 @@
 //! Plain Rust, for any processor.
 
+#[path = "unpack.rs"]
+mod unpack;
+
 use bytemuck::{cast, cast_slice};
 
 use crate::CODE_BIAS;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::DocSet;
 use crate::lengths::Lengths;
-use crate::selecting::{keep_places, places_where};
+use crate::selecting::{keep_places, move_ends, places_where, push_places_where};
 use crate::weight::TermWeight;
 
 /// A document and its text score.
@@ -23,6 +23,8 @@ pub struct Candidates {
     pub frequencies: Vec<u32>,
     pub lengths: Vec<u32>,
     pub units: Vec<u64>,
+    /// Where each block's postings end, and the units that they need.
+    blocks: Vec<(usize, u64)>,
     /// The places that the latest selection kept.
     kept: Vec<u32>,
 }
@@ -37,6 +39,7 @@ impl Candidates {
     pub fn clear(&mut self) {
         self.ordinals.clear();
         self.frequencies.clear();
+        self.blocks.clear();
     }
 
     #[inline(always)]
@@ -51,19 +54,47 @@ impl Candidates {
         self.frequencies.extend(places.iter().map(|&place| frequencies[place as usize]));
     }
 
-    /// Keeps the bare postings whose ordinals pass the test, and returns the places that they had.
+    /// Takes note that the postings since the last call need so many units.
     #[inline(always)]
-    pub fn keep_postings(&mut self, test: impl Fn(u32) -> bool) -> &[u32] {
+    pub fn end_block(&mut self, needed: u64) {
+        self.blocks.pop_if(|last| last.1 == needed);
+        self.blocks.push((self.ordinals.len(), needed));
+    }
+
+    /// Scores the postings of one term, and keeps those that get what their blocks need.
+    #[inline(always)]
+    pub fn score_blocks(&mut self, lengths: &Lengths, weight: TermWeight) {
+        self.begin_scores(lengths);
+        self.add(0..self.len(), weight);
+        self.kept.clear();
+        let mut start = 0;
+        for &(end, needed) in &self.blocks {
+            push_places_where(&self.units[start..end], start as u32, &mut self.kept, |units| units >= needed);
+            start = end;
+        }
+        self.keep_selected();
+    }
+
+    /// Selects the bare postings whose ordinals pass the test.
+    #[inline(always)]
+    pub fn select_postings(&mut self, test: impl Fn(u32) -> bool) {
         places_where(&self.ordinals, &mut self.kept, test);
+    }
+
+    /// Returns the places that they had.
+    #[inline(always)]
+    pub fn keep_selected_postings(&mut self) -> &[u32] {
         keep_places(&mut self.ordinals, &self.kept);
         keep_places(&mut self.frequencies, &self.kept);
+        move_ends(&mut self.blocks, &self.kept);
         &self.kept
     }
 
-    /// Like [`Self::keep_postings`], for the members of a set. All must lie within its bounds.
+    /// Selects and keeps the members of a set. All must lie within its bounds.
     #[inline(always)]
     pub fn keep_members(&mut self, set: &DocSet) -> &[u32] {
-        self.keep_postings(set.test_within_bounds())
+        self.select_postings(set.test_within_bounds());
+        self.keep_selected_postings()
     }
 
     /// Reads the lengths, in a loop that does nothing else, so that many cache misses are open at once.

@@ -3,12 +3,14 @@
 //! Both first find all the blocks that they need and prefetch them, and only then decode any. A large shard's lists
 //! are seldom in the cache, and this way the misses overlap.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use crate::DocSet;
 use crate::block_bounds::BlockBounds;
 use crate::candidates::Candidates;
 use crate::list::{BLOCK, DecodedBlock, List};
+use crate::packing::positive_at;
 use crate::selecting::places_where;
 use crate::weight::TermWeight;
 
@@ -19,6 +21,8 @@ const MOST_NEIGHBOURING_BLOCKS: usize = 32;
 /// With this many candidates in a block, it is quicker to enter its postings in a table than to search for each.
 const LEAST_CANDIDATES_FOR_TABLE: usize = 16;
 const TABLE_SLOTS: usize = 1 << 16;
+/// For more candidates in a block, it is quicker to decode all its frequencies.
+const MOST_FREQUENCIES_READ_SINGLY: usize = 4;
 
 /// A term, as MaxScore sees it in one segment.
 #[derive(Clone, Copy)]
@@ -113,6 +117,7 @@ impl<'a> Cursor<'a> {
             } else {
                 candidates.extend(ordinals, frequencies);
             }
+            candidates.end_block(needed);
         }
         is_sparse || part.is_range()
     }
@@ -189,21 +194,39 @@ impl<'a> Cursor<'a> {
         self.plan_runs(ordinals, runs);
         for (index, run) in runs.drain(..) {
             self.block.load(index);
-            let span = self.block.list.span_of(index);
-            let uses_table = run.len() >= LEAST_CANDIDATES_FOR_TABLE && span.len() <= TABLE_SLOTS;
-            if uses_table {
-                (0..)
-                    .zip(self.block.ordinals())
-                    .for_each(|(place, &it)| table[it as usize % TABLE_SLOTS] = place);
-            }
-            let (held, counts) = self.block.padded_postings();
-            let at =
-                |place: usize, ordinal| counts[place % BLOCK] * u32::from(held[place % BLOCK] == ordinal);
-            let pairs = frequencies[run.clone()].iter_mut().zip(&ordinals[run]);
-            if uses_table {
-                pairs.for_each(|(found, &it)| *found = at(table[it as usize % TABLE_SLOTS].into(), it));
+            let (wanted, found) = (&ordinals[run.clone()], &mut frequencies[run]);
+            let (list, held) = (&self.block.list, self.block.padded_ordinals());
+            // At first `found` gets each one's place in the block, or else one past the end of any block.
+            let check = |place: usize, ordinal| {
+                select_unpredictable(held[place % BLOCK] == ordinal, place, BLOCK) as u32
+            };
+            if wanted.len() >= LEAST_CANDIDATES_FOR_TABLE && list.span_of(index).len() <= TABLE_SLOTS {
+                enter(held, table);
+                for (found, &ordinal) in found.iter_mut().zip(wanted) {
+                    *found = check(table[ordinal as usize % TABLE_SLOTS].into(), ordinal);
+                }
             } else {
-                pairs.for_each(|(found, &it)| *found = at(held.partition_point(|&held| held < it), it));
+                for (found, &ordinal) in found.iter_mut().zip(wanted) {
+                    *found = check(self.block.rank(ordinal), ordinal);
+                }
+            }
+            self.replace_by_frequencies(index, found);
+        }
+    }
+
+    /// Replaces places in the loaded block by their frequencies, and any past its end by 0.
+    #[inline(always)]
+    fn replace_by_frequencies(&mut self, block: usize, places: &mut [u32]) {
+        if places.len() <= MOST_FREQUENCIES_READ_SINGLY {
+            let (chunk, size) = (self.block.list.packed_frequencies(block), self.block.ordinals().len());
+            for place in places {
+                let frequency = positive_at(chunk, size, *place as usize % BLOCK);
+                *place = frequency * u32::from((*place as usize) < size);
+            }
+        } else {
+            let frequencies = self.block.postings().1;
+            for place in places {
+                *place = frequencies[*place as usize % BLOCK] * u32::from((*place as usize) < BLOCK);
             }
         }
     }
@@ -250,5 +273,16 @@ impl<'a> Cursor<'a> {
         let (known, block) = self.sought;
         let ahead = ((i64::from(ordinal) - i64::from(known)) * self.density + (1 << 31)) >> 32;
         block.saturating_add_signed(ahead as isize)
+    }
+}
+
+/// Enters a block's ordinals in the table. The last go first, so that the block's padding overwrites none.
+#[inline(always)]
+fn enter(ordinals: &[u32; BLOCK], table: &mut [u8; TABLE_SLOTS]) {
+    // Eight are loaded before any is stored, for the reason that `set_bits` gives.
+    for (group, &eight) in ordinals.as_chunks::<8>().0.iter().enumerate().rev() {
+        for place in (0..8).rev() {
+            table[eight[place] as usize % TABLE_SLOTS] = (8 * group + place) as u8;
+        }
     }
 }

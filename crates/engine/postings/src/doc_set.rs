@@ -161,6 +161,20 @@ impl DocSet {
         (u128::from(halves[1]) << 64 | u128::from(halves[0])).unbounded_shl(inside.start as u32)
     }
 
+    /// How many members lie in `range`, which must end before the bounds do. For a short range this is quicker
+    /// than [`Self::len`].
+    #[inline(always)]
+    pub(crate) fn count_in(&self, range: Range<u32>) -> usize {
+        let Some(bits) = &self.bits else { return range.len() };
+        let words = bits.covering(&(range.start..range.end + 1));
+        let below = |word: u64, ordinal: u32| (word & !(u64::MAX << (ordinal % WORD_BITS))).count_ones();
+        let mut count = below(words[words.len() - 1], range.end);
+        for word in &words[..words.len() - 1] {
+            count += word.count_ones();
+        }
+        (count - below(words[0], range.start)) as usize
+    }
+
     /// The smallest member that is at least `ordinal`.
     pub fn next_from(&self, ordinal: u32) -> Option<u32> {
         self.next_among(ordinal..u32::MAX)

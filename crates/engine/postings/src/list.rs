@@ -15,7 +15,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use tideline_kernels::{LINE_BYTES, prefetch};
+use tideline_kernels::{Isa, LINE_BYTES, prefetch};
 
 use crate::DocSet;
 use crate::dictionary::TermEntry;
@@ -53,6 +53,7 @@ pub struct List<'a> {
     postings: usize,
     block_table_bytes: usize,
     positions: Range<usize>,
+    pub isa: Isa,
 }
 
 impl<'a> List<'a> {
@@ -60,7 +61,13 @@ impl<'a> List<'a> {
     #[inline]
     pub fn new(entry: &TermEntry, bytes: Cow<'a, [u8]>) -> Self {
         let block_table_bytes = table_entries(entry.postings).0 * BLOCK_ENTRY_BYTES;
-        Self { bytes, postings: entry.postings, block_table_bytes, positions: entry.positions.clone() }
+        Self {
+            bytes,
+            postings: entry.postings,
+            block_table_bytes,
+            positions: entry.positions.clone(),
+            isa: Isa::best(),
+        }
     }
 
     pub fn postings(&self) -> usize {
@@ -171,21 +178,34 @@ impl<'a> List<'a> {
     }
 
     #[inline]
-    fn block_size(&self, block: usize) -> usize {
+    pub fn block_size(&self, block: usize) -> usize {
         BLOCK.min(self.postings - block * BLOCK)
+    }
+
+    /// The bytes from the block's chunk of ordinals on.
+    #[inline]
+    fn packed_ordinals(&self, block: usize) -> &[u8] {
+        let mut bytes = &self.bytes[..];
+        if let Some(entry) = self.block_table().get(block) {
+            bytes = &bytes[frontier_offset(entry)..];
+            Frontier::take(&mut bytes);
+        }
+        bytes
+    }
+
+    /// The bytes from the block's chunk of frequencies on.
+    #[inline]
+    pub fn packed_frequencies(&self, block: usize) -> &[u8] {
+        packing::after_chunk(self.packed_ordinals(block), self.block_size(block))
     }
 
     /// Decodes a block's ordinals, and returns the bytes that follow them, which begin with its
     /// frequencies.
     #[inline]
     fn unpack_ordinals(&self, block: usize, ordinals: &mut [u32]) -> &[u8] {
-        let mut bytes = &self.bytes[..];
-        if let Some(entry) = self.block_table().get(block) {
-            bytes = &bytes[frontier_offset(entry)..];
-            Frontier::take(&mut bytes);
-        }
+        let mut bytes = self.packed_ordinals(block);
         let previous = block.checked_sub(1).map(|before| self.last_ordinal(before));
-        packing::take_ascending(&mut bytes, previous, ordinals);
+        packing::take_ascending(self.isa, &mut bytes, previous, ordinals);
         bytes
     }
 
@@ -198,7 +218,7 @@ impl<'a> List<'a> {
             let size = self.block_size(block);
             let mut bytes = self.unpack_ordinals(block, grow(&mut unpacked.ordinals, size));
             let frequencies = grow(&mut unpacked.frequencies, size);
-            packing::take_positive(&mut bytes, frequencies);
+            packing::take_positive(self.isa, &mut bytes, frequencies);
             for chunk in grow(&mut unpacked.gaps, occurrences(frequencies)).chunks_mut(CHUNK) {
                 packing::take_chunk(&mut positions, chunk);
             }
@@ -210,7 +230,7 @@ impl<'a> List<'a> {
         let mut values = [0; BLOCK];
         let in_block = |block: usize| {
             let values = &mut values[..self.block_size(block)];
-            packing::take_positive(&mut self.unpack_ordinals(block, values), values);
+            packing::take_positive(self.isa, &mut self.unpack_ordinals(block, values), values);
             occurrences(values)
         };
         (0..self.blocks()).map(in_block).sum()
@@ -222,7 +242,7 @@ impl<'a> List<'a> {
         for block in 0..self.blocks() {
             let size = self.block_size(block);
             let mut bytes = self.unpack_ordinals(block, &mut ordinals[..size]);
-            packing::take_positive(&mut bytes, &mut frequencies[..size]);
+            packing::take_positive(self.isa, &mut bytes, &mut frequencies[..size]);
             let run = &positions[self.positions_of(block).start..];
             let mut rest = PackedGaps::new(run, occurrences(&frequencies[..size]));
             for (&ordinal, &frequency) in ordinals.iter().zip(&frequencies[..size]) {
@@ -259,15 +279,16 @@ fn frontier_offset(entry: &BlockEntry) -> usize {
 
 /// Holds one decoded block of a list at a time. The frequencies are decoded only when they are
 /// asked for.
+#[repr(C, align(64))]
 pub struct DecodedBlock<'a> {
-    pub list: List<'a>,
-    index: Option<usize>,
-    size: usize,
     /// Padded with `u32::MAX`, so that a binary search can always cover the whole array.
     ordinals: [u32; BLOCK],
     frequencies: [u32; BLOCK],
     /// The offset of the frequencies in the list, or `None` once they have been decoded.
     packed_frequencies: Option<usize>,
+    pub list: List<'a>,
+    index: Option<usize>,
+    size: usize,
 }
 
 impl<'a> DecodedBlock<'a> {
@@ -279,9 +300,15 @@ impl<'a> DecodedBlock<'a> {
 
     #[inline]
     pub fn load(&mut self, index: usize) {
-        if self.index != Some(index) {
+        if self.index != Some(index) || self.size == 0 {
             self.decode_ordinals(index);
         }
+    }
+
+    /// Moves to a block without decoding it, for a caller that needs only its [positions](Self::positions).
+    #[inline]
+    pub fn skip_to(&mut self, index: usize) {
+        (self.index, self.size, self.packed_frequencies) = (Some(index), 0, None);
     }
 
     /// Loads the next block that may hold a member of `set`. Returns false if there is none.
@@ -307,16 +334,19 @@ impl<'a> DecodedBlock<'a> {
     #[inline]
     pub fn postings(&mut self) -> (&[u32], &[u32]) {
         if let Some(offset) = self.packed_frequencies.take() {
-            packing::take_positive(&mut &self.list.bytes[offset..], &mut self.frequencies[..self.size]);
+            packing::take_positive(
+                self.list.isa,
+                &mut &self.list.bytes[offset..],
+                &mut self.frequencies[..self.size],
+            );
         }
         (&self.ordinals[..self.size], &self.frequencies[..self.size])
     }
 
-    /// Like [`Self::postings`], for the whole arrays. Ordinals past the block's end are `u32::MAX`.
+    /// The block's ordinals, followed by `u32::MAX`.
     #[inline]
-    pub fn padded_postings(&mut self) -> (&[u32; BLOCK], &[u32; BLOCK]) {
-        self.postings();
-        (&self.ordinals, &self.frequencies)
+    pub fn padded_ordinals(&self) -> &[u32; BLOCK] {
+        &self.ordinals
     }
 
     /// The indexes of the postings whose ordinals lie in `range`.

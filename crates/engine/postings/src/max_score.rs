@@ -175,13 +175,11 @@ impl<'a> Scorer<'a> {
         let (cursor, later) = self.cursors[place..].split_first_mut().expect("it is a cursor's place");
         candidates.clear();
         let is_filtered = cursor.read(part, self.share, least, later, candidates, room);
-        let (weight, needed) = (cursor.term.weight, least.saturating_sub(cursor.term.later));
+        let weight = cursor.term.weight;
         for set in (!is_filtered).then_some(part).into_iter().chain(self.holders.iter().copied()) {
             candidates.keep_members(set);
         }
-        candidates.begin_scores(self.postings.lengths());
-        candidates.add(0..candidates.len(), weight);
-        candidates.keep_reaching(needed);
+        candidates.score_blocks(self.postings.lengths(), weight);
     }
 
     /// Like [`Self::read_alone`], for several lists. Returns false if they have too many postings.

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use bitpacking::{BitPacker, BitPacker4x};
+use tideline_kernels::Isa;
 
 pub const CHUNK: usize = BitPacker4x::BLOCK_LEN;
 
@@ -84,12 +85,48 @@ pub fn put_positive(out: &mut Vec<u8>, values: &[u32]) {
 
 /// Reads one chunk of values that are never zero, and so were stored less one.
 #[inline]
-pub fn take_positive(bytes: &mut &[u8], values: &mut [u32]) {
+pub fn take_positive(isa: Isa, bytes: &mut &[u8], values: &mut [u32]) {
+    if take_with_kernel(isa, bytes, None, values) {
+        return;
+    }
     if values.len() == CHUNK {
         take_chunk(bytes, values);
         values.iter_mut().for_each(|value| *value += 1);
     } else {
         take_short(bytes, values, |value| value + 1);
+    }
+}
+
+/// One value of a chunk of `length` values that [`put_positive`] wrote.
+#[inline(always)]
+pub fn positive_at(chunk: &[u8], length: usize, place: usize) -> u32 {
+    let (width, packed) = (usize::from(chunk[0]), &chunk[1..]);
+    // A full chunk deals its values in turn to four streams, whose 32-bit words alternate.
+    let (streams, stream, bit) =
+        if length == CHUNK { (4, place % 4, place / 4 * width) } else { (1, 0, place * width) };
+    let word = |index: usize| {
+        let rest = packed.get(4 * (index * streams + stream)..).unwrap_or_default();
+        rest.first_chunk().map_or_else(|| last_word(rest), |&word| u32::from_le_bytes(word).into())
+    };
+    ((word(bit / 32) | word(bit / 32 + 1) << 32) >> (bit % 32) & ((1 << width) - 1)) as u32 + 1
+}
+
+/// Writes the running totals of a chunk that [`put_positive`] wrote, whose length is that of `totals`.
+#[inline(always)]
+pub fn positive_totals(isa: Isa, mut chunk: &[u8], totals: &mut [usize]) {
+    let values = &mut [0; CHUNK][..totals.len()];
+    if u32::from(chunk[0]) + CHUNK.ilog2() < u32::BITS {
+        take_ascending(isa, &mut chunk, Some(0), values);
+        for (total, &value) in totals.iter_mut().zip(&*values) {
+            *total = value as usize;
+        }
+    } else {
+        take_positive(isa, &mut chunk, values);
+        let mut sum = 0;
+        for (total, &value) in totals.iter_mut().zip(&*values) {
+            sum += value as usize;
+            *total = sum;
+        }
     }
 }
 
@@ -110,18 +147,38 @@ pub fn put_ascending(out: &mut Vec<u8>, previous: Option<u32>, values: &[u32]) {
 /// Reads one chunk of strictly ascending values, which were stored as gaps. `previous` is the value
 /// before the first.
 #[inline]
-pub fn take_ascending(bytes: &mut &[u8], previous: Option<u32>, values: &mut [u32]) {
+pub fn take_ascending(isa: Isa, bytes: &mut &[u8], previous: Option<u32>, values: &mut [u32]) {
+    // With no previous value, start from `u32::MAX` and wrap around, as `BitPacker4x` does.
+    let mut last = previous.unwrap_or(u32::MAX);
+    if take_with_kernel(isa, bytes, Some(last), values) {
+        return;
+    }
     if values.len() == CHUNK {
         let (width, packed) = take_packed(bytes);
         BitPacker4x::new().decompress_strictly_sorted(previous, packed, values, width);
     } else {
-        // With no previous value, start from `u32::MAX` and wrap around, as `BitPacker4x` does.
-        let mut last = previous.unwrap_or(u32::MAX);
         take_short(bytes, values, |gap| {
             last = last.wrapping_add(gap + 1);
             last
         });
     }
+}
+
+/// Returns false, and takes nothing, if the instruction set has no kernel that beats the library's.
+#[inline(always)]
+fn take_with_kernel(isa: Isa, bytes: &mut &[u8], total: Option<u32>, values: &mut [u32]) -> bool {
+    let (width, packed) = (bytes[0], &bytes[1..]);
+    let is_taken = isa.unpack_positive(packed, width, total, values);
+    if is_taken {
+        *bytes = after_chunk(bytes, values.len());
+    }
+    is_taken
+}
+
+/// The bytes that follow a chunk of `length` values.
+#[inline(always)]
+pub fn after_chunk(bytes: &[u8], length: usize) -> &[u8] {
+    &bytes[1 + (length * usize::from(bytes[0])).div_ceil(8)..]
 }
 
 fn successor(previous: Option<u32>) -> u32 {
@@ -237,41 +294,50 @@ impl<'a> PackedGaps<'a> {
 ///
 /// It returns running totals, in which each gap counts as 1 more than is stored. The totals wrap
 /// around and leave out the skipped chunks, so only differences within one part are meaningful.
-pub struct RunReader<'a> {
-    bytes: &'a [u8],
+#[derive(Default)]
+pub struct RunReader {
     length: usize,
-    /// How many of the run's values come before `bytes`.
+    /// How many of the run's values have been unpacked or skipped, and their bytes.
     passed: usize,
-    /// The first `filled` entries are the totals so far. Entry 0 is the total before any value.
-    totals: &'a mut Vec<u32>,
+    passed_bytes: usize,
+    /// The first `filled` entries are the latest totals. Entry 0 is the total before those values.
+    totals: Vec<u32>,
     filled: usize,
 }
 
-impl<'a> RunReader<'a> {
+impl RunReader {
     /// [`Self::read`] returns at least this many meaningless values after those that were asked
     /// for, so that callers can read in whole groups.
     pub const SPARE: usize = 16;
 
-    /// `buffer` is scratch space, whose contents don't matter.
+    /// Moves on to a run of `length` values.
     #[inline(always)]
-    pub fn new(bytes: &'a [u8], length: usize, buffer: &'a mut Vec<u32>) -> Self {
-        Self { bytes, length, passed: 0, totals: buffer, filled: 1 }
+    pub fn begin(&mut self, length: usize) {
+        (self.length, self.passed, self.passed_bytes) = (length, 0, 0);
     }
 
-    /// Returns the total before the value at `start`, followed by the total after each of `count`
-    /// values. `start` must not be before the end of the previous call's values.
+    /// Whether a part must be [unpacked](Self::unpack) before it is read. It must not be empty, or begin before the
+    /// end of the previous one.
     #[inline(always)]
-    pub fn read(&mut self, start: usize, count: usize) -> &[u32] {
-        if self.passed < start + count {
-            self.unpack(start..start + count);
-        }
+    pub fn lacks(&self, part: &Range<usize>) -> bool {
+        self.passed < part.end
+    }
+
+    /// Returns the total before a part's first value, followed by the total after each of its values.
+    #[inline(always)]
+    pub fn read(&self, start: usize) -> &[u32] {
         &self.totals[self.filled - 1 - (self.passed - start)..]
     }
 
-    fn unpack(&mut self, part: Range<usize>) {
+    /// `run` must begin with the run's bytes.
+    pub fn unpack(&mut self, isa: Isa, run: &[u8], part: &Range<usize>) {
         assert!(part.end <= self.length, "a read ends within its run");
+        let mut bytes = &run[self.passed_bytes..];
+        if self.passed <= part.start {
+            self.filled = 1;
+        }
         while self.passed + CHUNK <= part.start {
-            take_packed(&mut self.bytes);
+            take_packed(&mut bytes);
             self.passed += CHUNK;
         }
         let room = self.filled + part.end - self.passed + CHUNK + Self::SPARE;
@@ -281,9 +347,42 @@ impl<'a> RunReader<'a> {
         while self.passed < part.end {
             let size = CHUNK.min(self.length - self.passed);
             let total = self.totals[self.filled - 1];
-            take_ascending(&mut self.bytes, Some(total), &mut self.totals[self.filled..][..size]);
+            take_ascending(isa, &mut bytes, Some(total), &mut self.totals[self.filled..][..size]);
             self.passed += size;
             self.filled += size;
+        }
+        self.passed_bytes = run.len() - bytes.len();
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn every_instruction_set_reads_every_width_and_length() {
+    use rand::{Rng, SeedableRng};
+    let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    for (width, length) in (0..=32).flat_map(|width| (1..=CHUNK).map(move |length| (width, length))) {
+        let stored =
+            Vec::from_iter((0..length).map(|_| rng.random_range(0..u32::MAX).unbounded_shr(32 - width)));
+        let positive = Vec::from_iter(stored.iter().map(|value| value + 1));
+        let add = |total: &mut u32, &value: &u32| {
+            *total = total.wrapping_add(value);
+            Some(*total)
+        };
+        let totals = Vec::from_iter(positive.iter().scan(7, add));
+        let mut packed = Vec::new();
+        put_run(&mut packed, &stored);
+        let following = length % 2 * 70;
+        packed.resize(packed.len() + following, u8::MAX);
+        assert!((0..length).all(|place| positive_at(&packed, length, place) == positive[place]));
+        for isa in Isa::available() {
+            let mut sums = vec![0; length + 1];
+            positive_totals(isa, &packed, &mut sums[1..]);
+            assert!(sums.array_windows().map(|[a, b]| b - a).eq(positive.iter().map(|&it| it as usize)));
+            let ([mut first, mut second], mut values) = ([&packed[..]; 2], vec![0; length]);
+            take_positive(isa, &mut first, &mut values);
+            assert_eq!((&values, first.len()), (&positive, following), "{isa:?}");
+            take_ascending(isa, &mut second, Some(7), &mut values);
+            assert_eq!((&values, second.len()), (&totals, following), "{isa:?}");
         }
     }
 }

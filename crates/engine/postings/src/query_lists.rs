@@ -80,10 +80,12 @@ impl QueryLists {
         Ok(cursors)
     }
 
-    /// The bitsets of the required terms that are common. The first required list is read, and so needs none.
+    /// The bitsets of the required terms that are common, but that most documents lack. The first required list is
+    /// read, and so needs none.
     pub(crate) fn holders_of_required<'a>(&self, postings: &'a Postings) -> Result<Vec<&'a DocSet>> {
         let required = self.0.iter().filter(|it| it.term.is_required).skip(1);
-        required.filter_map(|it| postings.common_holders(&it.entry).transpose()).collect()
+        let telling = required.filter(|it| 2 * it.entry.postings < postings.documents() as usize);
+        telling.filter_map(|it| postings.common_holders(&it.entry).transpose()).collect()
     }
 }
 

@@ -24,11 +24,17 @@ pub fn mask_where<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> u64 {
 #[inline(always)]
 pub fn places_where<T: Copy>(values: &[T], places: &mut Vec<u32>, test: impl Fn(T) -> bool) {
     places.clear();
+    push_places_where(values, 0, places, test);
+}
+
+/// Appends the index of each value that passes the test, added to `base`.
+#[inline(always)]
+pub fn push_places_where<T: Copy>(values: &[T], base: u32, places: &mut Vec<u32>, test: impl Fn(T) -> bool) {
     let (chunks, rest) = values.as_chunks::<64>();
     for (number, chunk) in (0..).zip(chunks) {
-        push_ones(places, mask_where(chunk, &test), 64 * number);
+        push_ones(places, mask_where(chunk, &test), base + 64 * number);
     }
-    push_ones(places, mask_where(rest, &test), 64 * chunks.len() as u32);
+    push_ones(places, mask_where(rest, &test), base + 64 * chunks.len() as u32);
 }
 
 /// Keeps only the values at these ascending places.
@@ -36,8 +42,18 @@ pub fn places_where<T: Copy>(values: &[T], places: &mut Vec<u32>, test: impl Fn(
 pub fn keep_places<T: Copy>(values: &mut Vec<T>, places: &[u32]) {
     if places.len() < values.len() {
         let all = values.as_mut_slice();
-        places.iter().enumerate().for_each(|(kept, &place)| all[kept] = all[place as usize]);
+        for (kept, &place) in places.iter().enumerate() {
+            all[kept] = all[place as usize];
+        }
         values.truncate(places.len());
+    }
+}
+
+/// Moves the ends of some groups of values to where they are once only those at these ascending places are left.
+#[inline(always)]
+pub fn move_ends<T>(groups: &mut [(usize, T)], places: &[u32]) {
+    for (end, _) in groups {
+        *end = places.partition_point(|&place| (place as usize) < *end);
     }
 }
 

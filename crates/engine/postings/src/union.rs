@@ -6,14 +6,21 @@
 
 use std::ops::Range;
 
+use tideline_kernels::LINE_BYTES;
+
 use crate::candidates::Candidates;
 use crate::cursor::RankedTerm;
 use crate::doc_set::set_bits;
 use crate::lengths::Lengths;
-use crate::selecting::places_where;
+use crate::selecting::{move_ends, places_where};
 
 /// The rough sum of a document that gets the needed units is at least this.
 const ROUGH_ENOUGH: u8 = 250;
+/// With more than one posting for this many ordinals, lengths are read nearly in sequence. It is then cheapest to
+/// score every posting, and to look at the sum of every ordinal.
+const ORDINALS_PER_DENSE_POSTING: usize = 4;
+/// This bit is set in the sum of each document that matches, since a match may be worth 0 units.
+const MATCHED: u64 = 1 << 63;
 /// Adding this to a small f32 leaves its nearest integer in the low bits.
 const TO_INTEGER: f32 = (1 << 23) as f32;
 
@@ -21,8 +28,8 @@ const TO_INTEGER: f32 = (1 << 23) as f32;
 #[derive(Default)]
 pub struct Union {
     window: Range<u32>,
-    /// Each list's term, and where its postings end among the candidates.
-    lists: Vec<(RankedTerm, usize)>,
+    /// Where each list's postings end among the candidates, and its term.
+    lists: Vec<(usize, RankedTerm)>,
     /// The rough sum for each ordinal of the window, and what each posting adds to one.
     rough: Vec<u8>,
     steps: Vec<u8>,
@@ -32,6 +39,8 @@ pub struct Union {
     words_in_use: Vec<u32>,
     before: Vec<u32>,
     documents: Candidates,
+    /// The exact sum for each ordinal of a dense window.
+    sums: Vec<u64>,
 }
 
 impl Union {
@@ -49,23 +58,26 @@ impl Union {
 
     #[inline(always)]
     pub fn end_list(&mut self, term: &RankedTerm, end: usize) {
-        if end > self.lists.last().map_or(0, |last| last.1) {
-            self.lists.push((*term, end));
+        if end > self.lists.last().map_or(0, |last| last.0) {
+            self.lists.push((end, *term));
         }
     }
 
     /// Takes note that only the postings at these ascending places are left.
     #[inline(always)]
     pub fn note_kept(&mut self, places: &[u32]) {
-        for (_, end) in &mut self.lists {
-            *end = places.partition_point(|&place| (place as usize) < *end);
-        }
+        move_ends(&mut self.lists, places);
+    }
+
+    #[inline(always)]
+    fn is_dense(&self, postings: &Candidates) -> bool {
+        postings.len() * ORDINALS_PER_DENSE_POSTING > self.window.len()
     }
 
     /// Drops the postings of some documents that get less than `needed` from these lists.
     #[inline(always)]
     pub fn keep_promising(&mut self, postings: &mut Candidates, needed: u64) {
-        if self.lists.iter().all(|(term, _)| term.bound_of_one >= needed) {
+        if self.is_dense(postings) || self.lists.iter().all(|(_, term)| term.bound_of_one >= needed) {
             return;
         }
         self.find_steps(&postings.frequencies, needed);
@@ -79,12 +91,18 @@ impl Union {
         let ((ordinals, last_ordinals), (steps, last_steps)) =
             (postings.ordinals.as_chunks::<8>(), self.steps.as_chunks::<8>());
         for (&ordinals, &steps) in ordinals.iter().zip(steps) {
-            (0..8).for_each(|place| add(ordinals[place], steps[place]));
+            for place in 0..8 {
+                add(ordinals[place], steps[place]);
+            }
         }
         last_ordinals.iter().zip(last_steps).for_each(|(&ordinal, &step)| add(ordinal, step));
-        let kept = postings.keep_postings(|ordinal| rough[(ordinal - start) as usize] >= ROUGH_ENOUGH);
-        rough.fill(0);
-        self.note_kept(kept);
+        postings.select_postings(|ordinal| rough[(ordinal - start) as usize] >= ROUGH_ENOUGH);
+        if postings.len() > rough.len() / LINE_BYTES {
+            rough.fill(0);
+        } else {
+            postings.ordinals.iter().for_each(|ordinal| rough[(ordinal - start) as usize] = 0);
+        }
+        self.note_kept(postings.keep_selected_postings());
     }
 
     /// A posting's step is an upper bound on its units, on a scale on which `needed` is [`ROUGH_ENOUGH`], or else
@@ -95,7 +113,7 @@ impl Union {
         let scale = f32::from(ROUGH_ENOUGH) / needed as f32;
         self.steps.resize(frequencies.len(), 0);
         let mut start = 0;
-        for &(RankedTerm { weight, bound, .. }, end) in &self.lists {
+        for &(end, RankedTerm { weight, bound, .. }) in &self.lists {
             let most = (scale * bound as f32).min(ROUGH_ENOUGH.into());
             for (step, &frequency) in self.steps[start..end].iter_mut().zip(&frequencies[start..end]) {
                 let at_no_length = scale * weight.unrounded(weight.norm.base / frequency as f32);
@@ -110,14 +128,35 @@ impl Union {
     pub fn score(&mut self, postings: &mut Candidates, lengths: &Lengths, needed: u64) {
         postings.begin_scores(lengths);
         let mut start = 0;
-        for &(term, end) in &self.lists {
+        for &(end, term) in &self.lists {
             postings.add(start..end, term.weight);
             start = end;
+        }
+        if self.is_dense(postings) {
+            return self.add_up_densely(postings, lengths, needed);
         }
         if !postings.ordinals.is_sorted_by(|a, b| a < b) {
             self.add_up(postings);
         }
         postings.keep_reaching(needed);
+    }
+
+    #[inline(always)]
+    fn add_up_densely(&mut self, postings: &mut Candidates, lengths: &Lengths, needed: u64) {
+        let start = self.window.start;
+        self.sums.clear();
+        self.sums.resize(self.window.len(), 0);
+        let sums = &mut self.sums[..];
+        for (&ordinal, &units) in postings.ordinals.iter().zip(&postings.units) {
+            let sum = &mut sums[(ordinal - start) as usize];
+            *sum = (*sum + units) | MATCHED;
+        }
+        places_where(sums, &mut postings.ordinals, |sum| sum >= needed.saturating_add(MATCHED));
+        postings.ordinals.iter_mut().for_each(|slot| *slot += start);
+        postings.begin_scores(lengths);
+        for (units, &ordinal) in postings.units.iter_mut().zip(&postings.ordinals) {
+            *units = sums[(ordinal - start) as usize] - MATCHED;
+        }
     }
 
     #[inline(always)]

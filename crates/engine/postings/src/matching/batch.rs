@@ -11,8 +11,8 @@ use super::places::{Places, WORD_BITS};
 use super::word::{LIST_EFFORT, Word};
 use crate::dictionary::TermEntry;
 use crate::doc_set::{DocSetBuilder, ones};
-use crate::list::{BLOCK, DecodedBlock};
-use crate::packing::RunReader;
+use crate::list::{BLOCK, DecodedBlock, List};
+use crate::packing::{RunReader, positive_totals};
 use crate::pages::PageBuffer;
 use crate::selecting::push_ones;
 use crate::{DocSet, Pacer, Postings};
@@ -21,6 +21,7 @@ use crate::{DocSet, Pacer, Postings};
 /// [`Pacer::spend`].
 const BLOCK_EFFORT: usize = 200;
 const POSTING_EFFORT: usize = 8;
+const PREFETCHED_BLOCKS: usize = 4;
 const DOCUMENTS_AT_ONCE: usize = 256;
 /// A posting's positions are processed in groups of this many, so that most postings need only one
 /// group.
@@ -48,30 +49,56 @@ struct Wanted<'a> {
 }
 
 /// Scratch space that is reused from one block to the next.
+#[derive(Default)]
 struct Buffers {
     lists: PageBuffer,
     positions: PageBuffer,
-    /// The indexes of the block's wanted postings, and the first place of each one's document.
-    hits: Vec<u32>,
+    hits: Hits,
+}
+
+/// The wanted postings of one block.
+struct Hits {
+    /// Their indexes in the block, and the first place of each one's document.
+    places: Vec<u32>,
     first_places: [u32; BLOCK],
-    /// For each posting, how many of the block's positions come before its own.
+    /// For each posting of the block, how many of the block's positions come before its own.
     starts: [usize; BLOCK + 1],
-    totals: Vec<u32>,
-    /// The places at which the term was found in this block.
+    run: RunReader,
+    /// The places of the batch at which the term was found in them.
     found: Vec<u32>,
 }
 
-impl Default for Buffers {
+impl Default for Hits {
     fn default() -> Self {
-        Self {
-            lists: PageBuffer::default(),
-            positions: PageBuffer::default(),
-            hits: Vec::new(),
-            first_places: [0; _],
-            starts: [0; _],
-            totals: Vec::new(),
-            found: Vec::new(),
+        let (places, run, found) = Default::default();
+        Self { places, first_places: [0; _], starts: [0; _], run, found }
+    }
+}
+
+/// Yields the blocks of a list that may hold a member of a set, and prefetches the next few.
+#[derive(Default)]
+pub struct BlocksAhead {
+    queue: [usize; PREFETCHED_BLOCKS],
+    taken: usize,
+    found: usize,
+    /// The first block that has not been looked at.
+    next: usize,
+}
+
+impl BlocksAhead {
+    #[inline(always)]
+    pub fn next(&mut self, postings: &Postings, list: &List, set: &DocSet) -> Option<usize> {
+        while self.found < self.taken + PREFETCHED_BLOCKS && self.next < list.blocks() {
+            let Some(index) = list.next_block_of(set, self.next) else {
+                self.next = list.blocks();
+                break;
+            };
+            postings.prefetch_block(list, index);
+            self.queue[self.found % PREFETCHED_BLOCKS] = index;
+            (self.found, self.next) = (self.found + 1, index + 1);
         }
+        self.taken += 1;
+        (self.taken <= self.found).then(|| self.queue[(self.taken - 1) % PREFETCHED_BLOCKS])
     }
 }
 
@@ -198,42 +225,59 @@ impl<'a> CandidateBatch<'a> {
         places: &mut Places,
         buffers: &mut Buffers,
     ) -> Result<usize> {
-        let Buffers { lists, positions, totals, found, hits, starts, first_places } = buffers;
+        let Buffers { lists, positions, hits } = buffers;
         let mut block = DecodedBlock::new(self.postings.list_in(entry, lists)?);
         let mut effort = LIST_EFFORT;
         let is_sparse = block.list.outnumbers(wanted.share, self.postings.documents());
         let wanted = wanted.documents;
-        let mut next = block.list.next_block_of(wanted, 0);
-        while let Some(index) = next {
-            next = block.list.next_block_of(wanted, index + 1);
-            next.into_iter().for_each(|next| self.postings.prefetch_block(&block.list, next));
+        let mut ahead = BlocksAhead::default();
+        while let Some(index) = ahead.next(self.postings, &block.list, wanted) {
             block.load(index);
-            block.find_members(wanted, is_sparse, hits);
-            effort += BLOCK_EFFORT + POSTING_EFFORT * hits.len();
-            if hits.is_empty() {
-                continue;
+            block.find_members(wanted, is_sparse, &mut hits.places);
+            effort += BLOCK_EFFORT + POSTING_EFFORT * hits.places.len();
+            if !hits.places.is_empty() {
+                let positions = self.postings.positions_in(&block, positions)?;
+                let found = self.places_of_hits(&block, index, positions, hits);
+                places.insert_all(found);
+                effort += found.len();
             }
-            let positions = self.postings.positions_in(&block, positions)?;
-            let (ordinals, frequencies) = block.postings();
-            let mut occurrences = 0;
-            for (end, &frequency) in starts[1..].iter_mut().zip(frequencies) {
-                occurrences += frequency as usize;
-                *end = occurrences;
-            }
-            for (first, &hit) in first_places.iter_mut().zip(&*hits) {
-                *first = self.first_place(ordinals[hit as usize]);
-            }
-            let mut run = RunReader::new(positions, occurrences, totals);
-            let mut count = 0;
-            for (&first, &hit) in first_places.iter().zip(&*hits) {
-                let frequency = frequencies[hit as usize] as usize;
-                write_places(found, count, first, run.read(starts[hit as usize], frequency), frequency);
-                count += frequency;
-            }
-            places.insert_all(&found[..count]);
-            effort += count;
         }
         Ok(effort)
+    }
+
+    /// The places of the term in the wanted postings of one block, whose `positions` are given.
+    #[inline(always)]
+    fn places_of_hits<'h>(
+        &self,
+        block: &DecodedBlock,
+        index: usize,
+        positions: &[u8],
+        hits: &'h mut Hits,
+    ) -> &'h [u32] {
+        let Hits { places, first_places, starts, run, found } = hits;
+        let (list, ordinals) = (&block.list, block.ordinals());
+        positive_totals(list.isa, list.packed_frequencies(index), &mut starts[1..=ordinals.len()]);
+        for (first_place, &place) in first_places.iter_mut().zip(&*places) {
+            *first_place = self.first_place(ordinals[place as usize]);
+        }
+        run.begin(starts[ordinals.len()]);
+        let mut count = 0;
+        for (&first_place, &place) in first_places.iter().zip(&*places) {
+            let part = starts[place as usize]..starts[place as usize + 1];
+            if run.lacks(&part) {
+                run.unpack(list.isa, positions, &part);
+            }
+            let totals = run.read(part.start);
+            write_moved(
+                found,
+                count,
+                &totals[1..],
+                part.len(),
+                first_place.wrapping_sub(totals[0]).wrapping_sub(1),
+            );
+            count += part.len();
+        }
+        &found[..count]
     }
 
     #[inline(always)]
@@ -244,19 +288,17 @@ impl<'a> CandidateBatch<'a> {
     }
 }
 
-/// Writes one posting's places to `found` from the index `at` on, followed by some garbage. It
-/// writes whole groups, because a loop of exactly `frequency` steps would end in a mispredicted
+/// Writes one posting's totals, each plus `offset`, to `found` from the index `at` on, followed by some garbage.
+/// It writes whole groups, because a loop of exactly `frequency` steps would end in a mispredicted
 /// branch for every posting, which costs more than the extra writes.
 #[inline(always)]
-fn write_places(found: &mut Vec<u32>, at: usize, first_place: u32, totals: &[u32], frequency: usize) {
+pub fn write_moved(found: &mut Vec<u32>, at: usize, totals: &[u32], frequency: usize, offset: u32) {
     if found.len() < at + frequency + LANES {
         found.resize(2 * (at + frequency + LANES), 0);
     }
-    let offset = first_place.wrapping_sub(totals[0]).wrapping_sub(1);
     let mut written = 0;
     while written < frequency {
-        let lanes: &[u32; LANES] =
-            totals[1 + written..].first_chunk().expect("the reader gives spare values");
+        let lanes: &[u32; LANES] = totals[written..].first_chunk().expect("the reader gives spare values");
         found[at + written..][..LANES].copy_from_slice(&lanes.map(|total| total.wrapping_add(offset)));
         written += LANES;
     }

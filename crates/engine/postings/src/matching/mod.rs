@@ -11,6 +11,7 @@
 mod batch;
 mod compile;
 mod places;
+mod plain_phrase;
 mod proximity;
 mod spans;
 mod word;

@@ -36,7 +36,12 @@ impl Arrangement {
     ) -> Result<DocSet> {
         let places = self.batch_places();
         let mut found = DocSetBuilder::new(candidates.bounds());
-        let mut next = 0;
+        let mut next = match self {
+            Arrangement::Occurs(Side::Phrase(phrase)) => {
+                phrase.find_plainly(postings, candidates, &mut found, pace).await?
+            }
+            _ => 0,
+        };
         while let Some(first) = candidates.next_from(next) {
             let batch = CandidateBatch::first_of(postings, &candidates.within(first..u32::MAX), places);
             next = batch.documents.bounds().end;

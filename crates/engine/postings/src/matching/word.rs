@@ -66,6 +66,11 @@ impl Word {
         self.terms
     }
 
+    /// Its term, if it stands for just one.
+    pub fn only_term(&self) -> Option<&TermEntry> {
+        self.listed.first().filter(|_| self.terms == 1)
+    }
+
     /// The total number of postings of all its terms, which is an upper bound on the documents that
     /// hold the word.
     pub fn postings(&self) -> usize {
@@ -94,7 +99,7 @@ impl Word {
         if self.terms == 0 {
             return Ok(DocSet::default());
         }
-        if let (1, [entry]) = (self.terms, &self.listed[..])
+        if let Some(entry) = self.only_term()
             && let Some(holders) = postings.common_holders(entry)?
         {
             return Ok(within.and(holders));
