@@ -162,6 +162,13 @@ impl Section {
         }
     }
 
+    /// Adds to [`Self::take_wanted_bytes`] what had to be read elsewhere, because this section is not in memory.
+    pub fn note_wanted(&self, bytes: usize) {
+        if let Place::File(file) = &self.0 {
+            file.wanted_bytes.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
     /// How many bytes [`Self::get`] and [`Self::read`] have not found in memory since the last call.
     pub fn take_wanted_bytes(&self) -> u64 {
         if let Place::File(file) = &self.0 { file.wanted_bytes.swap(0, Relaxed) } else { 0 }

@@ -19,11 +19,10 @@ mod reading;
 mod rounding;
 mod tiles;
 
-pub use lanes::{PLANE_DIMENSIONS, QueryPlane};
 pub use matrix::Matrix;
 pub use planes::{
-    MEASURES, PlaneQuery, PlaneRequest, PlaneRows, STRIPE_ROWS, Scales, StripeMeasures, StripePlane,
-    Survivors,
+    CUT_DIMENSIONS, Factors, Forecast, GROUP_ROWS, Integers, MAX_PLANES, Measures, PLANE_DIMENSIONS, Plane,
+    PlaneQuery, PlaneRequest, RoughLimits, Survivor,
 };
 pub use query::Query;
 pub use reading::{READ_ROWS, Reading};
@@ -78,6 +77,9 @@ pub struct Isa(Kind);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
+    /// AVX-512 VNNI, with AMX for scans by planes.
+    #[cfg(target_arch = "x86_64")]
+    Amx,
     #[cfg(target_arch = "x86_64")]
     Avx512Vnni,
     #[cfg(target_arch = "x86_64")]
@@ -95,6 +97,8 @@ impl Isa {
     /// The instruction sets of this processor, the fastest first.
     pub fn available() -> impl Iterator<Item = Self> {
         let kinds = [
+            #[cfg(target_arch = "x86_64")]
+            (Kind::Amx, planes::has_sound_amx() && has_bit_instructions()),
             #[cfg(target_arch = "x86_64")]
             (Kind::Avx512Vnni, avx512::is_available() && has_bit_instructions()),
             #[cfg(target_arch = "x86_64")]
@@ -114,9 +118,9 @@ impl Isa {
     fn pack_width(self, queries: usize) -> usize {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
-            Kind::Avx512Vnni if queries <= avx512::MAX_UNPACKED => 1,
+            Kind::Amx | Kind::Avx512Vnni if queries <= avx512::MAX_UNPACKED => 1,
             #[cfg(target_arch = "x86_64")]
-            Kind::Avx512Vnni => avx512::Avx512::PACKED,
+            Kind::Amx | Kind::Avx512Vnni => avx512::Avx512::PACKED,
             #[cfg(target_arch = "x86_64")]
             Kind::Avx2 => avx2::Avx2::PACKED,
             #[cfg(target_arch = "aarch64")]
@@ -129,7 +133,7 @@ impl Isa {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
-            Kind::Avx512Vnni => unsafe { avx512::multiply(tiles) },
+            Kind::Amx | Kind::Avx512Vnni => unsafe { avx512::multiply(tiles) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
             Kind::Avx2 => unsafe { avx2::multiply(tiles) },
@@ -150,7 +154,7 @@ impl Isa {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
-            Kind::Avx512Vnni => unsafe { avx512::code_dot(codes, query) },
+            Kind::Amx | Kind::Avx512Vnni => unsafe { avx512::code_dot(codes, query) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
             Kind::Avx2 => unsafe { avx2::code_dot(codes, query) },
@@ -175,7 +179,7 @@ impl Isa {
         match (self.0, values.first_chunk::<64>()) {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
-            (Kind::Avx512Vnni, Some(values)) => unsafe { avx512::reaching(values, threshold) },
+            (Kind::Amx | Kind::Avx512Vnni, Some(values)) => unsafe { avx512::reaching(values, threshold) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
             (Kind::Avx2, Some(values)) => unsafe { avx2::reaching(values, threshold) },
@@ -201,7 +205,7 @@ impl Isa {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
-            Kind::Avx512Vnni => unsafe { avx512::vectorize(work) },
+            Kind::Amx | Kind::Avx512Vnni => unsafe { avx512::vectorize(work) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
             Kind::Avx2 => unsafe { avx2::vectorize(work) },

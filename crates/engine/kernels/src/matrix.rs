@@ -1,7 +1,7 @@
 //! Multiplies vectors with a matrix in `f32`, in an order whose rounding error is known and small.
 
-use crate::Isa;
-use crate::lanes::{LANES, Lanes, PLANE_DIMENSIONS, Work};
+use crate::lanes::{LANES, Lanes, Work};
+use crate::{Isa, PLANE_DIMENSIONS};
 
 /// A panel is this many neighbouring columns, which are stored together.
 const PANEL_COLUMNS: usize = PLANE_DIMENSIONS;

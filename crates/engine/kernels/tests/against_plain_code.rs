@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tideline_kernels::{CODE_BIAS, Isa, LINE_BYTES, MAX_CODE_BYTES, Multiplier, Query, READ_ROWS};
+use tideline_kernels::{CODE_BIAS, Isa, LINE_BYTES, MAX_CODE_BYTES, Matrix, Multiplier, Query, READ_ROWS};
 use tideline_model::{Score, score};
 
 const ROWS: usize = 9;
@@ -154,4 +154,22 @@ fn no_lane_overflows_when_all_its_codes_are_rounded_up() {
 #[should_panic = "out of range"]
 fn a_row_outside_the_codes_is_never_read() {
     check_sums(&[0; LINE_BYTES], &[1], &[&[0.0; LINE_BYTES]]);
+}
+
+proptest! {
+    #[test]
+    fn a_matrix_product_of_small_integers_is_exact(entries in vec(-100..=100i8, 128 * 192), vectors in vec(-100..=100i8, 128 * 15), count in 0..15usize) {
+        const SHAPE: [usize; 2] = [128, 192];
+        let [entries, vectors] = [&entries[..], &vectors[..count * SHAPE[0]]].map(|it| Vec::from_iter(it.iter().copied().map(f32::from)));
+        let total = |vector: &[f32], column| -> f32 {
+            vector.iter().enumerate().map(|(row, x)| x * entries[Matrix::place(SHAPE[0], row, column)]).sum()
+        };
+        let columns = |vector| (0..SHAPE[1]).map(move |column| 1.0 + total(vector, column));
+        let expected: Vec<f32> = vectors.chunks(SHAPE[0]).flat_map(columns).collect();
+        for isa in Isa::available() {
+            let mut totals = vec![1.0; count * SHAPE[1]];
+            Matrix::new(SHAPE[0], &entries).add_products(isa, &vectors, &mut totals);
+            prop_assert_eq!(&totals, &expected, "{:?}", isa);
+        }
+    }
 }

@@ -1,21 +1,39 @@
 //! What each kind of search of one shard costs, alone and in company.
 //!
-//!     cargo run --release -p tideline-scan --example scan_cost -- FOLDER plain|hard DOCUMENTS THREADS [WORD]
+//!     cargo run --release -p tideline-scan --example scan_cost -- FOLDER SHAPE DOCUMENTS THREADS [WORDS [ROWS.f32 QUERIES.f32]]
 //!
-//! The shard is built in the folder once and then used again. Only lines with the word are run.
+//! The shard is built in the folder once and then used again. Only lines with one of the words, which `|` separates, are
+//! run. The files replace the shape's vectors. They are raw, as `benchmarks/embeddings/` makes them.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tideline_corpus::{Corpus, Kind, Mix, Settings};
 use tideline_index::{ShardStore, View, prepare};
-use tideline_model::{Filter, NoAdvice, Query, Result, ShardQuery, Snapshot, Value};
+use tideline_kernels::Isa;
+use tideline_model::{Change, Filter, NoAdvice, Query, Ranking, Result, ShardQuery, Snapshot, Value};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
 use tokio::task::JoinSet;
 
-const SEGMENT_DOCUMENTS: u64 = 250_000;
+const SEGMENT_DOCUMENTS: u64 = 100_000;
+
+/// Vectors from a file, or none.
+struct Vectors(Option<File>);
+
+impl Vectors {
+    /// They repeat after the last.
+    fn get(&self, corpus: &Corpus, number: u64) -> Option<Vec<f32>> {
+        let file = self.0.as_ref()?;
+        let mut bytes = vec![0; corpus.settings().dimensions as usize * size_of::<f32>()];
+        let offset = number * bytes.len() as u64 % file.metadata().expect("a file").len();
+        file.read_exact_at(&mut bytes, offset).expect("whole vectors");
+        Some(bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect())
+    }
+}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
@@ -23,25 +41,30 @@ async fn main() -> Result<()> {
     let shape = argument(2).parse().expect("a shape");
     let documents = argument(3).parse().expect("a number");
     let corpus = Corpus::new(Settings { shape, documents, words: 50, ..Settings::default() });
-    let view = load(&corpus, argument(1))?;
-    let engine = Engine::new(argument(4).parse().expect("threads"));
+    let [rows, queries] =
+        [6, 7].map(|place| Vectors(std::env::args().nth(place).map(|it| File::open(it).expect("a file"))));
+    let view = load(&corpus, &rows, argument(1))?;
+    let threads = argument(4).parse().expect("threads");
     let matter = Filter::In { attribute: "matter".into(), values: [Value::Keyword("m018".into())].into() };
     let dates = Filter::Range { attribute: "date".into(), min: 15_000, max: 15_036 };
     let filters = [("all", None), ("1% by matter", Some(matter)), ("1% by date", Some(dates))];
-    for kind in [Kind::Vector, Kind::Text, Kind::Sum] {
-        for (filter, limit) in [(0, 10), (0, 10_000), (1, 10), (2, 10)] {
-            for (together, searches) in [(1, 48), (48, 480)] {
+    for (isa, kind) in
+        Isa::available().flat_map(|isa| [Kind::Vector, Kind::Text, Kind::Sum].map(|it| (isa, it)))
+    {
+        let engine = Engine::with_settings(tideline_scan::Settings { isa, threads, ..Default::default() });
+        for (filter, limit) in [(0, 10), (0, 1000), (0, 10_000), (1, 10), (2, 10)] {
+            for (together, searches) in [(1, 48), (96, 960)] {
                 let (name, filter) = &filters[filter];
-                let line = format!("{kind:?}, {name}, k = {limit}, {together} at a time:");
-                if line.contains(&argument(5)) {
-                    let query = |number| query(&corpus, &view, kind, number, filter.clone(), limit);
+                let line = format!("{isa:?} {kind:?}, {name}, k = {limit}, {together} at a time:");
+                if argument(5).split('|').any(|word| line.contains(word)) {
+                    let query = |number| query(&corpus, &queries, &view, kind, number, filter.clone(), limit);
                     let queries = (0..searches).map(query).collect::<Result<_>>()?;
                     let start = Instant::now();
                     let cpu_before = cpu_time();
                     run(&engine, &view, queries, together).await?;
                     let [wall, cpu] =
                         [start.elapsed(), cpu_time() - cpu_before].map(|all| all / searches as u32);
-                    println!("{line:48}{wall:10.2?} a search, {cpu:10.2?} of CPU");
+                    println!("{line:64}{wall:10.2?} a search, {cpu:10.2?} of CPU");
                 }
             }
         }
@@ -66,22 +89,29 @@ async fn run(engine: &Engine, view: &View, queries: Vec<ShardQuery>, together: u
     running.join_all().await.into_iter().collect()
 }
 
-fn load(corpus: &Corpus, folder: String) -> Result<View> {
+fn load(corpus: &Corpus, rows: &Vectors, folder: String) -> Result<View> {
     let schema = corpus.schema();
     let documents = corpus.settings().documents;
     let disk = Arc::new(RealDisk::open(folder.into()).expect("a folder"));
     let shard = ShardStore::open(disk, "shard", schema.clone(), Default::default())?;
     for first in (shard.applied().0..documents).step_by(SEGMENT_DOCUMENTS as usize) {
         let end = documents.min(first + SEGMENT_DOCUMENTS);
-        let write = schema.validate_write(corpus.write(first..end))?;
+        let mut write = corpus.write(first..end);
+        for (number, change) in (first..).zip(&mut write.changes) {
+            let Change::Upsert(document) = change else { continue };
+            document.vector = rows.get(corpus, number).or(document.vector.take());
+        }
+        let write = schema.validate_write(write)?;
         shard.apply(Snapshot(end), prepare(&schema, &write.changes))?;
         shard.checkpoint()?;
+        while shard.merge_once()? {}
     }
     Ok(shard.view(shard.applied()))
 }
 
 fn query(
     corpus: &Corpus,
+    queries: &Vectors,
     view: &View,
     kind: Kind,
     number: u64,
@@ -89,9 +119,14 @@ fn query(
     limit: u32,
 ) -> Result<ShardQuery> {
     let (_, search) = corpus.search(&Mix { kinds: vec![(kind, 1)], ..Mix::default() }, number);
-    let Query::Ranked(ranking) = view.schema().validate_search(search)?.query else {
+    let Query::Ranked(mut ranking) = view.schema().validate_search(search)?.query else {
         unreachable!("no fusion by rank was asked for")
     };
+    if let (Ranking::Vector(vector) | Ranking::Sum { vector, .. }, Some(other)) =
+        (&mut ranking, queries.get(corpus, number))
+    {
+        *vector = other;
+    }
     let statistics = ranking.text().map(|text| view.statistics(text)).transpose()?.unwrap_or_default();
     Ok(ShardQuery { ranking, statistics, filter, after: None, limit, count: false })
 }

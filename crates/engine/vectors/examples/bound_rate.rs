@@ -1,26 +1,29 @@
-//! Nanoseconds for one core to bound a (row, query) pair, with whole codes and by prefixes.
+//! Nanoseconds for one core to bound a (row, query) pair.
 //!
-//!     cargo run --release -p tideline-vectors --example bound_rate -- DOCUMENTS.f32 QUERIES.f32 [WORD]
+//!     cargo run --release -p tideline-vectors --example bound_rate -- DOCUMENTS.f32 QUERIES.f32 CASE...
 //!
 //! The files are raw vectors of 768 dimensions, as `benchmarks/embeddings/` makes them. The rows are repeated up
-//! to half a million, and each query is given the score of some rank among the distinct ones as its cutoff. Only
-//! lines with the word are run.
+//! to a million. A case such as `Vnni,6,64,2,1` has the instruction set, the planes that are pinned (0 for whole
+//! codes), the queries on a pass, the rank among the distinct rows whose score is the cutoff, and the one row in
+//! so many that a query wants.
 
-use std::cell::LazyCell;
-use std::hint::black_box;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use tideline_kernels::Isa;
-use tideline_vectors::{BLOCK_ROWS, Basis, Builder, Codes, Request, RotatedQueries};
+use tideline_model::Result;
+use tideline_vectors::{
+    BLOCK_ROWS, Basis, Builder, Codes, LatePlanes, PlaneBytes, Planes, Request, RotatedQueries,
+};
 
 const DIMENSIONS: usize = 768;
-const ROWS: u32 = 1 << 19;
-const QUERIES: usize = 48;
-const RANKS: [usize; 2] = [2, 200];
-/// Queries on a pass, and the one row in so many that each wants.
-const PASSES: [(usize, u32); 6] = [(1, 1), (4, 1), (12, 1), (48, 1), (1, 100), (48, 100)];
+const ROWS: u32 = 1 << 20;
+const QUERIES: usize = 128;
+const PASSES: usize = 16;
 
 struct Query {
     vector: Vec<f32>,
@@ -28,29 +31,47 @@ struct Query {
     scores: Vec<f32>,
 }
 
+/// Late planes that are never pinned, and cost nothing to read.
+struct InFile(Vec<PlaneBytes>);
+
+impl LatePlanes for InFile {
+    fn in_memory(&self, _: usize) -> Option<PlaneBytes> {
+        None
+    }
+
+    fn read(&self, plane: usize, rows: Range<usize>) -> Result<PlaneBytes> {
+        Ok(self.0[plane].slice(rows).expect("the plane has those rows"))
+    }
+
+    fn note_missed(&self, _: usize, _: usize) {}
+}
+
 fn main() {
-    let argument = |place| std::env::args().nth(place).unwrap_or_default();
-    let rows = read(&argument(1));
-    let queries = Vec::from_iter(read(&argument(2)).into_iter().take(QUERIES).map(|it| score(it, &rows)));
+    let arguments = Vec::from_iter(std::env::args());
+    let rows = read(&arguments[1]);
+    let queries = score(read(&arguments[2]), &rows);
     let start = Instant::now();
-    let basis = Basis::fit(Isa::best(), DIMENSIONS, rows.iter().take(16_384).cloned().collect());
-    println!("fitted in {:.2?}, at a cost of {:.3}", start.elapsed(), basis.fitted_cost());
-    for (kind, basis) in [("whole", None), ("prefix", Some(Arc::new(basis)))] {
-        let codes = LazyCell::new(|| build(&rows, basis));
-        for (isa, rank) in Isa::available().flat_map(|isa| RANKS.map(|rank| (isa, rank))) {
-            for (together, one_row_in) in PASSES {
-                let line = format!("{isa:?} {kind}, rank {rank}, {together} queries, 1 row in {one_row_in}:");
-                if line.contains(&argument(3)) {
-                    let codes = &*codes;
-                    let passes = queries.chunks(together).cycle().take(12);
-                    let mut times =
-                        Vec::from_iter(passes.map(|it| time_pass(isa, codes, it, rank, one_row_in)));
-                    times.sort_by(f64::total_cmp);
-                    let mean = times.iter().sum::<f64>() / times.len() as f64;
-                    println!("{line:64}{mean:7.2} ns, at best {:7.2}", times[0]);
-                }
-            }
-        }
+    let sample = rows.iter().step_by(rows.len().div_ceil(16_384)).cloned().collect();
+    let basis = Arc::new(Basis::fit(Isa::best(), DIMENSIONS, sample));
+    println!(
+        "fitted in {:.2?}, at a cost of {:.3}, with {} planes to pin",
+        start.elapsed(),
+        basis.fitted_cost(),
+        basis.planes_to_pin()
+    );
+    let mut built = BTreeMap::new();
+    for case in &arguments[3..] {
+        let (name, numbers) = case.split_once(',').expect("a case");
+        let numbers = Vec::from_iter(numbers.split(',').map(|it| it.parse::<usize>().expect("a number")));
+        let [planes, together, rank, one_row_in] = numbers[..] else { panic!("a case has four numbers") };
+        let isa = Isa::available().find(|isa| format!("{isa:?}").contains(name)).expect("an instruction set");
+        let basis = (planes > 0).then(|| basis.clone());
+        let codes = built.entry(planes).or_insert_with(|| build(&rows, basis, planes));
+        let passes = queries.chunks(together).cycle().take(PASSES.max(64 / together));
+        let passes = Vec::from_iter(passes.map(|it| time_pass(isa, codes, it, rank, one_row_in as u32)));
+        let [ns, kept] = [0, 1].map(|i| passes.iter().map(|it| it[i]).sum::<f64>() / passes.len() as f64);
+        let kept = kept * rows.len() as f64 / f64::from(ROWS);
+        println!("{case:24}{ns:7.3} ns a pair, {kept:9.1} distinct rows kept");
     }
 }
 
@@ -60,53 +81,74 @@ fn read(path: &str) -> Vec<Vec<f32>> {
     bytes.chunks(DIMENSIONS * size_of::<f32>()).map(vector).collect()
 }
 
-fn score(vector: Vec<f32>, rows: &[Vec<f32>]) -> Query {
+fn score(vectors: Vec<Vec<f32>>, rows: &[Vec<f32>]) -> Vec<Query> {
     let isa = Isa::best();
-    let mut scores: Vec<f32> = rows.iter().map(|row| isa.exact_dot(&vector, row) as f32).collect();
-    scores.sort_by(|a, b| b.total_cmp(a));
-    Query { vector, scores }
+    let queries = vectors.into_iter().take(QUERIES).map(|vector| Query { vector, scores: Vec::new() });
+    let mut queries = Vec::from_iter(queries);
+    for row in rows {
+        queries.iter_mut().for_each(|it| it.scores.push(isa.exact_dot(&it.vector, row) as f32));
+    }
+    queries.iter_mut().for_each(|it| it.scores.sort_unstable_by(|a, b| b.total_cmp(a)));
+    queries
 }
 
-fn build(rows: &[Vec<f32>], basis: Option<Arc<Basis>>) -> Codes {
+fn build(rows: &[Vec<f32>], basis: Option<Arc<Basis>>, pinned: usize) -> Codes {
+    let code = |count: u32, earlier: Option<&Codes>| {
+        let mut bytes = Vec::new();
+        let mut builder = Builder::new(Isa::best(), DIMENSIONS as u32, basis.clone(), &mut bytes);
+        for (number, row) in (0..).zip(rows).cycle().take(count as usize) {
+            match earlier {
+                Some(codes) => builder.push_again(Some(row), codes, number, &mut bytes),
+                None => builder.push(Some(row), &mut bytes),
+            }
+        }
+        let mut planes = builder.finish(&mut bytes);
+        let late = Some(Box::new(InFile(planes.clone())) as _).filter(|_| pinned < planes.len());
+        planes.truncate(pinned);
+        planes
+            .iter_mut()
+            .for_each(|it| *it = PlaneBytes { codes: aligned(&it.codes), measures: aligned(&it.measures) });
+        Codes::read(&aligned(&bytes), Planes { pinned: planes, late }, DIMENSIONS as u32, count)
+            .expect("the builder wrote them")
+    };
     let start = Instant::now();
-    let mut bytes = Vec::new();
-    let mut builder = Builder::new(Isa::best(), DIMENSIONS as u32, basis, &mut bytes);
-    rows.iter().cycle().take(ROWS as usize).for_each(|row| builder.push(Some(row), &mut bytes));
-    builder.finish(&mut bytes);
-    println!("coded {} bytes a row in {:?}", bytes.len() / ROWS as usize, start.elapsed() / ROWS);
-    let aligned = tideline_runtime::aligned_bytes(bytes.len(), |copy| {
-        copy.copy_from_slice(&bytes);
-        Ok(())
-    });
-    aligned.and_then(|bytes| Codes::read(&bytes, DIMENSIONS as u32, ROWS)).expect("the builder wrote them")
+    let distinct = code(rows.len() as u32, None);
+    let coding = start.elapsed();
+    let codes = code(ROWS, Some(&distinct));
+    let copying = start.elapsed() - coding;
+    println!("a row is coded in {:?}, and copied in {:?}", coding / rows.len() as u32, copying / ROWS);
+    codes
 }
 
-/// Coding the queries is included, and so are the close bounds of the rows that pass.
-fn time_pass(isa: Isa, codes: &Codes, queries: &[Query], rank: usize, one_row_in: u32) -> f64 {
+/// In huge pages, as a node has them.
+fn aligned(bytes: &[u8]) -> Bytes {
+    let fill = |copy: &mut [u8]| -> Result<()> {
+        copy.copy_from_slice(bytes);
+        Ok(())
+    };
+    tideline_runtime::aligned_bytes(bytes.len(), fill).expect("a copy can't fail")
+}
+
+/// The nanoseconds for a pair, and the rows that a query keeps. Coding the queries is included, and so are the
+/// close bounds of the rows that pass.
+fn time_pass(isa: Isa, codes: &Codes, queries: &[Query], rank: usize, one_row_in: u32) -> [f64; 2] {
     let mut chance = rand_chacha::ChaCha8Rng::seed_from_u64(queries[0].scores[0].to_bits().into());
     let mut word = || (0..64).fold(0u64, |word, _| word << 1 | u64::from(chance.random_ratio(1, one_row_in)));
     let wanted = Vec::from_iter(queries.iter().map(|_| Vec::from_iter((0..BLOCK_ROWS / 64).map(|_| word()))));
     let rotated = Vec::from_iter(queries.iter().map(|_| RotatedQueries::default()));
     let threshold = |place: usize| queries[place].scores[rank - 1];
+    let mut kept = 0u32;
     let start = Instant::now();
     for block in (0..ROWS / BLOCK_ROWS).map(|number| codes.block(number)) {
-        let coded_queries = queries
-            .iter()
-            .zip(&rotated)
-            .map(|(query, rotated)| block.code_query(isa, &query.vector, rotated));
-        let coded_queries = Vec::from_iter(coded_queries);
-        let request = |place: usize| Request {
-            coded: &coded_queries[place],
-            wanted: &wanted[place],
-            threshold: threshold(place),
-        };
+        let code = |(query, rotated): (&Query, _)| block.code_query(isa, &query.vector, rotated);
+        let coded = Vec::from_iter(queries.iter().zip(&rotated).map(code));
+        let request =
+            |at: usize| Request { coded: &coded[at], wanted: &wanted[at], threshold: threshold(at) };
         block.sweep(isa, &Vec::from_iter((0..queries.len()).map(request)), |place, uppers| {
-            uppers.reaching(threshold(place), |row, _| {
-                _ = black_box(block.close_bounds(&coded_queries[place], row))
-            });
+            uppers.closely_reaching(threshold(place), |_, _| kept += 1);
             threshold(place)
         });
     }
     let pairs = wanted.concat().iter().map(|word| word.count_ones()).sum::<u32>() * (ROWS / BLOCK_ROWS);
-    start.elapsed().as_secs_f64() * 1e9 / f64::from(pairs)
+    [start.elapsed().as_secs_f64() * 1e9 / f64::from(pairs), f64::from(kept) / queries.len() as f64]
 }

@@ -1,12 +1,10 @@
 //! What a search does with a block, whichever kind of code it has.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tideline_kernels::{Isa, STRIPE_ROWS, Survivors};
+use tideline_kernels::Isa;
 
-use crate::{prefix, whole};
+use crate::{RotatedQueries, planar, whole};
 
 /// Up to [`crate::BLOCK_ROWS`] documents, numbered from 0.
 #[derive(Clone, Copy)]
@@ -22,7 +20,7 @@ pub struct Block<'a> {
 pub enum Rows<'a> {
     None,
     Whole(whole::Rows<'a>),
-    Prefix(prefix::Rows<'a>),
+    Planar(planar::Rows<'a>),
 }
 
 /// A query, coded for one block.
@@ -31,12 +29,8 @@ pub struct CodedQuery(Coded);
 enum Coded {
     None,
     Whole(Box<whole::CodedQuery>),
-    Prefix(Arc<prefix::CodedQuery>),
+    Planar(planar::CodedQuery),
 }
-
-/// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a few blocks in company.
-#[derive(Default)]
-pub struct RotatedQueries(Mutex<Vec<Arc<prefix::CodedQuery>>>);
 
 pub struct Request<'a> {
     /// It must have been coded by the block that is swept.
@@ -47,7 +41,7 @@ pub struct Request<'a> {
     pub threshold: f32,
 }
 
-/// Rough upper bounds on one request's scores for some of the documents that it wants.
+/// Upper bounds on one request's scores for some of the documents that it wants.
 pub struct UpperBounds<'a> {
     bounds: Bounds<'a>,
     documents: Option<&'a [u16]>,
@@ -55,7 +49,8 @@ pub struct UpperBounds<'a> {
 
 enum Bounds<'a> {
     Whole(whole::UpperBounds<'a>),
-    Prefix(Survivors<'a>),
+    /// One row, and its close bounds.
+    Close(u32, [f32; 2]),
 }
 
 impl<'a> Block<'a> {
@@ -75,23 +70,12 @@ impl<'a> Block<'a> {
         self.firsts[document as usize].into()
     }
 
-    /// Whether a sweep makes use of a request's threshold. If not, it shows every wanted document.
-    pub fn is_pruned(&self) -> bool {
-        matches!(self.rows, Rows::Prefix(_))
-    }
-
     /// `rotated` must always be used with the same query and instruction set.
     pub fn code_query(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> CodedQuery {
         CodedQuery(match self.rows {
             Rows::None => Coded::None,
             Rows::Whole(rows) => Coded::Whole(Box::new(rows.code_query(isa, query))),
-            Rows::Prefix(rows) => {
-                let mut known = rotated.0.lock();
-                if !known.iter().any(|coded| rows.suits(coded)) {
-                    known.push(Arc::new(rows.code_query(isa, query)));
-                }
-                Coded::Prefix(known.iter().find(|coded| rows.suits(coded)).expect("it was added").clone())
-            }
+            Rows::Planar(rows) => Coded::Planar(rows.code_query(isa, query, rotated)),
         })
     }
 
@@ -112,22 +96,26 @@ impl<'a> Block<'a> {
                     visit(place, UpperBounds { bounds: Bounds::Whole(uppers), documents });
                 });
             }
-            Rows::Prefix(rows) => {
-                let requests = requests.map(|(it, wanted)| it.coded.prefix().request(wanted, it.threshold));
-                isa.scan_planes(rows.planes, &Vec::from_iter(requests), &mut |survivors| {
-                    visit(survivors.request, UpperBounds { bounds: Bounds::Prefix(survivors), documents })
+            Rows::Planar(rows) => {
+                let requests = requests.map(|(it, wanted)| planar::Request {
+                    coded: it.coded.planar(),
+                    wanted,
+                    threshold: it.threshold,
+                });
+                rows.sweep(isa, Vec::from_iter(requests), |place, row, bounds| {
+                    visit(place, UpperBounds { bounds: Bounds::Close(row, bounds), documents })
                 });
             }
         }
     }
 
-    /// A lower and an upper bound on a document's score, closer than a sweep's. That costs as much as
+    /// A lower and an upper bound on a document's score, with the best estimate midway. That costs as much as
     /// sweeping a few rows whole, if this one is still in cache. Without a vector the score is 0.
     #[inline]
     pub fn close_bounds(&self, coded: &CodedQuery, document: u32) -> [f32; 2] {
         match (self.rows, self.row_of(document)) {
             (Rows::Whole(rows), Some(row)) => rows.close_bounds(coded.whole(), row),
-            (Rows::Prefix(rows), Some(row)) => rows.close_bounds(coded.prefix(), row),
+            (Rows::Planar(rows), Some(row)) => rows.close_bounds(coded.planar(), row),
             _ => [0.0; 2],
         }
     }
@@ -137,7 +125,7 @@ impl<'a> Block<'a> {
         let are_rows_sane = match self.rows {
             Rows::None => true,
             Rows::Whole(rows) => rows.are_well_formed(),
-            Rows::Prefix(rows) => rows.are_well_formed(),
+            Rows::Planar(rows) => rows.are_well_formed(),
         };
         are_rows_sane
             && self.documents.is_none_or(|documents| documents.iter().map(|&it| usize::from(it)).eq(present))
@@ -177,8 +165,8 @@ impl CodedQuery {
         coded
     }
 
-    fn prefix(&self) -> &prefix::CodedQuery {
-        let Coded::Prefix(coded) = &self.0 else {
+    fn planar(&self) -> &planar::CodedQuery {
+        let Coded::Planar(coded) = &self.0 else {
             panic!("a coded query is used with the block that made it")
         };
         coded
@@ -189,39 +177,37 @@ impl UpperBounds<'_> {
     /// Calls `visit` with each document whose bound is at least `threshold`, and the bound.
     #[inline]
     pub fn reaching(&self, threshold: f32, mut visit: impl FnMut(u32, f32)) {
-        let mut visit =
-            |row: u32, upper| visit(self.documents.map_or(row, |it| it[row as usize].into()), upper);
         match &self.bounds {
-            Bounds::Whole(uppers) => uppers.reaching(threshold, visit),
-            Bounds::Prefix(survivors) => {
-                survivors
-                    .iter()
-                    .filter(|&(_, upper)| upper >= threshold)
-                    .for_each(|(row, upper)| visit(row, upper));
+            Bounds::Whole(uppers) => {
+                uppers.reaching(threshold, |row, upper| visit(self.document(row), upper))
             }
+            &Bounds::Close(row, [_, upper]) if upper >= threshold => visit(self.document(row), upper),
+            Bounds::Close(..) => {}
         }
     }
 
-    /// Puts each document's bound in `out[document - first]`. It makes room by adding minus infinities.
-    pub fn copy_to(&self, out: &mut Vec<f32>, first: u32) {
-        let mut put = |document: u32, uppers: &[f32]| {
-            let places = (document - first) as usize..(document - first) as usize + uppers.len();
-            out.resize(out.len().max(places.end), f32::NEG_INFINITY);
-            out[places].copy_from_slice(uppers);
-        };
-        match (&self.bounds, self.documents) {
-            (Bounds::Whole(uppers), None) => uppers.copy_to(out, first),
-            (Bounds::Prefix(it), None) if it.rows == u16::MAX => {
-                put((it.stripe * STRIPE_ROWS) as u32, it.bounds)
+    /// Like [`Self::reaching`], with the [close bounds](Block::close_bounds). A sweep with a basis has those already.
+    #[inline]
+    pub fn closely_reaching(&self, threshold: f32, mut visit: impl FnMut(u32, [f32; 2])) {
+        match &self.bounds {
+            Bounds::Whole(uppers) => {
+                uppers.closely_reaching(threshold, |row, bounds| visit(self.document(row), bounds))
             }
-            _ => self.reaching(f32::NEG_INFINITY, |document, upper| put(document, &[upper])),
+            &Bounds::Close(row, bounds) if bounds[1] >= threshold => visit(self.document(row), bounds),
+            Bounds::Close(..) => {}
         }
+    }
+
+    #[inline]
+    fn document(&self, row: u32) -> u32 {
+        self.documents.map_or(row, |documents| documents[row as usize].into())
     }
 }
 
+/// Missing words are 0.
 #[inline]
-fn has_bit(words: &[u64], place: usize) -> bool {
-    words[place / 64] >> (place % 64) & 1 == 1
+pub fn has_bit(words: &[u64], place: usize) -> bool {
+    words.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1)
 }
 
 /// The bits of `word` where `mask` has one, moved down so that they adjoin.

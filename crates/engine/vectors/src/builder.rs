@@ -6,10 +6,10 @@ use tideline_kernels::Isa;
 use tideline_model::Digest;
 
 use crate::block::Rows;
-use crate::layout::{BLOCK_ROWS, MAGIC, write_part};
-use crate::{Basis, Codes, prefix, whole};
+use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, WHOLE_MAGIC, write_part};
+use crate::{Basis, Codes, PlaneBytes, planar, whole};
 
-/// Codes a segment's vectors in the order of its documents, holding one block at a time.
+/// Codes a segment's vectors in the order of its documents. It holds one block at a time, and with a basis all planes.
 ///
 /// Each call appends to `out`, which the caller may drain between calls. Without a basis the bytes are
 /// the same on every processor.
@@ -26,17 +26,18 @@ pub struct Builder {
 
 enum Encoder {
     Whole(whole::Encoder),
-    Prefix(prefix::Encoder),
+    Planar(planar::Encoder),
 }
 
 impl Builder {
     /// The bounds hold with any basis of these dimensions. One that suits the vectors makes sweeps faster.
     pub fn new(isa: Isa, dimensions: u32, basis: Option<Arc<Basis>>, out: &mut Vec<u8>) -> Self {
-        let basis_bytes = basis.as_ref().map_or(&[][..], |basis| basis.bytes());
-        write_part(&[MAGIC, basis_bytes.len() as u32], out);
-        write_part(basis_bytes, out);
+        let (magic, basis_bytes) =
+            basis.as_ref().map_or((WHOLE_MAGIC, Vec::new()), |it| (PLANAR_MAGIC, it.to_bytes()));
+        write_part(&[magic, basis_bytes.len() as u32], out);
+        write_part(&basis_bytes, out);
         let rows = match basis {
-            Some(basis) => Encoder::Prefix(prefix::Encoder::new(isa, basis)),
+            Some(basis) => Encoder::Planar(planar::Encoder::new(isa, basis)),
             None => Encoder::Whole(whole::Encoder::new(isa, dimensions as usize)),
         };
         Self { rows, presence: Vec::new(), firsts: Vec::new(), documents: Vec::new(), seen: BTreeMap::new() }
@@ -52,13 +53,13 @@ impl Builder {
     pub fn push_again(&mut self, vector: Option<&[f32]>, codes: &Codes, document: u32, out: &mut Vec<u8>) {
         let block = codes.basis().map(|_| codes.block(document / BLOCK_ROWS));
         let coded = block.and_then(|block| match block.rows {
-            Rows::Prefix(rows) => Some((rows, block.row_of(document % BLOCK_ROWS)?)),
+            Rows::Planar(rows) => Some((rows, block.row_of(document % BLOCK_ROWS)?)),
             Rows::None | Rows::Whole(_) => None,
         });
         self.add(vector, coded, out);
     }
 
-    fn add(&mut self, vector: Option<&[f32]>, coded: Option<(prefix::Rows, usize)>, out: &mut Vec<u8>) {
+    fn add(&mut self, vector: Option<&[f32]>, coded: Option<(planar::Rows, usize)>, out: &mut Vec<u8>) {
         let document = self.firsts.len();
         self.presence.resize(document / 64 + 1, 0);
         let digest = Digest::of(bytemuck::cast_slice(vector.unwrap_or_default()));
@@ -68,10 +69,8 @@ impl Builder {
             self.documents.push(document as u16);
             match (&mut self.rows, coded) {
                 (Encoder::Whole(rows), _) => rows.push(vector),
-                (Encoder::Prefix(rows), Some((source, row))) if rows.can_copy_from(&source) => {
-                    rows.copy(&source, row)
-                }
-                (Encoder::Prefix(rows), _) => rows.push(vector),
+                (Encoder::Planar(rows), Some((source, row))) => rows.push_again(vector, &source, row),
+                (Encoder::Planar(rows), _) => rows.push(vector),
             }
         }
         if self.firsts.len() == BLOCK_ROWS as usize {
@@ -79,9 +78,14 @@ impl Builder {
         }
     }
 
-    pub fn finish(mut self, out: &mut Vec<u8>) {
+    /// Returns the planes, which are stored apart from the other bytes. Without a basis there are none.
+    pub fn finish(mut self, out: &mut Vec<u8>) -> Vec<PlaneBytes> {
         if !self.firsts.is_empty() {
             self.end_block(out);
+        }
+        match self.rows {
+            Encoder::Whole(_) => Vec::new(),
+            Encoder::Planar(rows) => rows.finish(),
         }
     }
 
@@ -92,7 +96,7 @@ impl Builder {
         match &mut self.rows {
             _ if documents.is_empty() => {}
             Encoder::Whole(rows) => rows.end_block(out),
-            Encoder::Prefix(rows) => rows.end_block(out),
+            Encoder::Planar(rows) => rows.end_block(out),
         }
         write_part(&take(&mut self.presence), out);
         write_part(&firsts, out);

@@ -1,16 +1,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tideline_kernels::LINE_BYTES;
+use tideline_kernels::{Isa, LINE_BYTES};
 use tideline_model::{Error, Result};
 
 use crate::block::Rows;
-use crate::layout::{BLOCK_ROWS, MAGIC, Parts};
-use crate::{Basis, Block, prefix, whole};
+use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, Parts, WHOLE_MAGIC};
+use crate::{Basis, Block, Planes, RotatedQueries, planar, whole};
 
 /// What precedes the blocks. It is read apart from them, so that segments can share one copy of a basis.
 pub struct Head {
-    is_version_1: bool,
+    pub(crate) is_version_1: bool,
     pub basis: Option<Arc<Basis>>,
 }
 
@@ -18,8 +18,9 @@ pub struct Head {
 pub struct Codes {
     head: Head,
     blocks: Bytes,
-    /// Where each block starts in `blocks`.
-    starts: Vec<usize>,
+    planes: Planes,
+    /// Where each block starts in `blocks`, and its first row in the planes.
+    starts: Vec<(usize, usize)>,
     dimensions: usize,
     documents: u32,
 }
@@ -31,7 +32,7 @@ impl Head {
     /// `start` is the start of the codes. It may be damaged, so the result can be beyond their end.
     pub fn length(start: &[u8]) -> usize {
         match start.as_chunks().0 {
-            [magic, basis_bytes, ..] if u32::from_le_bytes(*magic) == MAGIC => {
+            [magic, basis_bytes, ..] if [WHOLE_MAGIC, PLANAR_MAGIC].contains(&u32::from_le_bytes(*magic)) => {
                 LINE_BYTES + u32::from_le_bytes(*basis_bytes) as usize
             }
             _ => 0,
@@ -40,6 +41,11 @@ impl Head {
 
     pub fn has_basis(start: &[u8]) -> bool {
         Self::length(start) > LINE_BYTES
+    }
+
+    /// Whether these are the prefix codes of an earlier release, which only [`Codes::from_prefix_codes`] reads.
+    pub fn has_prefix_codes(start: &[u8]) -> bool {
+        Self::has_basis(start) && start.starts_with(&WHOLE_MAGIC.to_le_bytes())
     }
 
     pub fn read(bytes: &[u8], dimensions: u32) -> Result<Self> {
@@ -53,38 +59,40 @@ impl Head {
 }
 
 impl Codes {
-    /// `bytes` is all that a [`crate::Builder`] wrote.
-    pub fn read(bytes: &Bytes, dimensions: u32, documents: u32) -> Result<Self> {
+    /// `bytes` is all that a [`crate::Builder`] wrote, and `planes` what it returned.
+    pub fn read(bytes: &Bytes, planes: Planes, dimensions: u32, documents: u32) -> Result<Self> {
         let head_bytes = Head::length(bytes).min(bytes.len());
         let head = Head::read(&bytes[..head_bytes], dimensions)?;
-        Self::new(head, bytes.slice(head_bytes..), dimensions, documents)
+        Self::new(head, bytes.slice(head_bytes..), planes, dimensions, documents)
     }
 
     /// `blocks` is all that follows the head, already checked for damage. It must start at a multiple of 8
-    /// in memory, and is scanned fastest at a multiple of 64.
-    pub fn new(head: Head, blocks: Bytes, dimensions: u32, documents: u32) -> Result<Self> {
+    /// in memory. It and the planes are scanned fastest at a multiple of 64.
+    pub fn new(head: Head, blocks: Bytes, planes: Planes, dimensions: u32, documents: u32) -> Result<Self> {
         assert!(blocks.is_empty() || blocks.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
-        let mut codes = Self { head, blocks, starts: Vec::new(), dimensions: dimensions as usize, documents };
+        let dimensions = dimensions as usize;
+        let codes = Self { head, blocks, planes, starts: Vec::new(), dimensions, documents };
         let mut parts = Parts(&codes.blocks);
         let mut starts = Vec::new();
+        let mut rows = 0;
         for number in 0..documents.div_ceil(BLOCK_ROWS) {
-            starts.push(codes.blocks.len() - parts.0.len());
-            codes.read_block(number, &mut parts)?;
+            starts.push((codes.blocks.len() - parts.0.len(), rows));
+            if let Rows::Planar(block) = codes.read_block(number, rows, &mut parts)?.rows {
+                rows = block.place().end;
+            }
         }
-        if !parts.0.is_empty() {
-            return Err(Error::corrupt(format!("codes: {} bytes too many", parts.0.len())));
-        }
-        codes.starts = starts;
-        Ok(codes)
+        parts.finish()?;
+        codes.planes.check(codes.basis().map_or(0, |basis| basis.planes()), rows)?;
+        Ok(Self { starts, ..codes })
     }
 
     pub fn basis(&self) -> Option<&Arc<Basis>> {
         self.head.basis.as_ref()
     }
 
-    /// The memory that the codes take, not counting the basis, which segments share.
+    /// The memory that the codes hold on to. That leaves out the basis, which segments share, and the late planes.
     pub fn heap_bytes(&self) -> usize {
-        self.blocks.len()
+        self.blocks.len() + self.planes.heap_bytes()
     }
 
     /// For bytes that this process did not write: whether no use of them can panic or give a NaN.
@@ -96,23 +104,41 @@ impl Codes {
         self.block(document / BLOCK_ROWS).has_vector(document % BLOCK_ROWS)
     }
 
-    /// The block that starts at document `number * BLOCK_ROWS`.
-    pub fn block(&self, number: u32) -> Block<'_> {
-        let mut parts = Parts(&self.blocks[self.starts[number as usize]..]);
-        self.read_block(number, &mut parts).expect("every block was read before")
+    /// Whether a sweep for this query may wait for the disk. Others should not share such a sweep.
+    pub fn may_stream(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> bool {
+        let in_memory = self.planes.in_memory();
+        self.basis().is_some_and(|basis| {
+            in_memory < basis.planes() && rotated.by(isa, query, basis).needs_more_than(in_memory)
+        })
     }
 
-    fn read_block<'a>(&'a self, number: u32, parts: &mut Parts<'a>) -> Result<Block<'a>> {
+    /// The block that starts at document `number * BLOCK_ROWS`.
+    pub fn block(&self, number: u32) -> Block<'_> {
+        let (start, first_row) = self.starts[number as usize];
+        self.read_block(number, first_row, &mut Parts(&self.blocks[start..]))
+            .expect("every block was read before")
+    }
+
+    fn read_block<'a>(&'a self, number: u32, first_row: usize, parts: &mut Parts<'a>) -> Result<Block<'a>> {
         let documents = (self.documents - number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
-        let count = if self.head.is_version_1 { documents } else { parts.take::<u32>(1)?[0] as usize };
-        if count > documents {
-            return Err(Error::corrupt("codes: more vectors than documents"));
-        }
+        let count = if self.head.is_version_1 { documents } else { parts.take_count(documents)? };
         let rows = match &self.head.basis {
             _ if count == 0 => Rows::None,
-            Some(basis) => Rows::Prefix(prefix::Rows::read(parts, basis, count)?),
+            Some(basis) => Rows::Planar(planar::Rows::read(parts, basis, &self.planes, first_row, count)?),
             None => Rows::Whole(whole::Rows::read(parts, self.dimensions, count)?),
         };
+        Block::read(parts, rows, count, documents)
+    }
+}
+
+impl<'a> Block<'a> {
+    /// Reads the parts that follow the `count` rows of so many `documents`.
+    pub(crate) fn read(
+        parts: &mut Parts<'a>,
+        rows: Rows<'a>,
+        count: usize,
+        documents: usize,
+    ) -> Result<Self> {
         let presence = parts.take(documents.div_ceil(64))?;
         let firsts = parts.take(documents)?;
         let documents = (count < documents).then(|| parts.take(count)).transpose()?;

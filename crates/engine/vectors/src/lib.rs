@@ -6,7 +6,7 @@
 //! reaches the cutoff need their full vectors.
 //!
 //! There are two kinds of code. With a [`Basis`], vectors are rotated so that most of their length lies in
-//! their first dimensions, and a `prefix` of a code is usually enough to rule it out. Without one, each
+//! their first dimensions, and the first planes of a `planar` code are usually enough to rule it out. Without one, each
 //! code is multiplied `whole`. Each of these modules has its proof in its `bound.rs`.
 
 mod basis;
@@ -14,14 +14,16 @@ mod block;
 mod builder;
 mod codes;
 mod layout;
+mod planar;
 mod prefix;
 mod row_map;
 mod split;
 mod whole;
 
 pub use basis::Basis;
-pub use block::{Block, CodedQuery, Request, RotatedQueries, UpperBounds};
+pub use block::{Block, CodedQuery, Request, UpperBounds};
 pub use builder::Builder;
 pub use codes::{Codes, Head};
 pub use layout::BLOCK_ROWS;
+pub use planar::{LatePlanes, PlaneBytes, Planes, RotatedQueries};
 pub use row_map::RowMap;

@@ -15,7 +15,7 @@ const MAX_CLOSE_CODE: usize = 2047;
 const _: () = assert!(MAX_CLOSE_CODE * 128 * MAX_CODE_BYTES < 1 << 31, "a sum fits");
 const LANES: usize = 16;
 /// Adding this rounds a small `f64` to an integer, and leaves it in the low bits.
-const ROUNDER: f64 = (3u64 << 51) as f64;
+pub const ROUNDER: f64 = (3u64 << 51) as f64;
 
 /// A row's measures. `along` and `step` have been rounded to `f32`, as they will be stored.
 pub struct SplitRow {
@@ -99,7 +99,7 @@ impl SplitQuery {
 }
 
 /// A query's values in 12 bits.
-pub fn close_code(isa: Isa, values: &[f64]) -> QueryCode<Vec<i16>> {
+fn close_code(isa: Isa, values: &[f64]) -> QueryCode<Vec<i16>> {
     isa.vectorize(
         #[inline(always)]
         || {

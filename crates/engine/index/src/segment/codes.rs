@@ -1,17 +1,22 @@
 //! Writes and reads a segment's compressed vectors. `tideline-vectors` has their layout.
 
+mod late;
+#[cfg(test)]
+mod old;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_container::Sections;
 use tideline_kernels::Isa;
 use tideline_model::{Digest, Error, Result};
-use tideline_vectors::{Basis, Builder, Codes, Head};
+use tideline_vectors::{Basis, Builder, Codes, Head, Planes};
 
-use super::rows::Rows;
 use super::sink::{Sink, aligned_copy};
 use super::{Segment, Source};
+use late::{read_planes, section_names};
 
 pub(super) const CODES: &str = "codes";
 
@@ -36,38 +41,56 @@ pub(super) fn write(
         sink.write(&codes)?;
         codes.clear();
     }
-    builder.finish(&mut codes);
-    sink.section(CODES, &codes)
+    let planes = builder.finish(&mut codes);
+    sink.section(CODES, &codes)?;
+    for (number, plane) in planes.into_iter().enumerate() {
+        let [codes, measures] = section_names(number);
+        sink.section(&codes, &plane.codes)?;
+        sink.section(&measures, &plane.measures)?;
+    }
+    Ok(())
 }
 
 /// Brings the codes into memory. They are `None` in a collection without vectors.
-pub(super) fn read(sections: &Sections, rows: &Rows, is_untrusted: bool) -> Result<Option<Codes>> {
-    let Some(dimensions) = rows.dimensions else { return Ok(None) };
-    let all = sections.read(CODES)?;
-    let head_bytes = Head::length(&all).min(all.len());
-    let mut head = Head::read(&all[..head_bytes], dimensions)?;
-    head.basis = head.basis.map(intern);
-    // A slice would keep this file's copy of the basis in memory, which matters unless the file is large.
-    let blocks = if head.basis.is_some() && 32 * head_bytes > all.len() {
-        aligned_copy(&all[head_bytes..])
-    } else {
-        all.slice(head_bytes..)
+pub(super) fn read(segment: &Segment, is_untrusted: bool) -> Result<Option<Codes>> {
+    let Some(dimensions) = segment.rows.dimensions else { return Ok(None) };
+    let all = segment.sections.read(CODES)?;
+    let codes = match Head::has_prefix_codes(&all) {
+        true => {
+            Codes::from_prefix_codes(&all, dimensions, segment.rows.documents(), |it| segment.floats_of(it))?
+        }
+        false => read_in_place(&segment.sections, &all, dimensions, segment.rows.documents())?,
     };
-    let codes = Codes::new(head, blocks, dimensions, rows.documents())?;
     if is_untrusted && !codes.is_well_formed() {
         return Err(Error::corrupt("malformed codes"));
     }
     Ok(Some(codes))
 }
 
-/// About how much memory [`read`] takes.
-pub(super) fn memory_to_read(sections: &Sections) -> u64 {
-    sections.bytes(CODES)
+/// `all` is the section [`CODES`].
+fn read_in_place(sections: &Sections, all: &Bytes, dimensions: u32, documents: u32) -> Result<Codes> {
+    let head_bytes = Head::length(all).min(all.len());
+    let mut head = Head::read(&all[..head_bytes], dimensions)?;
+    head.basis = head.basis.map(intern);
+    let (blocks, planes) = match &head.basis {
+        // A slice would keep this file's copy of the basis in memory.
+        Some(it) => {
+            (aligned_copy(&all[head_bytes..]), read_planes(sections, it.planes(), it.planes_to_pin())?)
+        }
+        None => (all.slice(head_bytes..), Planes::default()),
+    };
+    Codes::new(head, blocks, planes, dimensions, documents)
 }
 
-/// About how much memory [`write`] and the new codes take because of one input.
+/// The most memory that [`read`] takes, which is with all planes pinned. Only the basis tells how many are.
+pub(super) fn memory_to_read(sections: &Sections) -> u64 {
+    let bytes_of = |plane| section_names(plane).iter().map(|name| sections.bytes(name)).sum::<u64>();
+    sections.bytes(CODES) + (0..).map(bytes_of).take_while(|&bytes| bytes > 0).sum::<u64>()
+}
+
+/// About how much memory [`write`] and the new codes take because of one input. All planes are built in memory.
 pub(super) fn memory_to_rewrite(sections: &Sections) -> u64 {
-    sections.bytes(CODES)
+    memory_to_read(sections)
 }
 
 /// Returns the copy of this basis that is already in memory, if there is one, so that files with

@@ -81,7 +81,7 @@ impl Segment {
         if postings.documents() != self.rows.documents() {
             return Err(Error::corrupt("the postings are of other documents"));
         }
-        let codes = codes::read(&self.sections, &self.rows, is_untrusted)?;
+        let codes = codes::read(self, is_untrusted)?;
         // With these in memory, a search can name the bytes that it needs without reading anything first.
         self.row_map()?;
         for name in [VECTORS, RECORDS[0]] {

@@ -33,8 +33,14 @@ impl Segment {
 
     /// The segment's basis, if it is in memory and its sample is known.
     pub fn fitted_basis(&self) -> Result<Option<FittedBasis>> {
-        let Some(basis) = self.basis() else { return Ok(None) };
+        let Some(basis) = self.basis().filter(|it| !it.is_converted()) else { return Ok(None) };
         Ok(Some(FittedBasis { basis, fitted_on: self.fitted_on()? }).filter(|it| !it.fitted_on.is_empty()))
+    }
+
+    /// Reads one document's f32 rows.
+    pub(super) fn floats_of(&self, ordinal: u32) -> Result<Vec<f32>> {
+        let mut floats = Vec::new();
+        self.vector_reader()?.read_floats(ordinal, &mut floats).map(|()| floats)
     }
 }
 
@@ -59,11 +65,7 @@ impl<'a> Vectors<'a> {
 
     /// Reads up to `count` of the vectors, evenly spaced.
     pub fn sample(&self, count: usize) -> Result<Vec<Vec<f32>>> {
-        let read = |Source { input, ordinal }| {
-            let mut vector = Vec::new();
-            self.inputs[input].vector_reader()?.read_floats(ordinal, &mut vector).map(|()| vector)
-        };
-        self.spaced(count).map(read).collect()
+        self.spaced(count).map(|Source { input, ordinal }| self.inputs[input].floats_of(ordinal)).collect()
     }
 
     /// The versions that [`Self::sample`] reads, as [`FittedBasis::fitted_on`] has them.

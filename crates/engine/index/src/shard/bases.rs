@@ -20,7 +20,7 @@ use tideline_vectors::Basis;
 
 use crate::purge::{Purge, changes_to, purges_after};
 use crate::segment::{FittedBasis, Kind, Segment, Source, Vectors, intern, version_hash};
-use crate::{RewriteCost, ShardStore};
+use crate::{Format, RewriteCost, ShardStore};
 
 /// How many vectors are sampled to compare bases, and how many to fit a new one.
 const TRIAL_VECTORS: usize = 256;
@@ -86,7 +86,7 @@ impl ShardStore {
             in_shard >= least
                 && vectors.len() >= (least / FITTED_FILE_SHARE).max(MIN_VECTORS_PER_DIMENSION * dimensions)
         };
-        let Some(dimensions) = self.dimensions_to_rotate().filter(is_large) else {
+        let Some(dimensions) = self.dimensions_of_new_bases().filter(is_large) else {
             return self.known_basis(vectors);
         };
         let _fitting = self.bases.fitting.lock();
@@ -114,7 +114,7 @@ impl ShardStore {
     }
 
     fn best_known(&self, vectors: &Vectors) -> Result<Option<Candidate>> {
-        let Some(dimensions) = self.dimensions_to_rotate() else { return Ok(None) };
+        let Some(dimensions) = self.dimensions_of_new_bases() else { return Ok(None) };
         let least = (self.settings.min_vectors_for_basis / ROTATED_FILE_SHARE).max(dimensions);
         // This is read first, since an erasure raises it only once the bases that it has spoilt are gone.
         let erased = Snapshot(self.erased_through.load(Acquire));
@@ -178,6 +178,11 @@ impl ShardStore {
             }
         }
         Ok(None)
+    }
+
+    /// A file of format 1 has no room for planes, and so gets no basis.
+    fn dimensions_of_new_bases(&self) -> Option<usize> {
+        self.dimensions_to_rotate().filter(|_| self.format() == Format::Two)
     }
 
     fn dimensions_to_rotate(&self) -> Option<usize> {
@@ -254,7 +259,7 @@ mod tests {
     use super::*;
     use crate::folder::{DRAFT, FileListing};
     use crate::segment::{FileSink, Merge};
-    use crate::{Format, Settings, prepare};
+    use crate::{Settings, prepare};
 
     #[test]
     fn a_basis_from_before_samples_were_recorded_is_replaced_once() {
@@ -279,8 +284,7 @@ mod tests {
         let merge = Merge::new(&shard.schema, &inputs, sources, &shard.closed).unwrap();
         // This is how version 0.3.0 wrote a file.
         let mut sink = FileSink::create(&disk, &path, Format::One).unwrap();
-        let mut rows = merge.rotating(inputs[0].fitted_basis().unwrap()).write(&mut sink).unwrap();
-        rows.fitted_on = None;
+        let rows = merge.write_with_prefix_codes(&mut sink).unwrap();
         let old = Segment::save(&shard.folder, rows, sink).unwrap();
         assert!(old.has_basis_of_unknown_sample);
         let listed = old.file.as_ref().unwrap().listed;

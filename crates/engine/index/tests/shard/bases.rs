@@ -178,7 +178,7 @@ fn is_on_disk(disk: &MemoryDisk, head: &[u8]) -> bool {
 fn start_of_basis(disk: &MemoryDisk) -> Vec<u8> {
     let (path, _) = disk.files().into_iter().find(|(path, _)| path.ends_with(".segment")).unwrap();
     let bytes = disk.read(&path).unwrap().unwrap();
-    let head = 64 * bytes.chunks(64).position(|line| line.starts_with(&[2, 0xff, 0xff, 0xff])).unwrap();
+    let head = 64 * bytes.chunks(64).position(|line| line.starts_with(&[3, 0xff, 0xff, 0xff])).unwrap();
     bytes[head + 64..][..4096].to_vec()
 }
 
@@ -219,7 +219,7 @@ fn damage_to_a_basis_is_found() {
     save_files(&open(&disk, 1000).unwrap(), &corpus(7, Shape::Embedding), 0..1);
     let (path, _) = disk.files().into_iter().find(|(path, _)| path.ends_with(".segment")).unwrap();
     let bytes = disk.read(&path).unwrap().unwrap().to_vec();
-    let head = 64 * bytes.chunks(64).position(|line| line.starts_with(&[2, 0xff, 0xff, 0xff])).unwrap();
+    let head = 64 * bytes.chunks(64).position(|line| line.starts_with(&[3, 0xff, 0xff, 0xff])).unwrap();
     for offset in [0, 4, 7, 64, 1000, 30_000] {
         let mut damaged = bytes.clone();
         damaged[head + offset] ^= 1;

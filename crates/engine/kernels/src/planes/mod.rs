@@ -1,128 +1,98 @@
-//! Bounds scores by prefixes of the codes, and stops reading a row once its bound is too low.
+//! Rules rows out by the first dimensions of their codes, with integers alone.
 //!
-//! A row's codes are cut into *planes* of 64 dimensions, which is one cache line. Sixteen neighbouring
-//! rows make a *stripe*. After plane `p`, the bound of a row for a query is, in `f32`,
+//! A row's code is cut into *planes* of 64 dimensions, which is one cache line. After every 32 dimensions there is a
+//! *cut*, for which the row has two bytes, its tail and its loss. Its bound for a query at that cut is
 //!
 //! ```text
-//! constant + Σ factors[i] × measures[i]
-//!          + Σ (query's step × row's step) × (query's codes · row's codes)     over the planes up to p
-//!          + query's tail × row's tail                                         of plane p
+//! query's integers · row's codes  +  tail factor × tail  +  loss factor × loss
 //! ```
 //!
-//! The caller chooses those numbers so that this is a bound. No term is rounded more than `planes + 7` times.
+//! where the product runs up to the cut. The caller chooses those numbers so that this bounds a score. Nothing here rounds.
+//!
+//! A scan has two parts. The *dense* part multiplies 64 rows by several queries' *rough* integers, up to a cut that was
+//! [planned](plan) for each query, and tests once. The few [`pairs`] of a row and a query that pass start over with the
+//! query's *close* integers, and go on a plane at a time. A plan decides only the speed.
 
-mod inputs;
+mod ahead;
+mod kernel;
 mod pairs;
+mod plan;
+mod query;
 mod scan;
-mod wanted;
+#[cfg(test)]
+mod tests;
 
 use bytemuck::{Pod, Zeroable};
 
-use scan::Scan;
-use wanted::{MAX_REQUESTS, places};
+#[cfg(target_arch = "x86_64")]
+pub(crate) use kernel::has_sound_amx;
+pub use plan::Forecast;
+pub use query::{Factors, Integers, PlaneQuery, RoughLimits};
 
-use crate::Isa;
-use crate::lanes::{PLANE_DIMENSIONS, QueryPlane};
+use crate::tiles::Line;
+use crate::{Isa, LINE_BYTES};
 
-pub const STRIPE_ROWS: usize = 16;
-/// How many measures a row has, apart from its steps and tails.
-pub const MEASURES: usize = 4;
+pub const PLANE_DIMENSIONS: usize = LINE_BYTES;
+pub const CUT_DIMENSIONS: usize = PLANE_DIMENSIONS / 2;
+pub const MAX_PLANES: usize = 32;
+/// The dense part takes this many rows at a time, so a plane is padded to a multiple of it.
+pub const GROUP_ROWS: usize = u64::BITS as usize;
 
-/// Each measure, for each row of a stripe.
-pub type StripeMeasures = [[f32; STRIPE_ROWS]; MEASURES];
-
-/// One plane of one stripe.
-#[derive(Clone, Copy, Pod, Zeroable)]
+/// A row's measures at the two cuts of one plane: in its middle, and at its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
-pub struct StripePlane {
-    pub scales: [Scales; STRIPE_ROWS],
-    /// Each is the code plus [`crate::CODE_BIAS`].
-    pub codes: [[u8; PLANE_DIMENSIONS]; STRIPE_ROWS],
+pub struct Measures {
+    pub tails: [u8; 2],
+    pub losses: [u8; 2],
 }
 
-/// A row's step and tail in one plane. Each is the upper half of an `f32`, the step in the low bits.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(transparent)]
-pub struct Scales(u32);
-
-impl Scales {
-    /// Rounds both up. They must be finite and not negative.
-    #[inline(always)]
-    pub fn at_least(step: f32, tail: f32) -> Self {
-        let upper_half = |value: f32| value.to_bits().div_ceil(1 << 16);
-        Self(upper_half(step) | upper_half(tail) << 16)
-    }
-
-    #[inline(always)]
-    pub fn step(self) -> f32 {
-        f32::from_bits(self.0 << 16)
-    }
-
-    #[inline(always)]
-    pub fn tail(self) -> f32 {
-        f32::from_bits(self.0 & 0xffff_0000)
-    }
+/// One plane of some rows.
+#[derive(Clone, Copy, Default)]
+pub struct Plane<'a> {
+    /// Each byte is a code plus [`crate::CODE_BIAS`].
+    pub codes: &'a [Line],
+    pub measures: &'a [Measures],
 }
 
-/// The rows of one block, stored plane by plane.
 #[derive(Clone, Copy)]
-pub struct PlaneRows<'a> {
-    pub measures: &'a [StripeMeasures],
-    /// The first plane of every stripe, then the second of every stripe, and so on.
-    pub planes: &'a [StripePlane],
-}
-
-pub struct PlaneQuery {
-    pub constant: f32,
-    pub factors: [f32; MEASURES],
-    /// Made for the instruction set that scans.
-    pub planes: Vec<QueryPlane>,
-}
-
 pub struct PlaneRequest<'a> {
     pub query: &'a PlaneQuery,
-    /// A bit for each row of each stripe. Missing stripes are not wanted.
-    pub wanted: &'a [u16],
-    /// A row is dropped once its bound is below this.
-    pub threshold: f32,
+    /// Row `r` is wanted if bit `r % 64` of word `r / 64` is set. Missing words are 0.
+    pub wanted: &'a [u64],
+    /// In the units of the close integers. A row may be dropped if any of its bounds is below this.
+    pub threshold: i32,
 }
 
-/// Wanted rows of one stripe whose bounds for one request reached that request's threshold after every plane.
+/// A row that one request has not ruled out.
 #[derive(Clone, Copy)]
-pub struct Survivors<'a> {
+struct Pair {
+    /// Its place among the requests.
+    request: u16,
+    row: u16,
+    /// The close integers times the row's bytes, over the planes so far. The bias is still in it.
+    sum: i32,
+}
+
+/// A wanted row whose close bound reached the threshold after the last plane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Survivor {
     /// Its place among the requests.
     pub request: usize,
-    pub stripe: usize,
-    /// A bit for each of those rows.
-    pub rows: u16,
-    /// The bounds after the last plane. Those of rows that did not survive mean nothing.
-    pub bounds: &'a [f32; STRIPE_ROWS],
-}
-
-impl Survivors<'_> {
-    /// Each row's number and bound.
-    #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = (u32, f32)> {
-        places(self.rows.into()).map(|lane| ((self.stripe * STRIPE_ROWS + lane) as u32, self.bounds[lane]))
-    }
+    pub row: usize,
+    /// The close product less the terms of the two measures, and plus them.
+    pub bounds: [i32; 2],
 }
 
 impl Isa {
-    /// Calls `visit` with all survivors, in no order. It returns that request's threshold from then on.
-    /// Up to 64 requests share each fetch from memory.
+    /// Calls `visit` with each survivor once, in no order. It returns that request's threshold from then on.
+    ///
+    /// The `planes` are the first ones of up to 65,536 rows. The queries may have more.
     pub fn scan_planes(
         self,
-        rows: PlaneRows,
+        planes: &[Plane],
         requests: &[PlaneRequest],
-        visit: &mut dyn FnMut(Survivors) -> f32,
+        visit: &mut dyn FnMut(Survivor) -> i32,
     ) {
-        if requests.is_empty() || rows.measures.is_empty() {
-            return;
-        }
-        let together = requests.len().div_ceil(requests.len().div_ceil(MAX_REQUESTS));
-        for (first, requests) in (0..).step_by(together).zip(requests.chunks(together)) {
-            let mut visit = |it: Survivors| visit(Survivors { request: first + it.request, ..it });
-            self.run(Scan::new(rows, requests, &mut visit));
-        }
+        scan::scan(self, &mut *kernel::choose(self, requests.len()), planes, requests, visit);
     }
 }

@@ -1,85 +1,112 @@
-//! Finishes the last few (row, request) pairs of each stripe one by one, which is cheaper than a plane of all its rows.
+//! Takes the pairs that the dense part left, or never saw, through the planes with close integers.
+//!
+//! Each plane of a pair is a cache miss. So pairs wait in lists, one for each plane, while their lines are fetched.
 
-use super::inputs::Inputs;
-use super::{STRIPE_ROWS, Survivors};
-use crate::lanes::Lanes;
-use crate::prefetch;
+use std::mem::take;
+use std::ops::Range;
 
-/// So many pairs are gathered for a round. That gives their lines time to arrive.
-const ROUND_PAIRS: usize = 48;
+use super::query::ClosePlane;
+use super::{Pair, Plane, PlaneRequest, Survivor, kernel};
+use crate::{Isa, prefetch};
 
-#[derive(Clone, Copy, Default)]
-pub struct Pair {
-    pub row: u32,
-    pub request: u16,
-    /// The plane that is multiplied next.
-    pub plane: u16,
-    /// The bound so far, without the tails.
-    pub sum: f32,
+/// A list is worked off once it is this long. By then most of its lines have arrived.
+const ROUND_PAIRS: usize = 16;
+
+pub(super) struct Pairs<'a> {
+    isa: Isa,
+    planes: &'a [Plane<'a>],
+    queries: Vec<&'a [ClosePlane]>,
+    pub thresholds: Vec<i32>,
+    /// For each plane, the pairs that are next tested at its end. Nothing of these has been multiplied yet.
+    starting: Vec<Vec<Pair>>,
+    /// The same, for pairs that lack only that plane.
+    going_on: Vec<Vec<Pair>>,
+    visit: &'a mut dyn FnMut(Survivor) -> i32,
 }
 
-#[derive(Default)]
-pub struct Pairs(Vec<Pair>);
-
-impl Pairs {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+impl<'a> Pairs<'a> {
+    pub fn new(
+        isa: Isa,
+        planes: &'a [Plane],
+        requests: &'a [PlaneRequest],
+        visit: &'a mut dyn FnMut(Survivor) -> i32,
+    ) -> Self {
+        let queries = requests.iter().map(|it| &it.query.close[..planes.len()]).collect();
+        let thresholds = requests.iter().map(|it| it.threshold).collect();
+        let lists = vec![Vec::new(); planes.len()];
+        Self { isa, planes, queries, thresholds, starting: lists.clone(), going_on: lists, visit }
     }
 
-    pub fn is_round_due(&self) -> bool {
-        self.0.len() >= ROUND_PAIRS
-    }
-
+    /// Adds a pair that is first tested at the end of these `planes`. Those before them need no fetching.
     #[inline(always)]
-    pub fn push(&mut self, pair: Pair, inputs: &Inputs) {
-        pair.fetch(inputs);
-        self.0.push(pair);
+    pub fn start(&mut self, request: usize, row: usize, planes: Range<usize>) {
+        let plane = planes.end - 1;
+        self.planes[planes].iter().take(3).for_each(|plane| prefetch(&plane.codes[row]));
+        prefetch(&self.planes[plane].measures[row]);
+        self.starting[plane].push(Pair { request: request as u16, row: row as u16, sum: 0 });
     }
 
-    /// Multiplies one more plane of each pair.
-    #[inline(always)]
-    pub fn round<L: Lanes>(&mut self, simd: L, inputs: &mut Inputs) {
-        let mut kept = 0;
-        for place in 0..self.0.len() {
-            let mut pair = self.0[place];
-            let lane = pair.row as usize % STRIPE_ROWS;
-            let plane = inputs.plane(pair.plane.into(), pair.row as usize / STRIPE_ROWS);
-            let query = &inputs.queries(pair.plane.into())[usize::from(pair.request)];
-            pair.sum +=
-                plane.scales[lane].step() * query.step * simd.product(&plane.codes[lane], query) as f32;
-            pair.plane += 1;
-            let bound = pair.sum + plane.scales[lane].tail() * query.tail;
-            // Whether it stays can't be predicted. So it is written in any case, and counted if it does.
-            self.0[kept] = pair;
-            kept += usize::from(bound >= inputs.thresholds[usize::from(pair.request)]);
+    /// The last plane comes first, so that the pairs which go on wait for the next call.
+    pub fn advance(&mut self) {
+        (0..self.planes.len()).rev().for_each(|plane| self.work_off(plane, ROUND_PAIRS));
+    }
+
+    pub fn finish(&mut self) {
+        (0..self.planes.len()).for_each(|plane| self.work_off(plane, 1));
+    }
+
+    #[inline]
+    fn work_off(&mut self, plane: usize, least: usize) {
+        if self.starting[plane].len() >= least {
+            let pairs = take(&mut self.starting[plane]);
+            self.starting[plane] = self.round(pairs, 0, plane);
         }
-        self.0.truncate(kept);
-        self.0.retain(
-            #[inline(always)]
-            |pair| {
-                let is_done = usize::from(pair.plane) == inputs.planes;
-                match is_done {
-                    true => pair.report(inputs),
-                    false => pair.fetch(inputs),
-                }
-                !is_done
-            },
-        );
+        if self.going_on[plane].len() >= least {
+            let pairs = take(&mut self.going_on[plane]);
+            self.going_on[plane] = self.round(pairs, plane, plane);
+        }
     }
-}
 
-impl Pair {
-    fn report(&self, inputs: &mut Inputs) {
-        let stripe = self.row as usize / STRIPE_ROWS;
-        let lane = self.row as usize % STRIPE_ROWS;
-        let bounds = &[self.sum; STRIPE_ROWS];
-        inputs.report(Survivors { request: self.request.into(), stripe, rows: 1 << lane, bounds });
+    /// Multiplies the planes from `first` to `last`, and passes on the pairs that stay. Returns the emptied list.
+    fn round(&mut self, mut pairs: Vec<Pair>, first: usize, last: usize) -> Vec<Pair> {
+        kernel::add_close_products(self.isa, &self.planes[first..=last], first, &self.queries, &mut pairs);
+        self.keep_reaching(&mut pairs, last);
+        match self.planes.get(last + 1) {
+            Some(next) => {
+                for pair in &pairs {
+                    prefetch(&next.codes[usize::from(pair.row)]);
+                    prefetch(&next.measures[usize::from(pair.row)]);
+                }
+                self.going_on[last + 1].append(&mut pairs);
+            }
+            None => pairs.drain(..).for_each(|pair| {
+                let request = pair.request.into();
+                let bounds = self.bounds(pair, last);
+                if bounds[1] >= self.thresholds[request] {
+                    self.thresholds[request] =
+                        (self.visit)(Survivor { request, row: pair.row.into(), bounds });
+                }
+            }),
+        }
+        pairs
+    }
+
+    /// Whether a pair stays can't be predicted. So it is written in any case, and counted if it does.
+    #[inline(never)]
+    fn keep_reaching(&self, pairs: &mut Vec<Pair>, plane: usize) {
+        let all = pairs.as_mut_slice();
+        let mut kept = 0;
+        for place in 0..all.len() {
+            let pair = all[place];
+            all[kept] = pair;
+            kept += usize::from(self.bounds(pair, plane)[1] >= self.thresholds[usize::from(pair.request)]);
+        }
+        pairs.truncate(kept);
     }
 
     #[inline(always)]
-    fn fetch(&self, inputs: &Inputs) {
-        let plane = inputs.plane(self.plane.into(), self.row as usize / STRIPE_ROWS);
-        prefetch(&plane.scales);
-        prefetch(&plane.codes[self.row as usize % STRIPE_ROWS]);
+    fn bounds(&self, pair: Pair, plane: usize) -> [i32; 2] {
+        let measures = self.planes[plane].measures[usize::from(pair.row)];
+        self.queries[usize::from(pair.request)][plane].bounds(pair.sum, measures)
     }
 }

@@ -1,296 +1,250 @@
-//! The loop of a scan by planes.
-//!
-//! A plane of a stripe is put in registers with one row in each lane, and is then multiplied with each
-//! query that still wants any of its rows. So every query stops at its own plane in every stripe.
-//!
-//! Which lines a stripe needs next is known only when its plane is done. To hide the wait for them, several
-//! stripes are in flight and take turns, as in Kocberber et al., "Asynchronous memory access chaining" (2015).
-//!
-//! The requests that go on are bits of a word, and each has a fixed place for its sums. With a list of them, each
-//! would be written at a place that depends on the bounds before it, and a pass took nearly twice as long.
+//! One scan of some rows for all requests: plans, runs the dense kernel, and hands on the pairs that it leaves.
 
-use std::array;
-use std::hint::select_unpredictable;
+use std::cmp::Reverse;
+use std::ops::Range;
 
-use super::inputs::Inputs;
-use super::pairs::{Pair, Pairs};
-use super::wanted::{Left, MAX_REQUESTS, Wanted, places};
-use super::{MEASURES, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, StripeMeasures, Survivors};
-use crate::lanes::{Lanes, Work};
-use crate::prefetch;
+use super::ahead::{Ahead, first_lines};
+use super::kernel::{Kernel, Pack, Shape, Slot};
+use super::pairs::Pairs;
+use super::plan::{Demand, Start, plan};
+use super::{GROUP_ROWS, Measures, Plane, PlaneRequest, Survivor};
 use crate::tiles::Line;
+use crate::{Isa, LINE_BYTES, prefetch};
 
-/// The number of stripes in flight, times the number of requests. Their sums take 64 bytes each, and should stay in the first-level cache.
-const SUMS_IN_FLIGHT: usize = 256;
-const MIN_IN_FLIGHT: usize = 4;
-const MAX_IN_FLIGHT: usize = 16;
+/// The dense part stops after so many groups, so that the pairs that it left find their rows in the cache.
+const WINDOW_GROUPS: usize = 8;
+/// A plan holds for this many times the groups that its youngest query has seen, within a window and the limit below.
+const PLAN_GROWTH: usize = 3;
+const MAX_PLANNED_GROUPS: usize = 256;
 
-pub struct Scan<'a> {
-    inputs: Inputs<'a>,
-    /// For each request, what its sums start from.
+struct Scan<'a> {
+    isa: Isa,
+    kernel: &'a mut dyn Kernel,
+    shape: Shape,
+    planes: &'a [Plane<'a>],
+    requests: &'a [PlaneRequest<'a>],
+    demands: Vec<Demand<'a>>,
+    /// The requests of the dense part, the deepest first.
+    slots: Vec<Slot<'a>>,
+    packs: Vec<PlannedPack>,
+    /// The lines of a group that are fetched ahead. Those before the first pack's are fetched while a group is loaded.
+    fetched: Vec<*const Line>,
     starts: Vec<Start>,
-    /// For each request, its products with the plane at hand.
-    products: Vec<Sums>,
-    wanted: Wanted<'a>,
-    next_stripe: usize,
-    pairs: Pairs,
+    /// For each request, how many rows have passed the dense test under this plan.
+    passed: Vec<u32>,
+    /// For each group of a window and each slot, the rows that passed.
+    left: Vec<u64>,
+    pairs: Pairs<'a>,
 }
 
-struct Start {
-    constant: f32,
-    factors: [f32; MEASURES],
+struct PlannedPack {
+    slots: Range<usize>,
+    /// The groups in which any of its slots wants a row.
+    groups: Range<usize>,
+    fetched: Range<usize>,
 }
 
-/// A stripe in flight.
-struct Cursor<'a> {
-    stripe: usize,
-    /// The plane that is multiplied next.
-    plane: usize,
-    left: Left,
-    /// For each request that is left, the rows that it still wants, and their bounds so far without the tails.
-    rows: [u16; MAX_REQUESTS],
-    sums: &'a mut [Sums],
-}
-
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Sums([f32; STRIPE_ROWS]);
-
-impl Start {
-    #[inline(always)]
-    fn sums<L: Lanes>(&self, simd: L, measures: &StripeMeasures) -> L::Floats {
-        let mut sums = simd.splat(self.constant);
-        for (&factor, &measure) in self.factors.iter().zip(measures) {
-            sums = simd.mul_add(simd.splat(factor), simd.load(measure), sums);
-        }
-        sums
+pub(super) fn scan(
+    isa: Isa,
+    kernel: &mut dyn Kernel,
+    planes: &[Plane],
+    requests: &[PlaneRequest],
+    visit: &mut dyn FnMut(Survivor) -> i32,
+) {
+    let rows = planes[0].codes.len();
+    assert!(
+        rows.is_multiple_of(GROUP_ROWS) && rows.max(requests.len()) <= 1 << 16,
+        "a pair has 16 bits each"
+    );
+    assert!(planes.iter().all(|it| it.codes.len() == rows && it.measures.len() == rows), "planes are alike");
+    assert!(requests.iter().all(|it| it.query.isa == isa), "a query is coded for the kernel that scans");
+    let mut demands = Vec::with_capacity(requests.len());
+    isa.vectorize(
+        #[inline(always)]
+        || {
+            for PlaneRequest { query, wanted, .. } in requests {
+                demands.push(Demand::new(&query.forecast, &wanted[..wanted.len().min(rows / GROUP_ROWS)]));
+            }
+        },
+    );
+    let mut groups = hull(demands.iter());
+    let pairs = Pairs::new(isa, planes, requests, visit);
+    let (slots, packs, fetched, starts, passed, left) = Default::default();
+    let shape = kernel.shape();
+    let mut scan = Scan {
+        isa,
+        kernel,
+        shape,
+        planes,
+        requests,
+        demands,
+        slots,
+        packs,
+        fetched,
+        starts,
+        passed,
+        left,
+        pairs,
+    };
+    while !groups.is_empty() {
+        let planned = groups.start..groups.end.min(groups.start + scan.groups_to_plan(groups.start));
+        groups.start = planned.end;
+        scan.plan_and_run(planned);
     }
 }
 
-impl<'a> Scan<'a> {
-    pub fn new(
-        rows: PlaneRows<'a>,
-        requests: &[PlaneRequest<'a>],
-        visit: &'a mut dyn FnMut(Survivors) -> f32,
-    ) -> Self {
-        let starts =
-            requests.iter().map(|it| Start { constant: it.query.constant, factors: it.query.factors });
-        Self {
-            inputs: Inputs::new(rows, requests, visit),
-            starts: starts.collect(),
-            products: vec![Sums::default(); requests.len()],
-            wanted: Wanted::new(requests, rows.measures.len()),
-            next_stripe: 0,
-            pairs: Pairs::default(),
+impl Scan<'_> {
+    /// A young query's threshold rises fast, and its forecast is still a guess.
+    fn groups_to_plan(&self, first: usize) -> usize {
+        let present = self.demands.iter().filter(|it| it.groups.contains(&first));
+        let youngest = present.map(|it| it.forecast.groups_seen()).min().unwrap_or(0);
+        (PLAN_GROWTH * youngest).clamp(WINDOW_GROUPS, MAX_PLANNED_GROUPS)
+    }
+
+    fn plan_and_run(&mut self, groups: Range<usize>) {
+        self.demands.iter_mut().zip(&self.pairs.thresholds).for_each(|(it, &threshold)| it.expect(threshold));
+        self.starts = plan(&self.demands, self.shape, self.planes.len()).collect();
+        let alone = self.arrange();
+        self.share_fetches();
+        for first in groups.clone().step_by(WINDOW_GROUPS) {
+            let window = first..groups.end.min(first + WINDOW_GROUPS);
+            if !self.slots.is_empty() {
+                self.multiply(window.clone());
+                self.pairs.advance();
+                self.hand_on(window.clone());
+            }
+            alone.iter().for_each(|&request| self.start_alone(request, window.clone()));
+        }
+        self.pairs.finish();
+        for ((demand, &start), &passed) in self.demands.iter().zip(&self.starts).zip(&self.passed) {
+            demand.learn(start, overlap(&demand.groups, &groups).len(), passed);
         }
     }
 
-    /// The line that each lane reads. Where no request wants a row, another stands in, to spare the fetch.
-    #[inline(always)]
-    fn lines_of(&self, cursor: &Cursor) -> [&'a Line; STRIPE_ROWS] {
-        let codes = &self.inputs.plane(cursor.plane, cursor.stripe).codes;
-        let stand_in = &codes[cursor.left.rows.trailing_zeros() as usize % STRIPE_ROWS];
-        array::from_fn(
-            #[inline(always)]
-            |row| select_unpredictable(cursor.left.rows >> row & 1 == 1, &codes[row], stand_in),
-        )
-    }
-
-    #[inline(always)]
-    fn fetch(&self, cursor: &Cursor) {
-        prefetch(&self.inputs.plane(cursor.plane, cursor.stripe).scales);
-        self.lines_of(cursor).into_iter().for_each(prefetch);
-    }
-
-    /// Moves the cursor to a new stripe, and starts to fetch its first plane. False if no stripe is left.
-    #[inline(always)]
-    fn take_stripe(&mut self, cursor: &mut Cursor) -> bool {
-        let Some(skipped) = self.wanted.by_any[self.next_stripe..].iter().position(|&rows| rows != 0) else {
-            self.next_stripe = self.wanted.by_any.len();
-            return false;
-        };
-        cursor.stripe = self.next_stripe + skipped;
-        cursor.plane = 0;
-        cursor.left = self.wanted.of_stripe(cursor.stripe, &mut cursor.rows);
-        self.next_stripe = cursor.stripe + 1;
-        self.inputs.rows.measures[cursor.stripe].iter().for_each(prefetch);
-        if cursor.left.is_sparse() {
-            self.fetch(cursor);
-        } else {
-            let plane = self.inputs.plane(0, cursor.stripe);
-            prefetch(&plane.scales);
-            plane.codes.iter().for_each(prefetch);
+    /// Fills the slots, and returns the other requests.
+    fn arrange(&mut self) -> Vec<usize> {
+        let mut requests = Vec::from_iter(0..self.starts.len());
+        requests.sort_unstable_by_key(|&it| Reverse(self.starts[it].depth));
+        let alone = requests.split_off(requests.partition_point(|&it| self.starts[it].depth > 0));
+        self.slots.clear();
+        self.packs.clear();
+        for pack in requests.chunks(self.shape.pack) {
+            let depth = self.starts[pack[0]].depth;
+            let slots = self.slots.len()..self.slots.len() + pack.len();
+            self.slots.extend(pack.iter().map(|&it| Slot::new(self.requests[it].query, it, depth)));
+            self.packs.push(PlannedPack {
+                slots,
+                groups: hull(pack.iter().map(|&it| &self.demands[it])),
+                fetched: 0..0,
+            });
+            pack.iter().for_each(|&it| self.starts[it].deepen(depth, self.planes.len()));
         }
-        true
+        self.kernel.arrange(&self.slots);
+        self.left.resize(WINDOW_GROUPS * self.slots.len(), 0);
+        self.passed.clear();
+        self.passed.resize(self.starts.len(), 0);
+        alone
     }
 
-    /// Starts the sums of a stripe whose first plane is not worth putting in registers.
-    #[inline(always)]
-    fn start_sums<L: Lanes>(&self, simd: L, cursor: &mut Cursor) {
-        let measures = &self.inputs.rows.measures[cursor.stripe];
-        for place in places(cursor.left.requests) {
-            cursor.sums[place] = Sums(simd.store(self.starts[place].sums(simd, measures)));
+    /// Each pack fetches lines in proportion to its depth, as far as it can.
+    fn share_fetches(&mut self) {
+        let depth = |pack: &PlannedPack| self.slots[pack.slots.start].depth;
+        self.fetched.clear();
+        self.fetched.extend(first_lines(&self.planes[..self.packs.first().map_or(0, depth).div_ceil(2)]));
+        let cuts: usize = self.packs.iter().map(depth).sum();
+        let lines = self.fetched.len().min(cuts * self.shape.fetches_per_cut);
+        let place = |cuts_before: usize| self.fetched.len() - lines + lines * cuts_before / cuts;
+        let mut cuts_before = 0;
+        for pack in &mut self.packs {
+            pack.fetched = place(cuts_before)..place(cuts_before + depth(pack));
+            cuts_before += depth(pack);
         }
     }
 
-    /// Adds the cursor's plane to the sums, and drops the rows whose bounds fall short.
-    ///
-    /// The steps of testing a bound wait for each other. On processors with narrow registers they would fill the
-    /// queues and hold up the next request's multiplications, so there all the products are made first.
-    #[inline(always)]
-    fn add_plane<L: Lanes, const IS_FIRST: bool>(&mut self, simd: L, cursor: &mut Cursor) {
-        let lines = match IS_FIRST {
-            true => self.inputs.plane(0, cursor.stripe).codes.each_ref(),
-            false => self.lines_of(cursor),
-        };
-        if L::IS_WIDE {
-            let codes = simd.load_rows(lines);
-            self.prune::<L, IS_FIRST>(
-                simd,
-                cursor,
-                #[inline(always)]
-                |_, query| simd.products(&codes, query),
-            );
-        } else {
-            self.store_products(simd, cursor, lines);
-            let products = &self.products[..];
-            self.prune::<L, IS_FIRST>(
-                simd,
-                cursor,
-                #[inline(always)]
-                |place, _| simd.load(products[place].0),
-            );
+    /// The dense part of one window.
+    #[inline(never)]
+    fn multiply(&mut self, window: Range<usize>) {
+        let fetched_first = &self.fetched[..self.packs[0].fetched.start];
+        for slot in &mut self.slots {
+            let PlaneRequest { query, wanted, .. } = self.requests[slot.request];
+            slot.aim_at(query, self.pairs.thresholds[slot.request]);
+            wanted.get(window.end - 1).into_iter().for_each(prefetch);
         }
-    }
-
-    /// Multiplies the `lines` of the cursor's plane with each request that is left.
-    #[inline(always)]
-    fn store_products<L: Lanes>(&mut self, simd: L, cursor: &Cursor, lines: [&Line; STRIPE_ROWS]) {
-        let queries = self.inputs.queries(cursor.plane);
-        let products = &mut self.products[..queries.len()];
-        if cursor.left.requests.is_power_of_two() {
-            let place = cursor.left.requests.trailing_zeros() as usize;
-            products[place] = Sums(simd.store(simd.products_alone(lines, &queries[place])));
-            return;
-        }
-        let codes = simd.load_rows(lines);
-        let mut waiting = places(cursor.left.requests);
-        while let Some(first) = waiting.next() {
-            if let Some(second) = waiting.next() {
-                let both = simd.products_of_two(&codes, [&queries[first], &queries[second]]);
-                products[first] = Sums(simd.store(both[0]));
-                products[second] = Sums(simd.store(both[1]));
-            } else {
-                products[first] = Sums(simd.store(simd.products(&codes, &queries[first])));
+        self.left.fill(0);
+        self.kernel.begin_window();
+        for (group, left) in window.zip(self.left.chunks_mut(self.slots.len())) {
+            let Some(deepest) = self.packs.iter().find(|it| it.groups.contains(&group)) else { continue };
+            let planes = &self.planes[..self.slots[deepest.slots.start].depth.div_ceil(2)];
+            fetch_measures(planes, group + 1);
+            self.kernel.load(planes, group, Ahead::new(fetched_first, group));
+            for (number, pack) in self.packs.iter().enumerate().filter(|(_, it)| it.groups.contains(&group)) {
+                let (slots, ahead) =
+                    (&self.slots[pack.slots.clone()], Ahead::new(&self.fetched[pack.fetched.clone()], group));
+                self.kernel
+                    .test(&Pack { planes, group, number, slots, ahead }, &mut left[pack.slots.clone()]);
             }
         }
+        self.kernel.end_window();
     }
 
-    /// Adds each request's `products` to its sums, and tests its bounds. The first plane also starts the sums,
-    /// which spares storing and loading them.
-    #[inline(always)]
-    fn prune<L: Lanes, const IS_FIRST: bool>(
-        &self,
-        simd: L,
-        cursor: &mut Cursor,
-        products: impl Fn(usize, &QueryPlane) -> L::Floats,
-    ) {
-        let scales = self.inputs.plane(cursor.plane, cursor.stripe).scales;
-        let [steps, tails] = simd.split_halves(bytemuck::cast(scales));
-        let measures = self.inputs.rows.measures[cursor.stripe];
-        // With one length, one bounds check serves them all.
-        let queries = self.inputs.queries(cursor.plane);
-        let sums = &mut cursor.sums[..queries.len()];
-        let starts = &self.starts[..queries.len()];
-        let thresholds = &self.inputs.thresholds[..queries.len()];
-        let mut left = Left::default();
-        for place in places(cursor.left.requests) {
-            let query = &queries[place];
-            let before =
-                if IS_FIRST { starts[place].sums(simd, &measures) } else { simd.load(sums[place].0) };
-            let steps = simd.mul(steps, simd.splat(query.step));
-            let sum = simd.mul_add(products(place, query), steps, before);
-            let bounds = simd.mul_add(tails, simd.splat(query.tail), sum);
-            let rows = cursor.rows[place] & simd.at_least(bounds, thresholds[place]);
-            sums[place] = Sums(simd.store(sum));
-            cursor.rows[place] = rows;
-            left.add(place, rows);
-        }
-        cursor.left = left;
-        cursor.plane += 1;
-    }
-
-    /// Reports what is left of the stripe if its last plane is done, and otherwise goes on with it in pairs.
-    #[inline(always)]
-    fn hand_over(&mut self, cursor: &Cursor) {
-        for request in places(cursor.left.requests) {
-            let bounds = &cursor.sums[request].0;
-            let left = Survivors { request, stripe: cursor.stripe, rows: cursor.rows[request], bounds };
-            if cursor.plane == self.inputs.planes {
-                self.inputs.report(left);
-                continue;
-            }
-            for (row, sum) in left.iter() {
-                self.pairs.push(
-                    Pair { row, request: request as u16, plane: cursor.plane as u16, sum },
-                    &self.inputs,
+    #[inline(never)]
+    fn hand_on(&mut self, window: Range<usize>) {
+        for (group, left) in window.zip(self.left.chunks(self.slots.len())) {
+            for (number, left) in left.chunks(u64::BITS as usize).enumerate() {
+                let slots = self.isa.vectorize(
+                    #[inline(always)]
+                    || {
+                        left.iter()
+                            .enumerate()
+                            .fold(0, |slots, (slot, &rows)| slots | u64::from(rows != 0) << slot)
+                    },
                 );
+                for_each_bit(number, slots, |slot| {
+                    let Slot { request, depth, .. } = self.slots[slot];
+                    let wanted = self.requests[request].wanted.get(group).unwrap_or(&0);
+                    for_each_bit(group, left[slot % u64::BITS as usize] & wanted, |row| {
+                        self.passed[request] += 1;
+                        self.pairs.start(request, row, depth / 2..self.starts[request].planes);
+                    });
+                });
             }
         }
     }
 
-    /// Does one plane of the cursor's stripe, and starts to fetch its next. False if the cursor has no work left.
-    #[inline(always)]
-    fn take_turn<L: Lanes>(&mut self, simd: L, cursor: &mut Cursor) -> bool {
-        if cursor.plane > 0 {
-            self.add_plane::<L, false>(simd, cursor);
-        } else if cursor.left.is_sparse() {
-            self.start_sums(simd, cursor);
-        } else {
-            self.add_plane::<L, true>(simd, cursor);
+    fn start_alone(&mut self, request: usize, window: Range<usize>) {
+        let groups = overlap(&self.demands[request].groups, &window);
+        for group in groups.clone() {
+            let rows = self.requests[request].wanted[group];
+            for_each_bit(group, rows, |row| self.pairs.start(request, row, 0..self.starts[request].planes));
         }
-        if !cursor.left.is_sparse() && cursor.plane < self.inputs.planes {
-            self.fetch(cursor);
-            return true;
+        if !groups.is_empty() {
+            self.pairs.advance();
         }
-        if self.pairs.is_round_due() {
-            self.pairs.round(simd, &mut self.inputs);
-        }
-        self.hand_over(cursor);
-        self.take_stripe(cursor)
     }
 }
 
-impl Work for Scan<'_> {
-    #[inline(always)]
-    fn run<L: Lanes>(mut self, simd: L) {
-        let requests = self.starts.len();
-        // The processor fetches unfiltered rows ahead by itself, and more hints only crowd its own.
-        let in_flight = match self.wanted.has_unfiltered_request() {
-            true => MIN_IN_FLIGHT,
-            false => (SUMS_IN_FLIGHT / requests).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT),
-        };
-        let mut sums = vec![Sums::default(); in_flight * requests];
-        let mut cursors = Vec::with_capacity(in_flight);
-        for sums in sums.chunks_mut(requests) {
-            let mut cursor =
-                Cursor { stripe: 0, plane: 0, left: Left::default(), rows: [0; MAX_REQUESTS], sums };
-            if self.take_stripe(&mut cursor) {
-                cursors.push(cursor);
-            }
-        }
-        while !cursors.is_empty() {
-            let mut place = 0;
-            while let Some(cursor) = cursors.get_mut(place) {
-                if self.take_turn(simd, cursor) {
-                    place += 1;
-                } else {
-                    cursors.swap_remove(place);
-                }
-            }
-        }
-        while !self.pairs.is_empty() {
-            self.pairs.round(simd, &mut self.inputs);
-        }
+/// Calls `visit` with the place of each set bit, in a set of which this `word` has this `number`.
+#[inline(always)]
+fn for_each_bit(number: usize, mut word: u64, mut visit: impl FnMut(usize)) {
+    while word != 0 {
+        visit(number * u64::BITS as usize + word.trailing_zeros() as usize);
+        word &= word - 1;
     }
+}
+
+#[inline(always)]
+fn fetch_measures(planes: &[Plane], group: usize) {
+    for measures in planes.iter().filter_map(|it| it.measures.as_chunks::<GROUP_ROWS>().0.get(group)) {
+        measures.iter().step_by(LINE_BYTES / size_of::<Measures>()).for_each(prefetch);
+    }
+}
+
+/// From the first group that any of the demands wants, to the last.
+fn hull<'a>(demands: impl Iterator<Item = &'a Demand<'a>>) -> Range<usize> {
+    let ranges = demands.map(|it| it.groups.clone()).filter(|groups| !groups.is_empty());
+    ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+}
+
+fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
+    a.start.max(b.start)..a.end.min(b.end)
 }

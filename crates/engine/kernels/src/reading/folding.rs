@@ -32,7 +32,7 @@ pub fn read_rows(isa: Isa, query: &[f32], rows: Rows, next: Rows) -> Option<[Rea
     }
     match isa.0 {
         // SAFETY: `isa` and the test above vouch for the features, and the caller checked the lengths.
-        Kind::Avx512Vnni => Some(unsafe { read_512(query, rows, next) }),
+        Kind::Amx | Kind::Avx512Vnni => Some(unsafe { read_512(query, rows, next) }),
         // SAFETY: as above.
         Kind::Avx2 => Some(unsafe { read_256(query, rows, next) }),
         Kind::Portable => None,

@@ -306,11 +306,14 @@ impl Job {
             // A predicted cutoff relies on each node's beginning at a random slice.
             let first = self.advisor.seed() as usize % plan.slices.len().max(1);
             plan.slices.rotate_left(first);
-            // A small scan would wait longer for others than it takes alone, and one with many terms would
-            // hold the others up.
+            // A small scan would wait longer for others than it takes alone, and one with many terms, or one that
+            // streams planes from the disk, would hold the others up.
             let is_long = plan.documents >= self.turn_documents().into();
-            let is_shared =
-                self.settings.threads > 0 && self.has_vector() && is_long && !self.has_many_terms();
+            let is_shared = self.settings.threads > 0
+                && self.has_vector()
+                && is_long
+                && !self.has_many_terms()
+                && !self.may_stream();
             // This is set before the plan, since a turn that was queued for the filter may begin at any time.
             self.next_slice.store(if is_shared { plan.slices.len() } else { 0 }, Relaxed);
             assert!(self.plan.set(plan).is_ok(), "one turn ends the filtering");

@@ -99,3 +99,31 @@ async fn more_searches_than_fit_one_pass_lose_no_hit() {
         run_together(&engine, &cases, threads as u64).await;
     }
 }
+
+#[tokio::test]
+async fn queries_that_stream_the_late_planes_lose_no_hit() {
+    let corpus = Corpus::new(tideline_corpus::Settings { dimensions: 512, ..corpus(1).settings() });
+    let schema = corpus.schema();
+    let mut twin = Twin::new(&schema);
+    twin.write(&schema.validate_write(corpus.write(0..2 * FILE_DOCUMENTS)).unwrap());
+    twin.shard.checkpoint().unwrap();
+    while twin.shard.merge_once().unwrap() {}
+    let view = twin.shard.view(Snapshot(1));
+    let mut rng = SeededRng::new(&[0]);
+    let cases = Vec::from_iter((0..24).filter_map(|number| {
+        let mix = Mix { kinds: vec![(Kind::Vector, 1), (Kind::Sum, 1)], ..Mix::default() };
+        let mut search = corpus.search(&mix, number).1;
+        let Query::Ranked(Ranking::Vector(vector) | Ranking::Sum { vector, .. }) = &mut search.query else {
+            unreachable!("both kinds have a vector")
+        };
+        // Noise has as much of its length in the weak planes as in the strong.
+        if number % 2 == 0 {
+            vector.fill_with(|| rng.normal());
+            let codes = view.segments().unwrap()[0].codes().unwrap();
+            assert!(codes.may_stream(Settings::small().isa, vector, &Default::default()));
+        }
+        twin.case(&schema.validate_search(search).unwrap(), Snapshot(1))
+    }));
+    let engine = Engine::with_settings(Settings { threads: 2, slice_rows: 1024, ..Settings::small() });
+    run_together(&engine, &cases, 2).await;
+}

@@ -29,7 +29,7 @@
 //! `3|q|(|β| + |e| + |sc| + slack)`, so `2^-18` of a third of that covers the errors twice over.
 //! Underflow loses `2^-150` at a time, which is then multiplied by less than `2^85`.
 
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 use tideline_kernels::{CODE_BIAS, Isa, Query, round_up};
 
@@ -45,7 +45,7 @@ pub struct CodedQuery {
     pub(crate) integers: Query,
     rough: Rough,
     /// It is made on first use, since many blocks have no row that needs a close bound.
-    close: OnceCell<QueryCode<Vec<i16>>>,
+    close: OnceLock<QueryCode<Vec<i16>>>,
 }
 
 /// What a row's measures are multiplied by, for its rough bound.
@@ -85,7 +85,7 @@ impl CodedQuery {
         let QueryCode { integers, step, lost } = split.rough_code(isa);
         let radius = [split.rest, lost, split.whole].map(|length| length as f32);
         let rough = Rough { along: split.along as f32, step: step as f32, radius };
-        Self { isa, split, integers, rough, close: OnceCell::new() }
+        Self { isa, split, integers, rough, close: OnceLock::new() }
     }
 
     /// False only if no rough bound reaches `threshold`, since rounding is monotone. It takes half the work of computing them.

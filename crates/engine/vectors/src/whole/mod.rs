@@ -1,4 +1,4 @@
-//! Codes that are multiplied whole: those of small segments, and of vectors that no basis helps with.
+//! Codes that are multiplied whole: those of small segments, of vectors that no basis helps with, and of a basis's outliers.
 //!
 //! With `width` the dimensions rounded up to 64, a block's `v` rows are three parts:
 //!
@@ -85,6 +85,12 @@ pub struct Encoder {
 impl Encoder {
     pub fn new(isa: Isa, dimensions: usize) -> Self {
         Self { isa, dimensions, sample: Vec::new(), axis: None, codes: Vec::new(), measures: Vec::new() }
+    }
+
+    /// Like [`Self::push`], in a block all of whose rows are pushed with this `axis`.
+    pub fn push_along(&mut self, axis: &[f32], vector: &[f32]) {
+        self.axis.get_or_insert_with(|| axis.to_vec());
+        self.push(vector);
     }
 
     pub fn push(&mut self, vector: &[f32]) {

@@ -28,6 +28,7 @@ pub struct Request<'a> {
 /// Rough upper bounds on one request's scores for some rows, which ascend. The request need not want them all.
 pub struct UpperBounds<'a> {
     isa: Isa,
+    block: &'a Rows<'a>,
     wanted: &'a [u64],
     rows: &'a [u32],
     coded: &'a CodedQuery,
@@ -76,7 +77,7 @@ impl Rows<'_> {
             for (query, &place) in places.iter().enumerate() {
                 let Request { coded, wanted } = &requests[place];
                 let sums = multiplier.sums(query);
-                visit(place, UpperBounds { isa, wanted, rows, coded, sums, columns: &columns });
+                visit(place, UpperBounds { isa, block: self, wanted, rows, coded, sums, columns: &columns });
             }
         }
     }
@@ -92,7 +93,7 @@ impl UpperBounds<'_> {
     /// Calls `visit` with each wanted row whose bound is at least `threshold`, and the bound.
     #[inline]
     pub fn reaching(&self, threshold: f32, mut visit: impl FnMut(u32, f32)) {
-        let Self { isa, wanted, rows, coded, sums, columns } = *self;
+        let Self { isa, wanted, rows, coded, sums, columns, .. } = *self;
         isa.vectorize(
             #[inline(always)]
             || {
@@ -111,31 +112,15 @@ impl UpperBounds<'_> {
         );
     }
 
-    /// Puts each wanted row's bound in `out[row - first_row]`. It makes room by adding minus infinities.
-    pub fn copy_to(&self, out: &mut Vec<f32>, first_row: u32) {
-        let Self { isa, wanted, rows, coded, sums, columns } = *self;
-        let first = rows[0] as usize;
-        let last = rows[rows.len() - 1] as usize;
-        let first_row = first_row as usize;
-        out.resize(out.len().max((last + 1).saturating_sub(first_row)), f32::NEG_INFINITY);
-        isa.vectorize(
-            #[inline(always)]
-            || {
-                // The rows are among the wanted ones, or the other way round, so equal counts mean equal sets.
-                let words = first / WORD_ROWS..=last / WORD_ROWS;
-                let count: u32 = words.map(|number| word(wanted, number).count_ones()).sum();
-                if count as usize != rows.len() {
-                    return self
-                        .reaching(f32::NEG_INFINITY, |row, upper| out[row as usize - first_row] = upper);
-                }
-                if last - first + 1 == rows.len() {
-                    return coded.rough_uppers(sums, columns, &mut out[first - first_row..=last - first_row]);
-                }
-                let mut uppers = [0.0; WINDOW_ROWS];
-                coded.rough_uppers(sums, columns, &mut uppers);
-                rows.iter().zip(uppers).for_each(|(&row, upper)| out[row as usize - first_row] = upper);
-            },
-        );
+    /// Like [`Self::reaching`], with the close bounds.
+    #[inline]
+    pub fn closely_reaching(&self, threshold: f32, mut visit: impl FnMut(u32, [f32; 2])) {
+        self.reaching(threshold, |row, _| {
+            let bounds = self.block.close_bounds(self.coded, row as usize);
+            if bounds[1] >= threshold {
+                visit(row, bounds);
+            }
+        });
     }
 }
 

@@ -18,7 +18,7 @@ fn check_both(rows: &[Row], queries: &[Vec<f32>], case: &str) -> Vec<f64> {
     let mut gaps = check(&build(dimensions, rows, None), rows, queries, case);
     if dimensions <= MAX_FITTED_DIMENSIONS {
         gaps.extend(check(&build(dimensions, rows, Some(&fit(dimensions, rows))), rows, queries, case));
-        check(&build(dimensions, rows, Some(&identity(dimensions))), rows, queries, case);
+        check(&build(dimensions, rows, Some(&identity(dimensions, rows))), rows, queries, case);
     }
     gaps
 }
@@ -101,7 +101,7 @@ fn a_shared_sweep_shows_each_request_its_own_rows_once() {
         let mut copied = vec![vec![f32::NAN; ROWS]; count];
         block.sweep(isa, &Vec::from_iter(requests), |query, bounds| {
             bounds.reaching(0.5, |row, _| seen[query * ROWS + row as usize] += 1);
-            bounds.copy_to(&mut copied[query], 0);
+            bounds.reaching(threshold, |row, upper| copied[query][row as usize] = upper);
             threshold
         });
         for (i, (&upper, copied)) in all.iter().zip(copied.concat()).enumerate() {
@@ -110,9 +110,7 @@ fn a_shared_sweep_shows_each_request_its_own_rows_once() {
             let is_wanted = wanted.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1);
             let is_shown = is_wanted && rows[row].is_some();
             assert_eq!(seen[i], i32::from(is_shown && copied >= 0.5));
-            // A row that goes alone is rounded in another way than one in a stripe.
-            let rounding = if block.is_pruned() { 1e-5 } else { 0.0 };
-            assert!(if is_shown { (copied - upper).abs() <= rounding } else { copied.is_nan() });
+            assert!(if is_shown { copied == upper } else { copied.is_nan() });
         }
     }
 }
@@ -131,13 +129,15 @@ fn a_common_direction_does_not_loosen_the_bounds() {
     };
     let upright = gap(0.0);
     let leaning = gap(20.0);
-    // A rotation makes uniform components normal, and those lose more to a code.
-    let kinds =
-        [1.0, 1.25].into_iter().flat_map(|allowance| Isa::available().map(move |isa| (isa, allowance)));
-    for (((isa, allowance), upright), leaning) in kinds.zip(upright).zip(leaning) {
+    // A rotation makes uniform components normal, and those lose more to a code. A planar code also has only 16 bits
+    // for the part along the axis, where a whole one has an `f32`.
+    let kinds = [(1.0, 1.5), (1.25, 2.5)]
+        .into_iter()
+        .flat_map(|allowance| Isa::available().map(move |isa| (isa, allowance)));
+    for (((isa, (allowance, growth)), upright), leaning) in kinds.zip(upright).zip(leaning) {
         // With AVX2 a query's code is coarser, on purpose.
         let widest = allowance * if format!("{isa:?}").contains("Avx2") { 5.0 } else { 3.0 };
-        assert!(upright < widest && leaning < 1.5 * upright, "{isa:?}: {upright} and {leaning}");
+        assert!(upright < widest && leaning < growth * upright, "{isa:?}: {upright} and {leaning}");
     }
 }
 

@@ -5,29 +5,33 @@ use rand::seq::IndexedRandom;
 pub use rand_chacha::ChaCha8Rng as Chance;
 use tideline_kernels::Isa;
 use tideline_model::score;
-use tideline_vectors::{BLOCK_ROWS, Basis, Block, Builder, CodedQuery, Codes, Request, RotatedQueries};
+use tideline_vectors::{
+    BLOCK_ROWS, Basis, Block, Builder, CodedQuery, Codes, PlaneBytes, Planes, Request, RotatedQueries,
+};
 
 pub type Row = Option<Vec<f32>>;
 
-pub fn encode(dimensions: usize, rows: &[Row], basis: Option<&Arc<Basis>>) -> Vec<u8> {
+pub fn encode(dimensions: usize, rows: &[Row], basis: Option<&Arc<Basis>>) -> (Vec<u8>, Vec<PlaneBytes>) {
     let mut bytes = Vec::new();
     let mut builder = Builder::new(Isa::best(), dimensions as u32, basis.cloned(), &mut bytes);
     rows.iter().for_each(|row| builder.push(row.as_deref(), &mut bytes));
-    builder.finish(&mut bytes);
-    bytes
+    let planes = builder.finish(&mut bytes);
+    (bytes, planes)
 }
 
 pub fn build(dimensions: usize, rows: &[Row], basis: Option<&Arc<Basis>>) -> Codes {
-    Codes::read(&encode(dimensions, rows, basis).into(), dimensions as u32, rows.len() as u32).unwrap()
+    let (bytes, planes) = encode(dimensions, rows, basis);
+    Codes::read(&bytes.into(), Planes::all(planes), dimensions as u32, rows.len() as u32).unwrap()
 }
 
 pub fn fit(dimensions: usize, rows: &[Row]) -> Arc<Basis> {
     Arc::new(Basis::fit(Isa::best(), dimensions, rows.iter().flatten().cloned().collect()))
 }
 
-/// It rotates nothing, so a test can choose what lies in each plane.
-pub fn identity(dimensions: usize) -> Arc<Basis> {
-    Arc::new(Basis::new(&vec![0.0; dimensions], |row, column| f32::from(row == column)))
+/// It rotates nothing, so a test can choose what lies in each plane. Its grid suits the `rows`.
+pub fn identity(dimensions: usize, rows: &[Row]) -> Arc<Basis> {
+    let sample = Vec::from_iter(rows.iter().flatten().take(300).cloned());
+    Arc::new(Basis::new(&vec![0.0; dimensions], |row, column| f32::from(row == column), &sample))
 }
 
 pub fn code_query(isa: Isa, block: Block, query: &[f32]) -> CodedQuery {
@@ -42,7 +46,7 @@ pub fn rough_uppers(isa: Isa, block: Block, rows: usize, coded_queries: &[CodedQ
         coded_queries.iter().map(|coded| Request { coded, wanted: &wanted, threshold }).collect();
     let mut uppers = vec![vec![0.0; rows]; coded_queries.len()];
     block.sweep(isa, &requests, |query, bounds| {
-        bounds.copy_to(&mut uppers[query], 0);
+        bounds.reaching(threshold, |row, upper| uppers[query][row as usize] = upper);
         threshold
     });
     uppers
@@ -110,6 +114,11 @@ fn check_block(isa: Isa, block: Block, rows: &[Row], queries: &[Vec<f32>], case:
 
 pub fn uniform(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
     (0..dimensions).map(|_| chance.random_range(-1.0..1.0)).collect()
+}
+
+/// Each dimension is weaker than the one before.
+pub fn falling(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
+    (1..).zip(uniform(chance, dimensions)).map(|(place, x)| x * 0.98f32.powi(place)).collect()
 }
 
 /// Many of these are coded with no loss at all, which leaves only rounding between bound and score.

@@ -3,4 +3,5 @@
 mod any_code;
 mod format;
 mod harness;
-mod prefixes;
+mod late_planes;
+mod planar;

@@ -50,14 +50,22 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepO
         let query = &queries[place];
         let output = &mut outputs[place];
         match &mut output.sum {
-            None => uppers.reaching(output.shortlist.threshold(), |row, upper| {
-                query.consider(query.base + row, Score::ZERO, upper, &mut output.shortlist);
+            None => uppers.closely_reaching(output.shortlist.threshold(), |row, bounds| {
+                query.list(query.base + row, Score::ZERO, bounds, &mut output.shortlist);
             }),
             Some(sum) => sum.take(&uppers, query, &mut output.shortlist),
         }
         output.threshold()
     });
     queries.into_iter().zip(outputs).collect()
+}
+
+impl Job {
+    /// Whether its query needs planes that are not in memory.
+    pub(super) fn may_stream(&self) -> bool {
+        let mut codes = self.segments().iter().filter_map(SegmentView::codes);
+        codes.any(|codes| codes.may_stream(self.settings.isa, self.vector(), &self.rotated))
+    }
 }
 
 impl SweepOutput<'_> {
@@ -97,10 +105,14 @@ impl<'a> SweepQuery<'a> {
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
     #[inline]
     pub fn consider(&self, ordinal: u32, text: Score, vector_upper: f32, shortlist: &mut Shortlist) {
-        if self.job.blend(text, vector_upper).value() < shortlist.threshold() {
-            return;
+        if self.job.blend(text, vector_upper).value() >= shortlist.threshold() {
+            self.list(ordinal, text, self.block.close_bounds(&self.coded, ordinal - self.base), shortlist);
         }
-        let [lower, upper] = self.block.close_bounds(&self.coded, ordinal - self.base);
+    }
+
+    /// Like [`Self::consider`], with the close bounds of its vector's score.
+    #[inline]
+    fn list(&self, ordinal: u32, text: Score, [lower, upper]: [f32; 2], shortlist: &mut Shortlist) {
         let mut lower = self.job.blend(text, lower);
         let upper = self.job.blend(text, upper);
         if upper.value() < shortlist.threshold() {

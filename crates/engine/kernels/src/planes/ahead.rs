@@ -1,0 +1,49 @@
+//! Fetches a group's rows while the group before it is multiplied.
+//!
+//! The fetches must be spread among the products. A Zen 5 drops most of a long burst, and other processors stall on it.
+
+use super::{GROUP_ROWS, Plane};
+use crate::prefetch_address;
+use crate::tiles::Line;
+
+/// The lines that one call of a kernel is to fetch.
+#[derive(Clone, Copy, Default)]
+pub struct Ahead<'a> {
+    /// Where they would be in the first group.
+    lines: &'a [*const Line],
+    rows_on: usize,
+}
+
+/// Where the first group's lines are, a row after another.
+pub fn first_lines(planes: &[Plane]) -> impl Iterator<Item = *const Line> {
+    (0..GROUP_ROWS)
+        .flat_map(move |row| planes.iter().map(move |plane| plane.codes.as_ptr().wrapping_add(row)))
+}
+
+impl<'a> Ahead<'a> {
+    /// `lines` are some of the [`first_lines`], and `group` is the one that is multiplied.
+    #[inline(always)]
+    pub fn new(lines: &'a [*const Line], group: usize) -> Self {
+        Self { lines, rows_on: (group + 1) * GROUP_ROWS }
+    }
+
+    /// Fetches its line of this number, if it has so many.
+    #[inline(always)]
+    pub fn fetch_one(self, number: usize) {
+        if let Some(line) = self.lines.get(number) {
+            prefetch_address(line.wrapping_add(self.rows_on));
+        }
+    }
+
+    #[inline(always)]
+    pub fn fetch_all(self) {
+        (0..self.lines.len()).for_each(|number| self.fetch_one(number));
+    }
+
+    /// One of `count` equal parts.
+    #[inline(always)]
+    pub fn part(self, number: usize, count: usize) -> Self {
+        let end = |number: usize| (self.lines.len() * number) as u32 / count as u32;
+        Self { lines: &self.lines[end(number) as usize..end(number + 1) as usize], ..self }
+    }
+}

@@ -1,0 +1,188 @@
+//! What each instruction set supplies to a scan by planes: the dense test, and the close products of pairs.
+
+#[cfg(target_arch = "x86_64")]
+mod amx;
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+#[cfg(target_arch = "aarch64")]
+mod neon;
+mod portable;
+#[cfg(any(test, target_arch = "x86_64"))]
+pub(super) mod tiled;
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) use amx::has_sound_amx;
+
+use super::ahead::Ahead;
+use super::query::{ClosePlane, RoughCut};
+use super::{GROUP_ROWS, Measures, Pair, Plane, PlaneQuery};
+use crate::tiles::Line;
+use crate::{Isa, Kind, prefetch_address};
+
+/// The close products of a list of pairs fetch about so many lines ahead.
+const LINES_AHEAD: usize = 24;
+
+/// A value of such a type proves that the processor has its instructions.
+pub(super) trait Kernel {
+    fn shape(&self) -> Shape;
+
+    /// Takes note of the slots of a new plan.
+    fn arrange(&mut self, _slots: &[Slot]) {}
+
+    /// Between this call and [`Self::end_window`], the thread does nothing but load and test.
+    fn begin_window(&mut self) {}
+
+    fn end_window(&mut self) {}
+
+    /// Brings a group's rows into the form that multiplies fastest, once for all packs.
+    fn load(&mut self, _planes: &[Plane], _group: usize, ahead: Ahead) {
+        ahead.fetch_all();
+    }
+
+    /// For each slot, sets a bit for each row of the loaded group whose rough bound reaches the slot's threshold.
+    /// It may set more only as [`super::RoughLimits::span`] allows.
+    fn test(&mut self, pack: &Pack, passing: &mut [u64]);
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    /// So many queries are multiplied together, to one depth.
+    pub pack: usize,
+    pub takes_whole_planes: bool,
+    /// About what 32 dimensions of one pair cost.
+    pub cut_ns: f32,
+    /// How many lines a test can fetch, for each cut that it multiplies.
+    pub fetches_per_cut: usize,
+}
+
+/// A request in the dense part.
+#[derive(Clone, Copy)]
+pub(super) struct Slot<'a> {
+    pub request: usize,
+    /// The cuts that are multiplied.
+    pub depth: usize,
+    /// The query's words, up to that depth.
+    words: &'a [i32],
+    cut: RoughCut,
+    /// A row passes if its bytes' product and the terms of its measures bring this up to 0.
+    start: i32,
+}
+
+/// Slots of one depth, and the rows that they are tested on.
+pub(super) struct Pack<'a> {
+    pub planes: &'a [Plane<'a>],
+    pub group: usize,
+    /// Its place among the packs.
+    #[cfg_attr(not(any(test, target_arch = "x86_64")), expect(dead_code))]
+    pub number: usize,
+    pub slots: &'a [Slot<'a>],
+    pub ahead: Ahead<'a>,
+}
+
+impl<'a> Slot<'a> {
+    pub fn new(query: &'a PlaneQuery, request: usize, depth: usize) -> Self {
+        let words = &query.words[..depth * (query.words.len() / query.rough.len())];
+        Self { request, depth, words, cut: query.rough[depth - 1], start: 0 }
+    }
+
+    #[inline]
+    pub fn aim_at(&mut self, query: &PlaneQuery, threshold: i32) {
+        self.start = -query.rough_threshold(threshold) - self.cut.bias;
+    }
+}
+
+impl Pack<'_> {
+    /// The measures of the plane in which the test falls, and which of its two cuts that is.
+    #[inline(always)]
+    fn measures(&self) -> (&[Measures; GROUP_ROWS], usize) {
+        let cut = self.slots[0].depth - 1;
+        (&self.planes[cut / 2].measures.as_chunks().0[self.group], cut % 2)
+    }
+}
+
+#[inline(always)]
+fn lines<'a>(plane: &Plane<'a>, group: usize) -> &'a [Line; GROUP_ROWS] {
+    &plane.codes.as_chunks().0[group]
+}
+
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub(super) fn choose(isa: Isa, requests: usize) -> Box<dyn Kernel> {
+    match isa.0 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: `available` saw the features before it made `isa`.
+        Kind::Amx if requests >= amx::MIN_REQUESTS => Box::new(tiled::Tiled::new(unsafe { amx::Amx::new() })),
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
+        Kind::Amx | Kind::Avx512Vnni => Box::new(unsafe { avx512::Vnni::new() }),
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
+        Kind::Avx2 if requests == 1 => Box::new(unsafe { avx2::Lone::new() }),
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
+        Kind::Avx2 => Box::new(unsafe { avx2::Avx2::new() }),
+        #[cfg(target_arch = "aarch64")]
+        // SAFETY: as above.
+        Kind::Neon => Box::new(unsafe { neon::Neon::new() }),
+        Kind::Portable => Box::new(portable::Portable),
+    }
+}
+
+/// Adds to each pair's sum its products in these planes, the first of which is the queries' plane `first`.
+#[inline]
+pub(super) fn add_close_products(
+    isa: Isa,
+    planes: &[Plane],
+    first: usize,
+    queries: &[&[ClosePlane]],
+    pairs: &mut [Pair],
+) {
+    let factors = CloseFactors { planes, first, queries };
+    match isa.0 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: `available` saw the features before it made `isa`.
+        Kind::Amx | Kind::Avx512Vnni => unsafe { avx512::add_close_products(factors, pairs) },
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
+        Kind::Avx2 => unsafe { avx2::add_close_products(factors, pairs) },
+        _ => portable::add_close_products(factors, pairs),
+    }
+}
+
+#[derive(Clone, Copy)]
+struct CloseFactors<'a> {
+    planes: &'a [Plane<'a>],
+    first: usize,
+    queries: &'a [&'a [ClosePlane]],
+}
+
+impl<'a> CloseFactors<'a> {
+    /// Adds `product` to each pair, and meanwhile fetches the lines of later ones.
+    #[inline(always)]
+    fn add_to(self, pairs: &mut [Pair], product: impl Fn(Pair) -> i32) {
+        let ahead = LINES_AHEAD.div_ceil(self.planes.len());
+        for place in 0..pairs.len() {
+            if let Some(later) = pairs.get(place + ahead) {
+                let row = usize::from(later.row);
+                self.planes.iter().for_each(|plane| prefetch_address(plane.codes.as_ptr().wrapping_add(row)));
+            }
+            let pair = &mut pairs[place];
+            pair.sum += product(*pair);
+            if self.first == 0 {
+                let byte = self.planes[0].codes[usize::from(pair.row)][0];
+                pair.sum += self.queries[usize::from(pair.request)][0].excess * i32::from(byte);
+            }
+        }
+    }
+
+    /// Each line of the pair's row, and the integers that it is multiplied by.
+    #[inline(always)]
+    fn of(self, pair: Pair) -> impl Iterator<Item = (&'a Line, &'a [i16; size_of::<Line>()])> {
+        let query = &self.queries[usize::from(pair.request)][self.first..self.first + self.planes.len()];
+        self.planes
+            .iter()
+            .zip(query)
+            .map(move |(plane, it)| (&plane.codes[usize::from(pair.row)], &it.values))
+    }
+}

@@ -1,0 +1,229 @@
+//! The dense kernel for AMX, written against the few tile instructions that it needs. [`Twin`] carries those out in
+//! plain Rust, so every machine can test the kernel, and one with AMX can check its processor.
+//!
+//! Sixteen rows of a plane are a tile as they lie. The tiles 0 to 3 hold the sums of a group's 64 rows for 16 queries.
+//! Planes of the queries take turns in 4 and 5, and rows in 6 and 7.
+
+use bytemuck::{Pod, Zeroable, cast, cast_mut, cast_ref};
+
+use super::{Kernel, Pack, Shape, Slot, lines, portable};
+use crate::planes::GROUP_ROWS;
+use crate::tiles::Line;
+
+pub const TILE_LINES: usize = 16;
+const PACK: usize = 16;
+const STRIPES: usize = GROUP_ROWS / TILE_LINES;
+
+pub type Tile = [Line; TILE_LINES];
+
+/// A tile of words. A line has one for each query of a pack.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct SumTile(pub [[i32; PACK]; TILE_LINES]);
+
+/// Eight tile registers of 16 lines of 64 bytes. They hold nothing outside `configure` and `release`.
+pub trait TileUnit {
+    /// `ldtilecfg`.
+    fn configure(&mut self);
+    /// `tilerelease`.
+    fn release(&mut self);
+    /// `tilezero`.
+    fn zero<const TILE: usize>(&mut self);
+    /// `tileloadd`.
+    fn load<const TILE: usize>(&mut self, from: &Tile);
+    /// `tilestored`.
+    fn store<const TILE: usize>(&mut self, to: &mut Tile);
+    /// `tdpbusd`: to word `q` of line `r` of the sums, adds the unsigned bytes of line `r` of the rows times the
+    /// signed bytes in word `q` of each line of the queries.
+    fn multiply<const SUMS: usize, const ROWS: usize, const QUERIES: usize>(&mut self);
+}
+
+/// The tiles, while they are configured.
+#[derive(Default)]
+pub struct Twin(Option<Box<[Tile; 8]>>);
+
+type Test = unsafe fn(&[SumTile; STRIPES], &Pack, &mut [u64]);
+
+pub struct Tiled<Unit> {
+    unit: Unit,
+    /// This processor can run it.
+    test: Test,
+    /// A tile for each plane of each pack. Line `w` has word `w` of each query.
+    queries: Vec<SumTile>,
+    /// Where each pack's tiles begin.
+    firsts: Vec<usize>,
+    sums: [SumTile; STRIPES],
+}
+
+impl<Unit> Tiled<Unit> {
+    pub fn new(unit: Unit) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if crate::avx512::is_available() {
+            return Self { test: super::avx512::test_tiles, ..Self::plain(unit) };
+        }
+        Self::plain(unit)
+    }
+
+    /// It tests the sums in plain code.
+    pub fn plain(unit: Unit) -> Self {
+        Self { unit, test: test_plainly, queries: Vec::new(), firsts: Vec::new(), sums: Zeroable::zeroed() }
+    }
+}
+
+impl<Unit: TileUnit> Kernel for Tiled<Unit> {
+    fn shape(&self) -> Shape {
+        Shape { pack: PACK, takes_whole_planes: true, cut_ns: 0.02, fetches_per_cut: GROUP_ROWS }
+    }
+
+    fn arrange(&mut self, slots: &[Slot]) {
+        self.queries.clear();
+        self.firsts.clear();
+        for pack in slots.chunks(PACK) {
+            assert!(pack[0].depth.is_multiple_of(2), "a tile is a whole plane");
+            let first = self.queries.len();
+            self.firsts.push(first);
+            self.queries.resize(first + pack[0].depth / 2, SumTile::zeroed());
+            let lines: &mut [[i32; PACK]] = bytemuck::cast_slice_mut(&mut self.queries[first..]);
+            for (place, slot) in pack.iter().enumerate() {
+                lines.iter_mut().zip(slot.words).for_each(|(line, &word)| line[place] = word);
+            }
+        }
+    }
+
+    fn begin_window(&mut self) {
+        self.unit.configure();
+    }
+
+    fn end_window(&mut self) {
+        self.unit.release();
+    }
+
+    fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
+        let unit = &mut self.unit;
+        unit.zero::<0>();
+        unit.zero::<1>();
+        unit.zero::<2>();
+        unit.zero::<3>();
+        let queries = &self.queries[self.firsts[pack.number]..][..pack.slots[0].depth / 2];
+        for (number, (plane, queries)) in pack.planes.iter().zip(queries).enumerate() {
+            pack.ahead.part(0, 2).part(number, pack.slots[0].depth / 2).fetch_all();
+            match number % 2 {
+                0 => add_plane::<4>(unit, lines(plane, pack.group), queries),
+                _ => add_plane::<5>(unit, lines(plane, pack.group), queries),
+            }
+        }
+        unit.store::<0>(cast_mut(&mut self.sums[0]));
+        unit.store::<1>(cast_mut(&mut self.sums[1]));
+        unit.store::<2>(cast_mut(&mut self.sums[2]));
+        unit.store::<3>(cast_mut(&mut self.sums[3]));
+        // SAFETY: the constructor chose a test that this processor can run.
+        unsafe { (self.test)(&self.sums, pack, passing) };
+    }
+}
+
+#[inline(always)]
+fn add_plane<const QUERIES: usize>(unit: &mut impl TileUnit, rows: &[Line; GROUP_ROWS], queries: &SumTile) {
+    let stripes: &[Tile; STRIPES] = cast_ref(rows);
+    unit.load::<QUERIES>(cast_ref(queries));
+    unit.load::<6>(&stripes[0]);
+    unit.multiply::<0, 6, QUERIES>();
+    unit.load::<7>(&stripes[1]);
+    unit.multiply::<1, 7, QUERIES>();
+    unit.load::<6>(&stripes[2]);
+    unit.multiply::<2, 6, QUERIES>();
+    unit.load::<7>(&stripes[3]);
+    unit.multiply::<3, 7, QUERIES>();
+}
+
+fn test_plainly(sums: &[SumTile; STRIPES], pack: &Pack, passing: &mut [u64]) {
+    for (slot, rows) in passing.iter_mut().enumerate() {
+        *rows = portable::passing_rows(pack, slot, |row| sums[row / TILE_LINES].0[row % TILE_LINES][slot]);
+    }
+}
+
+impl Twin {
+    fn tiles(&mut self) -> &mut [Tile; 8] {
+        self.0.as_mut().expect("a processor faults on a tile that is not configured")
+    }
+}
+
+impl TileUnit for Twin {
+    fn configure(&mut self) {
+        self.0 = Some(Box::new(Zeroable::zeroed()));
+    }
+
+    fn release(&mut self) {
+        self.0 = None;
+    }
+
+    fn zero<const TILE: usize>(&mut self) {
+        self.tiles()[TILE] = Zeroable::zeroed();
+    }
+
+    fn load<const TILE: usize>(&mut self, from: &Tile) {
+        self.tiles()[TILE] = *from;
+    }
+
+    fn store<const TILE: usize>(&mut self, to: &mut Tile) {
+        *to = self.tiles()[TILE];
+    }
+
+    fn multiply<const SUMS: usize, const ROWS: usize, const QUERIES: usize>(&mut self) {
+        let tiles = self.tiles();
+        let mut sums: SumTile = cast(tiles[SUMS]);
+        for (sums, row) in sums.0.iter_mut().zip(&tiles[ROWS]) {
+            for (query, sum) in sums.iter_mut().enumerate() {
+                let integer =
+                    |place: usize| i32::from(tiles[QUERIES][place / 4][4 * query + place % 4] as i8);
+                *sum += row.iter().enumerate().map(|(place, &x)| i32::from(x) * integer(place)).sum::<i32>();
+            }
+        }
+        tiles[SUMS] = cast(sums);
+    }
+}
+
+/// Whether the kernel gives the same sums and the same rows with this unit as it does in plain Rust. The trial has full and
+/// short packs of several depths, the largest products, and thresholds that about half of the rows pass.
+pub fn agrees_with_twin(unit: impl TileUnit) -> bool {
+    const PLANES: usize = 5;
+    let mut state = 1u32;
+    let mut bytes = |count: usize| {
+        let mut next = || {
+            state = state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            (state >> 24) as u8
+        };
+        Vec::from_iter((0..count).map(|_| next()))
+    };
+    let (mut codes, measures) =
+        (bytes(PLANES * GROUP_ROWS * size_of::<Line>()), bytes(PLANES * GROUP_ROWS * 4));
+    let mut words = Vec::from_iter(bytes(4 * 200).as_chunks().0.iter().copied().map(i32::from_le_bytes));
+    codes[..size_of::<Line>()].fill(u8::MAX);
+    words[..TILE_LINES].fill(cast([-127i8; 4]));
+    let codes = bytemuck::cast_slice(&codes).chunks(GROUP_ROWS);
+    let planes = codes.zip(bytemuck::cast_slice(&measures).chunks(GROUP_ROWS));
+    let planes = Vec::from_iter(planes.map(|(codes, measures)| crate::Plane { codes, measures }));
+    let slots = Vec::from_iter((0..2 * PACK + 3).map(|request| {
+        let planes = [PLANES, 2, 1][request / PACK];
+        let words = &words[3 * request..][..planes * TILE_LINES];
+        let bias = 128 * bytemuck::cast_slice::<_, i8>(words).iter().map(|&it| i32::from(it)).sum::<i32>();
+        let cut = super::RoughCut { bias, factors: 0x0003_0001 * request as i32, ceiling: 0 };
+        Slot { request, depth: 2 * planes, words, cut, start: -bias }
+    }));
+    run_trial(Tiled::new(unit), &planes, &slots) == run_trial(Tiled::plain(Twin::default()), &planes, &slots)
+}
+
+fn run_trial(mut kernel: Tiled<impl TileUnit>, planes: &[crate::Plane], slots: &[Slot]) -> Vec<u64> {
+    let mut results = Vec::new();
+    kernel.arrange(slots);
+    for (number, slots) in slots.chunks(PACK).enumerate() {
+        let mut passing = vec![0; slots.len()];
+        let pack = Pack { planes, group: 0, number, slots, ahead: Default::default() };
+        kernel.begin_window();
+        // The second test finds the sums of the first in the tiles.
+        (0..2).for_each(|_| kernel.test(&pack, &mut passing));
+        kernel.end_window();
+        results.extend(passing);
+        results.extend_from_slice(bytemuck::cast_slice(&kernel.sums));
+    }
+    results
+}

@@ -1,0 +1,179 @@
+//! Chooses how far the dense part multiplies each query. A bad plan costs only time.
+//!
+//! Scores have a tail that falls off about exponentially. So the share of rows that pass the test at a cut is taken to be
+//! `exp((origin + radius at the cut - threshold) / scale)`, or 1 if that is more. Only the origin is unknown. Each query
+//! learns its own from the rows that do pass, so a plan needs no sample, and follows a rising threshold at once.
+//! The costs were measured on a Zen 5. See `journal/planar-codes.md`.
+
+use std::ops::Range;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::kernel::Shape;
+use super::{GROUP_ROWS, MAX_PLANES};
+
+/// Streaming and transposing one plane of a row, for all queries.
+const STREAM_NS: f32 = 2.5;
+/// For a pair that goes on alone: listing and testing it once, multiplying one plane, and fetching one that was not streamed.
+const TEST_NS: f32 = 5.0;
+const PLANE_NS: f32 = 1.5;
+const FETCH_NS: f32 = 4.0;
+/// The scale, and the origin before anything is learnt, in standard deviations of the scores.
+const SCALE: f32 = 0.4;
+const FIRST_ORIGIN: f32 = 0.65;
+/// The share of an error that one observation corrects. Neighbouring rows are often alike, and unlike the next ones.
+const LEARNING_RATE: f32 = 0.5;
+/// Exponents are kept within this, so that the product of two powers is finite.
+const MAX_EXPONENT: f32 = 40.0;
+
+/// How many rows one query expects to pass each cut.
+pub struct Forecast {
+    per_scale: f32,
+    /// For each cut, how many times more rows pass it than pass the cut with the least radius.
+    rough_weights: Vec<f32>,
+    /// The same for the close test, at the end of each plane.
+    close_weights: Vec<f32>,
+    /// The bits of an `f32`: the threshold at which all rows pass that cut, in scales. Threads may overwrite each other's.
+    origin: AtomicU32,
+    groups_seen: AtomicU32,
+}
+
+/// What a plan is made from, for one request.
+pub(super) struct Demand<'a> {
+    pub forecast: &'a Forecast,
+    /// All rows that it wants are in these groups, and make up this share of them.
+    pub groups: Range<usize>,
+    pub density: f32,
+    /// The share of rows that pass the cut with the least radius, at the threshold of the moment. It may exceed 1.
+    least_share: f32,
+}
+
+/// How a request's rows begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Start {
+    /// The cuts that the dense part multiplies. With 0, all the rows become pairs.
+    pub depth: usize,
+    /// The planes that a pair has multiplied before its first test.
+    pub planes: usize,
+}
+
+impl Start {
+    /// For a request that shares a pack with a deeper one.
+    pub fn deepen(&mut self, depth: usize, all_planes: usize) {
+        *self = Self { depth, planes: self.planes.max(depth / 2 + 1).min(all_planes) };
+    }
+}
+
+impl Forecast {
+    /// `deviation` is that of the scores. The radii are what the measures of an ordinary row add to its bounds, at each cut.
+    /// All are in close units.
+    pub fn new(deviation: f32, rough_radii: &[f32], close_radii: &[f32]) -> Self {
+        let per_scale = 1.0 / (SCALE * deviation).max(1.0);
+        let least = close_radii.iter().copied().fold(f32::MAX, f32::min);
+        let weight = |radius: &f32| power((radius - least) * per_scale);
+        let rough_weights = rough_radii.iter().map(weight).collect();
+        let close_weights = close_radii.iter().skip(1).step_by(2).map(weight).collect();
+        let origin = AtomicU32::new((FIRST_ORIGIN / SCALE + least * per_scale).to_bits());
+        Self { per_scale, rough_weights, close_weights, origin, groups_seen: AtomicU32::new(0) }
+    }
+
+    pub(super) fn groups_seen(&self) -> usize {
+        self.groups_seen.load(Relaxed) as usize
+    }
+
+    fn origin(&self) -> f32 {
+        f32::from_bits(self.origin.load(Relaxed))
+    }
+}
+
+impl<'a> Demand<'a> {
+    #[inline(always)]
+    pub fn new(forecast: &'a Forecast, wanted: &[u64]) -> Self {
+        let first = wanted.iter().position(|&word| word != 0).unwrap_or(0);
+        let groups = first..wanted.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
+        let mut rows = 0;
+        for word in wanted {
+            rows += word.count_ones();
+        }
+        let density = rows as f32 / (groups.len() * GROUP_ROWS).max(1) as f32;
+        Self { forecast, groups, density, least_share: 1.0 }
+    }
+
+    pub fn expect(&mut self, threshold: i32) {
+        self.least_share = power(self.forecast.origin() - threshold as f32 * self.forecast.per_scale);
+    }
+
+    /// Takes note that `passed` rows of so many groups passed the dense test, if there was one.
+    pub fn learn(&self, start: Start, groups: usize, passed: u32) {
+        let Forecast { origin, groups_seen, .. } = self.forecast;
+        groups_seen.store(groups_seen.load(Relaxed).saturating_add(groups as u32), Relaxed);
+        if start.depth > 0 {
+            let expected = self.rough_share(start.depth) * (groups * GROUP_ROWS) as f32;
+            let error = ((passed as f32 + 2.0) / (expected + 2.0)).ln();
+            origin.store((self.forecast.origin() + LEARNING_RATE * error).to_bits(), Relaxed);
+        }
+    }
+
+    /// The share of its groups' rows that are wanted, and pass the dense test after so many cuts.
+    #[inline]
+    fn rough_share(&self, depth: usize) -> f32 {
+        self.share(&self.forecast.rough_weights[..depth])
+    }
+
+    /// The same for the close test after so many planes.
+    #[inline]
+    fn close_share(&self, planes: usize) -> f32 {
+        self.share(&self.forecast.close_weights[..planes])
+    }
+
+    #[inline]
+    fn share(&self, weights: &[f32]) -> f32 {
+        self.density * weights.last().map_or(1.0, |weight| (self.least_share * weight).min(1.0))
+    }
+
+    /// The cheapest start, if the first `streamed` of `all` planes are in the cache anyway.
+    fn cheapest(&self, shape: Shape, streamed: usize, all: usize) -> Start {
+        let step_ns = |planes: Range<usize>| {
+            TEST_NS
+                + PLANE_NS * planes.len() as f32
+                + FETCH_NS * (planes.start.max(streamed)..planes.end).len() as f32
+        };
+        // What the pairs cost that go on after a test at the end of so many planes.
+        let mut later = [0.0; MAX_PLANES + 1];
+        for planes in (1..all).rev() {
+            later[planes] = later[planes + 1] + self.close_share(planes) * step_ns(planes..planes + 1);
+        }
+        let mut best = (f32::MAX, Start { depth: 0, planes: all });
+        let mut try_start = |depth: usize, planes: usize| {
+            let cost =
+                depth as f32 * shape.cut_ns + self.rough_share(depth) * step_ns(0..planes) + later[planes];
+            if cost < best.0 {
+                best = (cost, Start { depth, planes });
+            }
+        };
+        if self.density < 1.0 || self.least_share > 0.5 {
+            (1..=all).for_each(|planes| try_start(0, planes));
+        }
+        for depth in (2..=2 * streamed).step_by(if shape.takes_whole_planes { 2 } else { 1 }) {
+            let next = all.min(depth / 2 + 1);
+            [next, next.max(streamed), all].into_iter().for_each(|planes| try_start(depth, planes));
+        }
+        best.1
+    }
+}
+
+/// A plane is streamed if fetching it for each pair that needs it would cost more.
+pub(super) fn plan<'a>(
+    demands: &'a [Demand],
+    shape: Shape,
+    planes: usize,
+) -> impl Iterator<Item = Start> + 'a {
+    let pairs = |plane: usize| demands.iter().map(|it| it.close_share(plane)).sum::<f32>();
+    let streamed =
+        (0..planes).take_while(|&it| pairs(it) * (TEST_NS + PLANE_NS + FETCH_NS) > STREAM_NS).count();
+    demands.iter().map(move |it| it.cheapest(shape, streamed, planes))
+}
+
+fn power(exponent: f32) -> f32 {
+    exponent.clamp(-MAX_EXPONENT, MAX_EXPONENT).exp()
+}

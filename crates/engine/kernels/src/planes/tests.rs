@@ -1,0 +1,280 @@
+//! Each kernel, and the whole scan, against the obvious loops.
+
+use std::array;
+
+use proptest::prelude::*;
+
+use super::kernel::tiled::{Tile, TileUnit, Tiled, Twin, agrees_with_twin};
+use super::kernel::{Kernel, Pack, Slot, choose};
+use super::plan::{Demand, Start, plan};
+use super::*;
+use crate::CODE_BIAS;
+
+const PLANES: usize = 4;
+const CUTS: usize = 2 * PLANES;
+
+struct Chance(u64);
+
+struct Rows {
+    codes: [Vec<Line>; PLANES],
+    measures: [Vec<Measures>; PLANES],
+}
+
+struct Query {
+    rough: Integers,
+    close: Integers,
+    shift: u32,
+    ceilings: Vec<i32>,
+    coded: PlaneQuery,
+}
+
+impl Chance {
+    fn below(&mut self, end: usize) -> usize {
+        self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (self.0 >> 33) as usize % end
+    }
+
+    fn within(&mut self, size: i32) -> i32 {
+        self.below(2 * size as usize + 1) as i32 - size
+    }
+
+    fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len())]
+    }
+}
+
+impl Rows {
+    /// Some rows have only the largest and the smallest codes.
+    fn new(chance: &mut Chance, count: usize) -> Self {
+        let mut line = |row: usize| match row % 8 {
+            0 => [chance.one_of(&[0, u8::MAX]); PLANE_DIMENSIONS],
+            _ => array::from_fn(|_| chance.below(256) as u8),
+        };
+        let codes = array::from_fn(|_| (0..count).map(&mut line).collect());
+        let mut measures = |_| bytemuck::cast(array::from_fn::<_, 4, _>(|_| chance.below(256) as u8));
+        Self { codes, measures: array::from_fn(|_| (0..count).map(&mut measures).collect()) }
+    }
+
+    fn planes(&self) -> [Plane<'_>; PLANES] {
+        array::from_fn(|plane| Plane { codes: &self.codes[plane], measures: &self.measures[plane] })
+    }
+
+    fn product(&self, row: usize, query: &Integers, depth: usize) -> i32 {
+        let code = |i: usize| i32::from(self.codes[i / 64][row][i % 64]) - i32::from(CODE_BIAS);
+        (0..depth * CUT_DIMENSIONS).map(|i| code(i) * query.values[i]).sum()
+    }
+
+    fn bounds(&self, row: usize, query: &Integers, depth: usize) -> [i32; 2] {
+        let cut = depth - 1;
+        let (Measures { tails, losses }, factors) = (self.measures[cut / 2][row], query.factors[cut]);
+        let radius = factors.tail * i32::from(tails[cut % 2]) + factors.loss * i32::from(losses[cut % 2]);
+        let product = self.product(row, query, depth);
+        [product - radius, product + radius]
+    }
+}
+
+impl Query {
+    /// With the smallest integers no narrow sum wraps. With the largest, every sum of two products is full.
+    fn new(chance: &mut Chance, isa: Isa, rows: &Rows) -> Self {
+        let size = chance.one_of(&[2, 20, isa.rough_limits().value]);
+        let same = chance.one_of(&[None, None, Some(size), Some(-size)]);
+        let values = Vec::from_iter((0..CUTS * CUT_DIMENSIONS).map(|_| same.unwrap_or(chance.within(size))));
+        let most = chance.one_of(&[10, 300, PlaneQuery::MAX_ROUGH_FACTOR]) as usize;
+        let mut factor = || chance.below(most + 1) as i32;
+        let rough = Integers {
+            values,
+            factors: (0..CUTS).map(|_| Factors { tail: factor(), loss: factor() }).collect(),
+        };
+        let shift = chance.below(5) as u32;
+        let mut close = Integers {
+            values: rough.values.iter().map(|value| (value << shift) + chance.within(1)).collect(),
+            factors: rough
+                .factors
+                .iter()
+                .map(|it| Factors { tail: it.tail << shift, loss: it.loss })
+                .collect(),
+        };
+        close.values[0] *= chance.one_of(&[1, 1, 999]);
+        let ceiling =
+            |depth| (0..rows.codes[0].len()).map(|row| rows.product(row, &rough, depth)).max().unwrap();
+        let ceilings = Vec::from_iter((1..=CUTS).map(ceiling));
+        let radii = Vec::from_iter((0..CUTS).map(|_| chance.below(1 << 16) as f32));
+        let forecast = Forecast::new(chance.one_of(&[1e2, 1e4, 1e6]), &radii, &radii);
+        let coded = PlaneQuery::new(isa, [&rough, &close], shift, &ceilings, forecast);
+        Self { rough, close, shift, ceilings, coded }
+    }
+}
+
+/// Each kernel for so many requests, with the instruction set that its queries are coded for.
+fn kernels(requests: usize) -> Vec<(Isa, Box<dyn Kernel>)> {
+    let portable = Isa::available().last().unwrap();
+    let mut kernels = Vec::from_iter(Isa::available().map(|isa| (isa, choose(isa, requests))));
+    kernels.push((portable, Box::new(Tiled::new(Twin::default()))));
+    kernels.push((portable, Box::new(Tiled::plain(Twin::default()))));
+    kernels
+}
+
+/// Each threshold is one row's bound, or one more.
+fn check_dense_test(chance: &mut Chance, isa: Isa, kernel: &mut dyn Kernel) {
+    let rows = Rows::new(chance, 2 * GROUP_ROWS);
+    let shape = kernel.shape();
+    let depth = (1 + chance.below(CUTS)).next_multiple_of(if shape.takes_whole_planes { 2 } else { 1 });
+    let queries = Vec::from_iter((0..=chance.below(shape.pack)).map(|_| Query::new(chance, isa, &rows)));
+    let mut slots = Vec::from_iter(queries.iter().map(|query| Slot::new(&query.coded, 0, depth)));
+    let mut thresholds = Vec::new();
+    for (slot, query) in slots.iter_mut().zip(&queries) {
+        let bound = rows.bounds(GROUP_ROWS + chance.below(GROUP_ROWS), &query.rough, depth)[1] << query.shift;
+        thresholds.push(chance.one_of(&[bound, bound, bound + 1, bound + 1, i32::MIN, i32::MAX]));
+        slot.aim_at(&query.coded, thresholds[thresholds.len() - 1]);
+    }
+    let (planes, mut passing) = (rows.planes(), vec![0; slots.len()]);
+    kernel.arrange(&slots);
+    kernel.begin_window();
+    kernel.load(&planes, 1, Default::default());
+    kernel.test(
+        &Pack { planes: &planes, group: 1, number: 0, slots: &slots, ahead: Default::default() },
+        &mut passing,
+    );
+    kernel.end_window();
+    for ((query, threshold), passing) in queries.iter().zip(thresholds).zip(passing) {
+        for row in GROUP_ROWS..2 * GROUP_ROWS {
+            let reaches = rows.bounds(row, &query.rough, depth)[1] << query.shift >= threshold;
+            let shortfall = query.ceilings[depth - 1].abs_diff(rows.product(row, &query.rough, depth));
+            let span = isa.rough_limits().span;
+            let may_pass = reaches || (span < u32::MAX && !(1..span).contains(&shortfall));
+            let passes = passing >> (row % GROUP_ROWS) & 1 == 1;
+            assert!(if passes { may_pass } else { !reaches }, "{isa:?}, depth {depth}, row {row}");
+        }
+    }
+}
+
+fn check_scan(chance: &mut Chance, isa: Isa, kernel: &mut dyn Kernel, together: usize) {
+    let count = GROUP_ROWS * if together > 20 { 2 } else { chance.one_of(&[1, 9, 40]) };
+    let rows = Rows::new(chance, count);
+    let depth = 2 * (1 + chance.below(PLANES));
+    let queries = Vec::from_iter((0..together).map(|_| Query::new(chance, isa, &rows)));
+    let wanted = Vec::from_iter(queries.iter().map(|_| wanted_rows(chance, count)));
+    let requests = Vec::from_iter(queries.iter().zip(&wanted).map(|(query, wanted)| {
+        let threshold = rows.bounds(chance.below(count), &query.close, depth)[1];
+        PlaneRequest {
+            query: &query.coded,
+            wanted,
+            threshold: chance.one_of(&[threshold, threshold, i32::MIN]),
+        }
+    }));
+    let planes = &rows.planes()[..depth / 2];
+    let mut shown = vec![vec![None; count]; together];
+    scan::scan(isa, kernel, planes, &requests, &mut |Survivor { request, row, bounds }| {
+        assert_eq!(shown[request][row].replace(bounds), None, "{isa:?} shows a row twice");
+        requests[request].threshold
+    });
+    for ((query, request), shown) in queries.iter().zip(&requests).zip(shown) {
+        for (row, shown) in shown.into_iter().enumerate() {
+            let is_wanted = request.wanted.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1);
+            let upper = |cut| {
+                rows.bounds(row, &query.close, cut)[1]
+                    .min(rows.bounds(row, &query.rough, cut)[1] << query.shift)
+            };
+            let Some(bounds) = shown else {
+                assert!(
+                    !is_wanted || (2..=depth).any(|cut| upper(cut) < request.threshold),
+                    "{isa:?} lost row {row}"
+                );
+                continue;
+            };
+            assert!(is_wanted && bounds[1] >= request.threshold, "{isa:?} shows row {row}");
+            assert_eq!(
+                [bounds, query.coded.close_bounds(planes, row)],
+                [rows.bounds(row, &query.close, depth); 2]
+            );
+        }
+    }
+}
+
+/// There may be fewer words than rows, or more.
+fn wanted_rows(chance: &mut Chance, rows: usize) -> Vec<u64> {
+    let words = 1 + chance.below(rows / 64 + 2);
+    let (first, one_in) = (chance.below(words), chance.one_of(&[1, 1, 2, 100]));
+    let mut word = || (0..64).fold(0, |word, _| word << 1 | u64::from(chance.below(one_in) == 0));
+    (0..words).map(|number| if number < first { 0 } else { word() }).collect()
+}
+
+proptest! {
+    #[test]
+    fn the_dense_test_passes_the_rows_that_reach_the_threshold(seed in any::<u64>()) {
+        [1, 100].into_iter().flat_map(kernels).for_each(|(isa, mut kernel)| check_dense_test(&mut Chance(seed), isa, &mut *kernel));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn a_scan_shows_once_each_wanted_row_that_no_bound_rules_out(seed in any::<u64>()) {
+        let together = Chance(!seed).one_of(&[0, 1, 1, 3, 6, 19, 70, 130]);
+ kernels(together).into_iter().for_each(|(isa, mut kernel)| check_scan(&mut Chance(seed), isa, &mut *kernel, together));
+    }
+}
+
+/// The twin, with one of its instructions broken.
+struct Faulty(Twin, usize);
+
+impl TileUnit for Faulty {
+    fn configure(&mut self) {
+        self.0.configure();
+    }
+
+    fn release(&mut self) {
+        self.0.release();
+    }
+
+    fn zero<const TILE: usize>(&mut self) {
+        if (self.1, TILE) != (1, 3) {
+            self.0.zero::<TILE>();
+        }
+    }
+
+    fn load<const TILE: usize>(&mut self, from: &Tile) {
+        let mut tile = *from;
+        tile[15][63] ^= u8::from((self.1, TILE) == (2, 5));
+        self.0.load::<TILE>(&tile);
+    }
+
+    fn store<const TILE: usize>(&mut self, to: &mut Tile) {
+        self.0.store::<TILE>(to);
+        to[7][0] ^= u8::from((self.1, TILE) == (3, 2));
+    }
+
+    fn multiply<const SUMS: usize, const ROWS: usize, const QUERIES: usize>(&mut self) {
+        match self.1 {
+            4 => self.0.multiply::<SUMS, QUERIES, ROWS>(),
+            _ => self.0.multiply::<SUMS, ROWS, QUERIES>(),
+        }
+    }
+}
+
+#[test]
+fn the_check_at_a_start_refuses_a_processor_with_any_faulty_tile_instruction() {
+    let agrees = [0, 1, 2, 3, 4].map(|fault| agrees_with_twin(Faulty(Twin::default(), fault)));
+    assert_eq!(agrees, [true, false, false, false, false]);
+}
+
+#[test]
+fn a_plan_follows_the_threshold_the_filter_and_the_rows_that_passed() {
+    let radii = [400.0, 300.0, 220.0, 160.0, 110.0, 70.0, 40.0, 20.0];
+    let forecast = Forecast::new(100.0, &radii, &radii);
+    let shape = kernel::Shape { pack: 4, takes_whole_planes: false, cut_ns: 0.08, fetches_per_cut: 0 };
+    let start = |wanted: u64, threshold| -> Start {
+        let mut demands = Vec::from_iter((0..8).map(|_| Demand::new(&forecast, &[wanted])));
+        demands.iter_mut().for_each(|it| it.expect(threshold));
+        plan(&demands, shape, PLANES).next().unwrap()
+    };
+    let usual = start(u64::MAX, 450);
+    assert!(start(u64::MAX, 700).depth < usual.depth && usual.depth < start(u64::MAX, 300).depth);
+    assert_eq!(start(1, 450).depth, 0, "a sparse filter needs no dense part");
+    assert_eq!(start(u64::MAX, i32::MIN), Start { depth: 0, planes: PLANES }, "no test can rule out a row");
+    let mut demand = Demand::new(&forecast, &[u64::MAX]);
+    demand.expect(450);
+    demand.learn(usual, 100, 5000);
+    assert!(start(u64::MAX, 450).depth > usual.depth);
+}

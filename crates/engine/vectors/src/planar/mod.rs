@@ -1,0 +1,132 @@
+//! Codes of rotated vectors, which a sweep reads a plane of 64 dimensions at a time.
+//!
+//! Each [plane](PlaneBytes) is stored by itself, for all blocks of the segment. In it a block's rows are padded to a multiple
+//! of 64. A row that doesn't keep to the basis's grid is an *outlier*. It has a `whole` code, so that it loosens no other
+//! row's bound. Outliers and padding have codes and measures of 0 in the planes. The block itself has only:
+//!
+//! | part     | bytes | content                                                         |
+//! |----------|-------|-----------------------------------------------------------------|
+//! | count    | 4     | `u32`: the number of outliers, `o`                              |
+//! | outliers | 2 × o | `u16`: their rows, in ascending order                           |
+//! | codes    |       | their `whole` codes, along the basis's axis. None if `o` is 0.  |
+
+mod bound;
+mod encoder;
+mod planes;
+mod sweep;
+
+use std::cell::OnceCell;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use tideline_kernels::{GROUP_ROWS, Isa, PLANE_DIMENSIONS, Plane};
+use tideline_model::Result;
+
+use bound::RotatedQuery;
+pub use encoder::Encoder;
+pub use planes::{LatePlanes, PlaneBytes, Planes};
+pub use sweep::Request;
+
+use crate::layout::Parts;
+use crate::{Basis, whole};
+
+/// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a few blocks in company.
+#[derive(Default)]
+pub struct RotatedQueries(OnceLock<(Arc<RotatedQuery>, Box<RotatedQueries>)>);
+
+/// A query, for one block.
+pub struct CodedQuery {
+    rotated: Arc<RotatedQuery>,
+    /// The block's rows in those late planes that its first sweep had. Its close bounds use the same.
+    late: OnceCell<Arc<[PlaneBytes]>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    basis: &'a Basis,
+    planes: &'a Planes,
+    /// Where its rows begin in the planes.
+    first: usize,
+    count: usize,
+    outliers: &'a [u16],
+    outlier_codes: Option<whole::Rows<'a>>,
+}
+
+impl RotatedQueries {
+    pub(crate) fn by(&self, isa: Isa, query: &[f32], basis: &Basis) -> &Arc<RotatedQuery> {
+        let (first, others) =
+            self.0.get_or_init(|| (Arc::new(RotatedQuery::new(isa, query, basis)), Box::default()));
+        if first.basis == basis.digest() { first } else { others.by(isa, query, basis) }
+    }
+}
+
+impl<'a> Rows<'a> {
+    pub fn read(
+        parts: &mut Parts<'a>,
+        basis: &'a Basis,
+        planes: &'a Planes,
+        first: usize,
+        count: usize,
+    ) -> Result<Self> {
+        let outliers = parts.take_count(count).and_then(|count| parts.take::<u16>(count))?;
+        let read_codes = || whole::Rows::read(parts, basis.dimensions(), outliers.len());
+        let outlier_codes = (!outliers.is_empty()).then(read_codes).transpose()?;
+        Ok(Self { basis, planes, first, count, outliers, outlier_codes })
+    }
+
+    /// Its rows in the planes, with their padding.
+    pub fn place(&self) -> Range<usize> {
+        self.first..self.first + self.count.next_multiple_of(GROUP_ROWS)
+    }
+
+    pub fn are_well_formed(&self) -> bool {
+        self.outliers.is_sorted_by(|a, b| a < b)
+            && self.outliers.last().is_none_or(|&last| usize::from(last) < self.count)
+            && self.outlier_codes.is_none_or(|codes| codes.are_well_formed())
+    }
+
+    pub fn code_query(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> CodedQuery {
+        let rotated = rotated.by(isa, query, self.basis).clone();
+        if !self.outliers.is_empty() {
+            rotated
+                .for_outliers
+                .get_or_init(|| whole::CodedQuery::new(isa, query, self.basis.rotation.axis()));
+        }
+        CodedQuery { rotated, late: OnceCell::new() }
+    }
+
+    pub fn close_bounds(&self, coded: &CodedQuery, row: usize) -> [f32; 2] {
+        if let (Some(codes), Some(place)) = (self.outlier_codes, self.outlier_place(row)) {
+            return codes.close_bounds(coded.for_outliers(), place);
+        }
+        let late = coded.late.get_or_init(|| self.late_in_memory().collect());
+        let mut planes = [Plane::default(); Basis::MAX_DIMENSIONS / PLANE_DIMENSIONS];
+        let planes = &mut planes[..self.planes.pinned.len() + late.len()];
+        planes.iter_mut().zip(self.planes_with(late)).for_each(|(room, plane)| *room = plane);
+        coded.rotated.scale.scores(coded.rotated.integers.close_bounds(planes, row))
+    }
+
+    #[inline]
+    fn outlier_place(&self, row: usize) -> Option<usize> {
+        self.outliers.binary_search(&(row as u16)).ok()
+    }
+
+    /// Its rows in the late planes that are in memory.
+    fn late_in_memory(&self) -> impl Iterator<Item = PlaneBytes> {
+        let late = self.planes.late_in_memory().take(self.basis.planes() - self.planes.pinned.len());
+        late.map_while(|plane| plane.slice(self.place()))
+    }
+
+    /// Its rows in the pinned planes, and then the `late` ones.
+    #[inline]
+    fn planes_with<'b>(&'b self, late: &'b [PlaneBytes]) -> impl Iterator<Item = Plane<'b>> {
+        let pinned = self.planes.pinned.iter().map(|plane| plane.rows(self.place()));
+        pinned.chain(late.iter().map(|plane| plane.rows(0..self.place().len())))
+    }
+}
+
+impl CodedQuery {
+    fn for_outliers(&self) -> &whole::CodedQuery {
+        self.rotated.for_outliers.get().expect("a coded query is used with the block that made it")
+    }
+}
