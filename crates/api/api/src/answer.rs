@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{Answer, Details, DocId, Document, Hit, Include, Profile, RankKey, Snapshot, Value};
 use utoipa::ToSchema;
 
@@ -93,8 +93,7 @@ impl SearchResponse {
         } else {
             let mut sorts = sorts.into_iter().map(|sort| sort.map(Attribute::from));
             for hit in hits {
-                append(&mut json, &HitBody { sort: sorts.next(), ..HitBody::new(hit, include) });
-                json.push(b',');
+                append_hit(&mut json, hit, sorts.next(), include);
             }
         }
         json.pop_if(|byte| *byte == b',');
@@ -105,6 +104,60 @@ impl SearchResponse {
 
 fn append(json: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(json, value).expect("responses have only strings for keys");
+}
+
+/// Writes a [`HitBody`] and a comma. The text and the attributes are most of a large answer, so they are
+/// written last, straight from the document.
+fn append_hit(json: &mut Vec<u8>, mut hit: Hit, sort: Option<Option<Attribute>>, include: Include) {
+    let attributes = hit.document.as_mut().map(|it| std::mem::take(&mut it.attributes)).unwrap_or_default();
+    let mut body = HitBody { sort, attributes: None, ..HitBody::new(hit, include) };
+    let text = body.text.take();
+    append(json, &body);
+    assert_eq!(json.pop(), Some(b'}'), "a hit is an object");
+    if let Some(text) = text {
+        json.extend_from_slice(br#","text":"#);
+        append_text(json, &text);
+    }
+    if include.attributes {
+        json.extend_from_slice(br#","attributes":"#);
+        let entries = attributes.into_iter().map(|(name, value)| (name, Attribute::from(value)));
+        serde_json::Serializer::new(&mut *json).collect_map(entries).expect("attributes have names for keys");
+    }
+    json.extend_from_slice(b"},");
+}
+
+/// Writes the same bytes as serde would, which looks at one byte at a time. This copies each stretch that needs no
+/// escapes, which the compiler tests a block at a time, and leaves only the rest to serde.
+fn append_text(json: &mut Vec<u8>, mut text: &str) {
+    const BLOCK: usize = 16;
+    let is_plain = |block: &&[u8; BLOCK]| {
+        block
+            .iter()
+            .fold(true, |is_plain, &byte| is_plain & (byte >= b' ') & (byte != b'"') & (byte != b'\\'))
+    };
+    json.push(b'"');
+    while !text.is_empty() {
+        let plain_bytes = BLOCK * text.as_bytes().as_chunks().0.iter().take_while(is_plain).count();
+        let [start, end] = [plain_bytes, plain_bytes + BLOCK].map(|at| text.floor_char_boundary(at));
+        json.extend_from_slice(&text.as_bytes()[..start]);
+        let mut unquoted = serde_json::Serializer::with_formatter(&mut *json, Unquoted);
+        unquoted.serialize_str(&text[start..end]).expect("writing to memory can't fail");
+        text = &text[end..];
+    }
+    json.push(b'"');
+}
+
+/// Makes serde leave out the quotes around a string.
+struct Unquoted;
+
+impl serde_json::ser::Formatter for Unquoted {
+    fn begin_string<W: ?Sized>(&mut self, _: &mut W) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    fn end_string<W: ?Sized>(&mut self, _: &mut W) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Writes hits that have no content, each followed by a comma. The bytes are the same as serde
@@ -208,7 +261,7 @@ mod tests {
             highlights: Vec::new(),
             passage: None,
         });
-        for include in [Include::default(), Include { text: true, ..Include::default() }] {
+        for include in [Include::default(), Include { text: true, attributes: true, ..Include::default() }] {
             for hits in [&hits[..], &[]] {
                 let bodies = hits.iter().map(|hit| HitBody::new(hit.clone(), include)).collect();
                 let snapshot = Snapshot(7);
@@ -225,6 +278,19 @@ mod tests {
                 let answer = Answer { snapshot, hits: hits.to_vec(), count, ..Answer::default() };
                 let json = SearchResponse::write(answer, Receipt::default(), include, false);
                 assert_eq!(String::from_utf8(json).unwrap(), serde_json::to_string(&expected).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn a_text_is_escaped_as_by_serde_wherever_its_odd_characters_are() {
+        for odd in ["", "\"", "\\", "\n\0", "\u{1f}\u{7f}", "é", "東\"🌊🌊"] {
+            for (before, between) in (0..36).flat_map(|before| (0..36).map(move |between| (before, between)))
+            {
+                let text = ["a".repeat(before), "b".repeat(between), "c".repeat(before % 2 * 20)].join(odd);
+                let mut json = Vec::new();
+                append_text(&mut json, &text);
+                assert_eq!(json, serde_json::to_vec(&text).unwrap(), "{text:?}");
             }
         }
     }

@@ -11,11 +11,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::{ClusterState, Command, Outcome, Ticket};
 use tideline_transport::NoReply;
+use tideline_transport::{decode, encode};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -94,6 +96,28 @@ impl Log {
         let (reader, cluster_state) = oneshot::channel();
         self.readers.try_send(reader).map_err(|_| overloaded())?;
         cluster_state.await.map_err(|_| self.no_quorum())?
+    }
+
+    /// Remembers that `node` has said that its cluster state is at `position`, for [`Self::news_for`].
+    pub fn hear_of_position(&self, node: NodeId, position: Snapshot) {
+        self.context.tail.positions_of_others.lock().insert(node, position);
+    }
+
+    /// The commands that `node` lacked when it last said how far it had got, unless they take more than
+    /// `max_bytes`. A voter needs none, since it gets them from the leader at once.
+    pub fn news_for(&self, node: NodeId, max_bytes: usize) -> Option<Bytes> {
+        self.context
+            .liveness
+            .announcement()
+            .filter(|it| it.membership.voter_ids().all(|voter| voter != node))?;
+        let position = *self.context.tail.positions_of_others.lock().get(&node)?;
+        let update = self.context.tail.update_within(position, max_bytes);
+        update.reaches_head().then(|| encode(&update))
+    }
+
+    /// Takes what another node's [`Self::news_for`] gave. It only saves a pull, and may do nothing.
+    pub fn take_news(&self, news: &[u8]) {
+        decode(news).into_iter().for_each(|update| self.context.tail.accept_unasked(update));
     }
 
     /// The task behind [`Self::read_index`]. One read of the leader serves all callers that were waiting

@@ -4,7 +4,7 @@
 //! the node that this one follows, or the leader's reply to a request. If two sources disagree, the log has gone
 //! back, and the node objects.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -53,6 +53,11 @@ impl LogUpdate {
         self.head
     }
 
+    /// Whether it has commands, and the last of them is the sender's last.
+    pub fn reaches_head(&self) -> bool {
+        self.commands.last().is_some_and(|(at, _)| *at == self.head)
+    }
+
     /// The last moment of the sender's history, up to `position`, that this update shows.
     fn moment_by(&self, position: Snapshot) -> Option<Moment> {
         let known = self.commands.iter().take_while(|(at, _)| *at <= position);
@@ -80,6 +85,8 @@ pub struct LogTail {
     /// The cluster that the node's folders name, or else the first that it has joined.
     cluster: OnceLock<ClusterId>,
     pub witness: Witness,
+    /// How far other nodes have said that they have got.
+    pub positions_of_others: Mutex<BTreeMap<NodeId, Snapshot>>,
 }
 
 /// The commands that are kept for other nodes.
@@ -139,6 +146,7 @@ impl LogTail {
             settings: settings.clone(),
             cluster_state: watch::Sender::default(),
             recent: Mutex::default(),
+            positions_of_others: Mutex::default(),
             cluster: OnceLock::new(),
             witness: Witness::default(),
         }
@@ -242,8 +250,12 @@ impl LogTail {
     /// Returns an update that is small enough to travel with any reply. It has no commands if the next one is
     /// too large, or is no longer kept.
     pub fn update_from(&self, position: Snapshot) -> LogUpdate {
+        self.update_within(position, self.settings.tail_page_bytes)
+    }
+
+    pub fn update_within(&self, position: Snapshot, max_bytes: usize) -> LogUpdate {
         let recent = self.recent.lock();
-        let commands = recent.commands_after(position, self.settings.tail_page_bytes).unwrap_or_default();
+        let commands = recent.commands_after(position, max_bytes).unwrap_or_default();
         self.update(&recent, position, commands)
     }
 
@@ -310,6 +322,17 @@ impl LogTail {
         }
         self.note_committed(lineage, committed);
         Some(head).filter(|&head| self.position() < head)
+    }
+
+    /// Applies an update that this node didn't ask for. The sender's idea of its position may be from before a
+    /// restart, so the update is ignored unless it joins on to what this tail has.
+    pub fn accept_unasked(&self, update: LogUpdate) {
+        let (lineage, own) = self.whole();
+        let is_own_log =
+            own.cluster_id().is_some() && (update.cluster, update.lineage) == (own.cluster_id(), lineage);
+        if is_own_log && update.from.is_some_and(|from| from.position <= own.position()) {
+            self.accept(update);
+        }
     }
 
     /// Makes `cluster_state` the current one if it is newer. `commands` are those that led to it from the

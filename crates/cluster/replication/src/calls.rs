@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_state::Incarnation;
+use tideline_transport::{decode_first, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -16,6 +18,9 @@ use crate::parts::Note;
 
 /// A call that fails before its time is up is made once more, after this long.
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// The most news of the log that the calls of one group of writes carry together. A write to many nodes therefore
+/// carries none, and they get it through the tree of followers.
+const MAX_NEWS_BYTES: usize = 256 << 10;
 
 /// Something that one node is to sync for one write. It answers with the incarnation in which it did so.
 pub(crate) trait Errand: Clone + Send + Sync + 'static {
@@ -29,7 +34,8 @@ pub(crate) trait Errand: Clone + Send + Sync + 'static {
         self.bytes()
     }
 
-    fn request(all: Vec<Self>) -> Request;
+    /// `news` gives the commands of the log that the node lacks.
+    fn request(all: Vec<Self>, news: impl FnOnce() -> Option<Bytes>) -> Request;
 
     fn run_here(node: &Replication, all: Vec<Self>) -> impl Future<Output = Vec<Result<Incarnation>>> + Send;
 }
@@ -41,7 +47,7 @@ impl Errand for Store {
         self.parts.iter().map(|part| part.size()).sum()
     }
 
-    fn request(all: Vec<Self>) -> Request {
+    fn request(all: Vec<Self>, _: impl FnOnce() -> Option<Bytes>) -> Request {
         Request::Store(all)
     }
 
@@ -61,8 +67,9 @@ impl Errand for Notes {
         self.iter().map(|run| run.part_bytes).sum()
     }
 
-    fn request(all: Vec<Self>) -> Request {
-        Request::Note(all)
+    /// The next search needs the replica to know of the commit, and would otherwise wait while that pulls the log.
+    fn request(all: Vec<Self>, news: impl FnOnce() -> Option<Bytes>) -> Request {
+        Request::Note(all, news())
     }
 
     async fn run_here(node: &Replication, all: Vec<Self>) -> Vec<Result<Incarnation>> {
@@ -99,18 +106,19 @@ impl Replication {
             all_bytes += errand.bytes().max(errand.part_bytes());
             by_node.entry(node).or_default().extend([(errand, reply)]);
         }
+        let calls = by_node.len();
         for (node, (errands, replies)) in by_node {
             let this = self.clone();
             tokio::spawn(async move {
                 let ends_at = Instant::now() + this.settings.timeout_for(errands.iter().map(E::bytes).sum());
-                let mut synced = this.run_on(node, errands.clone(), all_bytes).await;
+                let mut synced = this.run_on(node, errands.clone(), all_bytes, calls).await;
                 // It may be only the connection that has failed, and a write may still need this node. After a cut
                 // has healed, it takes seconds to find a connection dead.
                 let has_no_reply = synced.as_ref().is_err_and(|it| it.code == ErrorCode::ShardUnavailable);
                 if has_no_reply && Instant::now() < ends_at {
                     tokio::time::sleep(CALL_AGAIN_AFTER).await;
                     if replies.iter().any(|reply: &oneshot::Sender<_>| !reply.is_closed()) {
-                        synced = this.run_on(node, errands, all_bytes).await;
+                        synced = this.run_on(node, errands, all_bytes, calls).await;
                     }
                 }
                 reply_to_each(replies, synced);
@@ -123,14 +131,24 @@ impl Replication {
         node: NodeId,
         errands: Vec<E>,
         all_bytes: u64,
+        calls: usize,
     ) -> Result<Vec<Result<Incarnation>>> {
         if node == self.me() {
             return Ok(E::run_here(self, errands).await);
         }
         let bytes = errands.iter().map(E::bytes).sum();
         let _permits = E::MAY_BE_REFUSED.then(|| self.sending.try_acquire(node, bytes)).transpose()?;
-        let replies = self.ask_among(node, E::request(errands), bytes, all_bytes).await;
-        replies.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "no reply"))
+        let news = || self.log.news_for(node, MAX_NEWS_BYTES / calls);
+        let reply = self.call_among(node, E::request(errands, news), bytes, all_bytes).await;
+        let no_reply = || Error::new(ErrorCode::ShardUnavailable, "no reply");
+        let (outcomes, rest) = reply.as_deref().and_then(decode_first).ok_or_else(no_reply)?;
+        decode_first(rest).into_iter().for_each(|(position, _)| self.log.hear_of_position(node, position));
+        Ok(outcomes)
+    }
+
+    /// Encodes the reply to an errand.
+    pub(crate) fn with_position(&self, outcomes: &Vec<Result<Incarnation>>) -> Bytes {
+        [encode(outcomes), encode(&self.log.cluster_state().position())].concat().into()
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, DocId, Schema, Snapshot};
 use tideline_scheduler::Account;
@@ -18,11 +19,12 @@ use crate::parts::{Note, Part};
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Asks the node to sync the parts of some writes. The reply has a `Result<Incarnation>` for each write,
-    /// which names the start of the node that did so.
+    /// which names the start of the node that did so. After those comes the position of its cluster state, which
+    /// release 0.6 neither sends nor reads.
     Store(Vec<Store>),
     /// Asks the node to sync the commit notes of some writes. The reply is like that to `Store`. This needs cluster
-    /// version 5.
-    Note(Vec<Notes>),
+    /// version 5. The notes may come with [news](tideline_consensus::Log::news_for) of the log.
+    Note(Vec<Notes>, Option<Bytes>),
     /// Asks for the part with this name. The reply is a `Supply<Bytes>`.
     Part(Digest),
     /// Asks for a checkpoint that includes the write `through`. The reply is a `Supply` of the list of its files.
@@ -128,7 +130,7 @@ impl Request {
             | Request::Part(_)
             | Request::Status
             | Request::Usage
-            | Request::Note(_)
+            | Request::Note(..)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
             | Request::Chunk { .. }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -64,16 +65,27 @@ impl Replication {
     where
         Reply: DeserializeOwned + Send + 'static,
     {
+        let reply = self.call_among(to, request, bytes, all_bytes).await?;
+        self.transcode(reply.len() as u64, move || decode(&reply)).await
+    }
+
+    /// Like [`Self::ask_among`], but leaves the reply encoded.
+    pub(crate) async fn call_among(
+        &self,
+        to: NodeId,
+        request: Request,
+        bytes: u64,
+        all_bytes: u64,
+    ) -> Option<Bytes> {
         let service = request.service();
         let limit = self.settings.timeout_for(bytes);
         let request = self.transcode(bytes, move || encode(&request)).await;
-        let reply = match service {
+        match service {
             Service::Replication if all_bytes < BULK_BYTES => {
-                self.log.router().call(to, service, request, limit).await?
+                self.log.router().call(to, service, request, limit).await
             }
-            _ => self.network.call(to, service, request, limit).await.ok()?,
-        };
-        self.transcode(reply.len() as u64, move || decode(&reply)).await
+            _ => self.network.call(to, service, request, limit).await.ok(),
+        }
     }
 
     /// Runs the encoding or decoding of `bytes` bytes: in place if they are few, and otherwise on a blocking thread.

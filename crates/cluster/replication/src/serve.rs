@@ -32,7 +32,7 @@ impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
         Some(match self.transcode(request.len() as u64, move || decode(&request)).await? {
-            Request::Store(stores) => encode(&self.store_all(stores).await),
+            Request::Store(stores) => self.with_position(&self.store_all(stores).await),
             Request::Part(name) => {
                 let supply = self.supply_part(name).await;
                 let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
@@ -40,7 +40,10 @@ impl Replication {
             }
             Request::Status => encode(&self.status().replicas),
             Request::PastPurges(shards) => encode(&self.past_purges(shards)),
-            Request::Note(writes) => encode(&self.store_notes(writes).await),
+            Request::Note(writes, news) => {
+                news.iter().for_each(|news| self.log.take_news(news));
+                self.with_position(&self.store_notes(writes).await)
+            }
             Request::Usage => encode(&self.usage()),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {

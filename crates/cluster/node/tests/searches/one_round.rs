@@ -48,8 +48,8 @@ async fn plain_search(cluster: &mut Cluster) -> Search {
 }
 
 async fn keep_the_log_from_the_follower(cluster: &Cluster) {
-    cluster.decide_calls(|call| match (call.from, call.service) {
-        (FOLLOWER_ID, Service::Log) => Delivery::IsLost,
+    cluster.decide_calls(|call| match (call.from, call.to, call.service) {
+        (FOLLOWER_ID, _, Service::Log) | (_, FOLLOWER_ID, _) => Delivery::IsLost,
         _ => Delivery::Arrives,
     });
     // A poll that is already waiting would still bring it the next command.
@@ -161,4 +161,16 @@ async fn a_scan_that_has_ended_is_not_served_while_the_log_cannot_be_read() {
     asks.lock().clear();
     assert_eq!(cluster.search(FOLLOWER, &search).await.unwrap_err().code, ErrorCode::NoQuorum);
     assert!(!asks.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_hears_of_its_own_writes_without_asking_the_log() {
+    let mut cluster = Cluster::of(5, 7, 5).await;
+    keep_the_log_from_the_follower(&cluster).await;
+    cluster.decide_calls(|call| if call.from == FOLLOWER_ID { Delivery::IsLost } else { Delivery::Arrives });
+    for _ in 0..3 {
+        cluster.write().await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        assert!(cluster.nodes[FOLLOWER].log.cluster_state().position() >= *cluster.snapshots.last().unwrap());
+    }
 }
