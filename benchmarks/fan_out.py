@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""What it costs to ask many nodes: the CPU and the median time of a search, with a small shard on each of many processes.
+"""What it costs to ask many nodes: the CPU and the median time of a search on many processes with small shards.
 
     cargo build --release && benchmarks/fan_out.py --nodes 400 "--rate 250 --writes 0"
     benchmarks/fan_out.py --nodes 64 --link-ms 2 "--kinds text=1 --rate 150 --writes 200"
 
-Each argument has the options of one run of `tideline-lab bench`, which sends its searches to all nodes and checks some of
-the answers. The first run is made twice, and only the second time counts. Needs Linux, and 60 MB of memory for each node.
+Each argument has the options of one run of `tideline-lab bench`, which sends its searches to all nodes and checks
+some of the answers. The first run is made twice, and only the second time counts. Needs Linux, and 60 MB of memory
+for each node.
 """
 
 import argparse
