@@ -56,13 +56,22 @@ async fn fill(cluster: &mut Cluster, change: fn(String) -> Change) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn removals_of_absent_ids_stop_before_the_limit_and_others_go_on() {
+async fn removals_of_absent_ids_never_reach_the_limit_and_others_go_on() {
     let delete: fn(String) -> Change = |id| Change::Delete(id.into());
     let purge: fn(String) -> Change = |id| Change::Purge(id.into());
     for removal in [delete, purge] {
         let mut cluster = with_little_memory().await;
         cluster.try_write(batch(0, upsert), None).await.unwrap();
-        fill(&mut cluster, removal).await;
+        let mut id_bytes = 0;
+        for write in (1..).map(|number| batch(number, removal)) {
+            id_bytes += write.changes.iter().map(|change| change.id().as_str().len() as u64).sum::<u64>();
+            cluster.try_write(write, None).await.unwrap();
+            assert!(used_bytes(&cluster) < LIMIT_BYTES, "{} bytes are in use", used_bytes(&cluster));
+            sleep(Duration::from_millis(100)).await;
+            if id_bytes > LIMIT_BYTES {
+                break;
+            }
+        }
         for removal in [delete, purge] {
             cluster.try_write(batch(0, removal), None).await.unwrap();
             sleep(Duration::from_secs(1)).await;
@@ -424,9 +433,7 @@ async fn a_full_node_reads_its_saved_patches_within_its_limit() {
     require_room_to_read_patches(&cluster).await;
 }
 
-/// A known issue: see the README.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "reading the patches passes the limit")]
 async fn a_full_node_reads_one_large_write_of_patches_within_its_limit() {
     let (cluster, _full) = full_with_one_large_write_of_patches().await;
     require_room_to_read_patches(&cluster).await;
