@@ -107,7 +107,7 @@ impl SimulatedNetwork {
         let Some(Frame::Order(_, order) | Frame::Multicast(Multicast { order, .. })) = &mut forged else {
             return;
         };
-        if let Order::Cutoff(_) | Order::Probe = order {
+        if let Order::Cutoff(_) | Order::LastCutoff(_) | Order::Probe = order {
             let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
             *order = Order::Cutoff(RankKey { score: Score::new(*self.rng.pick(&scores)), id: "d2".into() });
             *frame = encode(&forged.expect("it has an order"));

@@ -427,18 +427,28 @@ impl Dispatch {
         self.attempts.is_empty() && self.unasked.is_empty() && !self.is_early()
     }
 
-    /// Sends `cutoff` to every node that is scanning, and includes it in any later request.
-    pub(crate) fn advise(&mut self, cutoff: RankKey) {
-        if let Pruning::Advised { cutoff: latest, .. } = &mut self.ask.pruning {
-            *latest = Some(cutoff.clone());
-            self.order_all(&Order::Cutoff(cutoff));
+    pub(crate) fn is_running(&self, attempt: u32) -> bool {
+        self.attempts.contains_key(&attempt)
+    }
+
+    pub(crate) fn stream_cutoffs(&mut self) {
+        self.ask.pruning = Pruning::Advised { cutoff: None, shards: self.shard_count(), is_streamed: true };
+    }
+
+    /// Sends the cutoff, which may have `risen`, to every node that is scanning, and includes it in any later request.
+    pub(crate) fn advise(&mut self, risen: Option<RankKey>, is_last: bool) {
+        if let Pruning::Advised { cutoff, is_streamed: is_streamed @ true, .. } = &mut self.ask.pruning {
+            *cutoff = risen.clone().or(cutoff.take());
+            *is_streamed = !is_last;
+            let order =
+                if is_last { Some(Order::LastCutoff(cutoff.clone())) } else { risen.map(Order::Cutoff) };
+            order.iter().for_each(|order| self.order_all(order));
         }
     }
 
-    /// Asks shards again whose results failed the proof. From now on the only cutoff is `proven`, and no more
-    /// advice is sent.
-    pub(crate) fn repair(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
-        self.ask.pruning = Pruning::Proven(proven);
+    /// Asks shards again whose results failed the proof. All later requests have this `pruning`.
+    pub(crate) fn repair(&mut self, shards: &[ShardId], pruning: Pruning) {
+        self.ask.pruning = pruning;
         shards.iter().for_each(|&shard| self.strike_latest(shard, &AttemptFault::Lost));
     }
 

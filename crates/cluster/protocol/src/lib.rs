@@ -15,7 +15,9 @@
 //! coordinator                               node
 //!   Ask (all of the node's shards) ------->   TaskTable: which attempts are running
 //!   <---------------------------- Progress    NodeScan: a long scan's best scores so far
-//!   Cutoff (the k-th best so far) -------->
+//!   Cutoff (a predicted k-th best) ------->
+//!   <---------------------------- Progress    all codes are scanned
+//!   LastCutoff --------------------------->   only now are most vectors read
 //!   Probe, if the node is quiet ---------->
 //!   <----------------------------- Running
 //!   <------------------------- Hits, Ended    its quota of hits, and a floor

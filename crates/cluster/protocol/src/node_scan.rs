@@ -1,17 +1,14 @@
 //! A node's end of a scan of some of its shards. It decides how many hits to keep, what progress to report,
 //! and which floor each shard ends with.
 
-use tideline_model::{RankKey, Score, ShardHits, ShardId, Statistics};
+use tideline_model::{Digest, RankKey, Score, ShardHits, ShardId, Statistics};
 
-use crate::quota::quota;
+use crate::quota::{quota, winners_among_scanned};
 use crate::{AttemptId, Ending, NodeRequest, Pruning, Reply, ScanProgress, ScoringBasis};
 
-/// Progress is reported each time that this many times as much is done, which is at 1/32, 1/8 and 1/2 of the scan.
-const REPORT_GROWTH: u8 = 4;
-/// The last cutoff is the k-th best score of half the corpus, so it lets about this many times k hits
-/// through. If the quotas already let fewer through, cutoffs can save nothing, and no progress is reported.
-const LAST_CUTOFF_EXCESS: f64 = 2.0;
-
+/// Progress is reported only if the scan's own cutoff would let this many times as many documents through as a
+/// predicted one. That isn't so if there are few nodes and k is large.
+const LEAST_GAIN: f64 = 2.0;
 /// Progress that is reported only because someone is watching is skipped if a report could have more scores than this.
 const MAX_WATCHED_HITS: u32 = 1000;
 
@@ -23,6 +20,8 @@ pub struct NodeScan {
     limit: u32,
     /// The progress so far, and the shard under whose name it is reported. It is `None` if reports would be of no use.
     report: Option<(ShardId, ScanProgress)>,
+    /// A score that `limit` of those in the report reach.
+    least_reported: Option<Score>,
 }
 
 impl NodeScan {
@@ -33,11 +32,14 @@ impl NodeScan {
             Pruning::Proven(_) => 1.0,
         };
         let limit = quota(k, share);
-        let could_pay = f64::from(limit) > LAST_CUTOFF_EXCESS * f64::from(k) * share;
-        let first =
-            ask.shard_requests.first().filter(|_| could_pay || ask.is_watched && limit <= MAX_WATCHED_HITS);
+        let scanned = f64::from(ScanProgress::MILESTONES[0]) / f64::from(ScanProgress::ALL);
+        let predicted = || winners_among_scanned(k, scanned, share.recip().round() as u32);
+        let could_pay = || f64::from(limit) > LEAST_GAIN * f64::from(predicted()) * share;
+        let reports = matches!(ask.pruning, Pruning::Advised { is_streamed: true, .. })
+            && (could_pay() || ask.is_watched && limit <= MAX_WATCHED_HITS);
+        let first = ask.shard_requests.first().filter(|_| reports);
         let report = first.map(|request| (request.shard, ScanProgress { shards, ..ScanProgress::default() }));
-        Self { attempt, pruning: ask.pruning.clone(), limit, report }
+        Self { attempt, pruning: ask.pruning.clone(), limit, report, least_reported: None }
     }
 
     /// The most hits to keep, for all the shards together.
@@ -54,32 +56,70 @@ impl NodeScan {
     /// Takes a cutoff from the coordinator. Genuine cutoffs only rise, so a lower one must be an old one and
     /// is ignored. A repair ignores all advice.
     pub fn advise(&mut self, advice: &RankKey) {
-        if let Pruning::Advised { cutoff, .. } = &mut self.pruning
+        if let Pruning::Advised { cutoff, is_streamed: true, .. } = &mut self.pruning
             && cutoff.as_ref().is_none_or(|cutoff| advice < cutoff)
         {
             *cutoff = Some(advice.clone());
         }
     }
 
-    /// Whether [`Self::report`] can ever return anything.
+    /// The coordinator will send no more cutoffs, so it needs no more reports.
+    pub fn end_advice(&mut self) {
+        self.report = None;
+    }
+
+    /// Whether the coordinator wants reports, and so owes a last cutoff to a scan that makes one.
     pub fn reports(&self) -> bool {
         self.report.is_some()
     }
 
-    /// Takes the exact scores of newly found candidates and the fraction of the scan that is `done`. Returns
-    /// a report if one is due.
+    /// A random number that is independent of every other attempt's, by which the scan chooses where to begin.
+    pub fn seed(&self) -> u32 {
+        let AttemptId { round, number } = self.attempt;
+        let digest =
+            Digest::of([round.boot_id, round.number, number.into()].map(u64::to_le_bytes).as_flattened());
+        u32::from_le_bytes(*digest.0.first_chunk().expect("a digest has more than four bytes"))
+    }
+
+    /// Takes the scores of newly found candidates and the fraction of the scan that is `done`. Returns a report if
+    /// that has passed a milestone.
     pub fn report(&mut self, found: impl Iterator<Item = Score>, done: f32) -> Option<Reply> {
+        self.collect(found, 2 * self.limit as usize);
+        let scanned = (done * f32::from(ScanProgress::ALL)).ceil() as u16;
+        let passed = self.report.as_ref()?.1.scanned + 1..=scanned;
+        let is_due =
+            scanned < ScanProgress::ALL && ScanProgress::MILESTONES.iter().any(|it| passed.contains(it));
+        if is_due { self.report_at(scanned) } else { None }
+    }
+
+    /// Returns the report of a scan that has seen all of its documents, and that will wait for the last cutoff.
+    /// `best` replaces the scores so far.
+    pub fn last_report(&mut self, best: impl Iterator<Item = Score>) -> Option<Reply> {
+        self.report.as_mut()?.1.scores.clear();
+        self.least_reported = None;
+        self.collect(best, usize::MAX);
+        self.report_at(ScanProgress::ALL)
+    }
+
+    fn report_at(&mut self, scanned: u16) -> Option<Reply> {
+        self.collect(std::iter::empty(), self.limit as usize);
+        // No lower score can raise the cutoff.
+        let cutoff = self.cutoff().map(|cutoff| cutoff.score);
         let (shard, progress) = self.report.as_mut()?;
-        for score in found {
-            progress.scores.insert(progress.scores.partition_point(|&it| it >= score), score);
-            progress.scores.truncate(self.limit as usize);
-        }
-        let steps = (done * f32::from(ScanProgress::STEPS)) as u8;
-        if steps < (progress.steps * REPORT_GROWTH).max(1) || steps >= ScanProgress::STEPS {
-            return None;
-        }
-        progress.steps = steps;
+        progress.scores.retain(|&score| Some(score) > cutoff);
+        progress.scanned = scanned;
         Some(Reply::Progress(*shard, progress.clone()))
+    }
+
+    /// Adds scores to the report. If it then has more than `most`, only the best `limit` are kept.
+    fn collect(&mut self, found: impl Iterator<Item = Score>, most: usize) {
+        let Some((_, ScanProgress { scores, .. })) = &mut self.report else { return };
+        scores.extend(found.filter(|&score| Some(score) > self.least_reported));
+        if scores.len() > most {
+            self.least_reported =
+                Some(*scores.select_nth_unstable_by(self.limit as usize, |a, b| b.cmp(a)).1);
+            scores.truncate(self.limit as usize);
+        }
     }
 
     /// Returns a shard's last replies, with at most `page` hits in each. If the latest cutoff withholds any

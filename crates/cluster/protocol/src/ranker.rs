@@ -58,13 +58,20 @@ impl Ranker {
             cutoff_estimator: CutoffEstimator::new(shards),
             guessing: None,
             results: plan.targets.iter().map(|it| (it.request.shard, ShardResult::default())).collect(),
-            dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards }),
+            dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards, is_streamed: false }),
             goal,
             risen_to: None,
             waited_ticks: 0,
             hits_received: 0,
             repairs: 0,
         }
+    }
+
+    /// Has long scans report their progress, and sends them cutoffs. It needs version 5.
+    pub fn streaming_cutoffs(mut self) -> Self {
+        assert!(self.guessing.is_none(), "the guessed scores of two nodes can't be compared");
+        self.dispatch.stream_cutoffs();
+        self
     }
 
     /// Has each node score a text ranking with its own guess at the statistics.
@@ -130,6 +137,25 @@ impl Ranker {
         places.iter().map(|&place| take(&mut all[place])).collect()
     }
 
+    /// A cutoff that was too high leaves fewer than k hits, and so no `proven` one. The next safest is the quota.
+    fn pruning_of_repair(&mut self, proven: Option<RankKey>) -> Pruning {
+        if self.cutoff_estimator.withdraw() && proven.is_none() {
+            Pruning::Advised { cutoff: None, shards: self.dispatch.shard_count(), is_streamed: false }
+        } else {
+            Pruning::Proven(proven)
+        }
+    }
+
+    fn advise(&mut self) {
+        let ended = self.results.values().filter(|result| result.ending.is_some());
+        let scores = ended.flat_map(|result| result.hits.keys()).map(|hit| hit.score);
+        let is_running = |attempt| self.dispatch.is_running(attempt);
+        if let Some(advice) = self.cutoff_estimator.next_advice(self.goal.k, is_running, scores) {
+            self.risen_to = advice.risen_to;
+            self.dispatch.advise(advice.risen_to.map(RankKey::just_below), advice.is_last);
+        }
+    }
+
     /// Tries the proof, once every shard has ended. Returns `None` if the round has to go on.
     fn conclude(&mut self) -> Option<Ranked> {
         if self.waited_ticks < OVERTAKEN_TICKS && self.results.values().any(ShardResult::lacks_hits) {
@@ -153,7 +179,8 @@ impl Ranker {
             Err(ProofFailure::Shards { shards, cutoff }) if self.goal.sums.is_some() => {
                 self.repairs += shards.len() as u32;
                 self.waited_ticks = 0;
-                self.dispatch.repair(&shards, cutoff);
+                let pruning = self.pruning_of_repair(cutoff);
+                self.dispatch.repair(&shards, pruning);
                 None
             }
             // If no statistics were sent, a repair is impossible, because a node that is asked for only some
@@ -172,12 +199,15 @@ impl Round for Ranker {
 
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
         match self.dispatch.receive(from, attempt, reply) {
-            Some(Reply::Progress(shard, report)) => self.cutoff_estimator.hear(shard, report),
+            Some(Reply::Progress(_, report)) => self.cutoff_estimator.hear(attempt.number, report),
             Some(Reply::Hits(shard, hits, basis)) => {
                 self.record(shard, attempt, hits, basis);
             }
             Some(Reply::Ended(shard, hits, ending)) => {
-                self.record(shard, attempt, hits, ending.basis).ending.get_or_insert(ending);
+                if let first @ None = &mut self.record(shard, attempt, hits, ending.basis).ending {
+                    *first = Some(ending);
+                    self.cutoff_estimator.hear_ending(attempt.number);
+                }
             }
             _ => {}
         }
@@ -190,10 +220,7 @@ impl Round for Ranker {
 
     fn advance(&mut self) -> Option<Result<Ranked>> {
         if !self.dispatch.is_answered() {
-            if let Some(cutoff) = self.cutoff_estimator.next_cutoff(self.goal.k as usize) {
-                self.risen_to = Some(cutoff.score);
-                self.dispatch.advise(cutoff);
-            }
+            self.advise();
         } else if let Some(ranked) = self.conclude() {
             return Some(Ok(ranked));
         }

@@ -17,6 +17,9 @@ const LEASE_TICKS: u32 = 3 * RENEWAL_TICKS;
 pub trait RunningTask {
     /// Passes a new cutoff to the work.
     fn advise(&mut self, cutoff: &RankKey);
+
+    /// Tells the work that no further cutoff will come.
+    fn end_advice(&mut self);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,11 +68,15 @@ impl<J: RunningTask> TaskTable<J> {
                     .extend(start(ask).map(|job| ((from, attempt), Lease { job, shards, quiet_ticks: 0 })));
             }
             (Order::Cutoff(cutoff), Some(lease)) => lease.job.advise(&cutoff),
+            (Order::LastCutoff(cutoff), Some(lease)) => {
+                cutoff.iter().for_each(|cutoff| lease.job.advise(cutoff));
+                lease.job.end_advice();
+            }
             (Order::Probe, lease) => {
                 return vec![Reply::Running(lease.map(|it| it.shards.clone()).unwrap_or_default())];
             }
             (Order::Cancel, _) => drop(self.leases.remove(&(from, attempt))),
-            (Order::Ask(_), Some(_)) | (Order::Cutoff(_), None) => {}
+            (Order::Ask(_), Some(_)) | (Order::Cutoff(_) | Order::LastCutoff(_), None) => {}
         }
         Vec::new()
     }

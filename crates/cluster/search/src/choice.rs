@@ -10,6 +10,8 @@ const PREFERRED_DISCOUNT: f32 = 0.25;
 const OWN_DISCOUNT: f32 = 0.25;
 /// The vector scans of an unhealthy node are shared by about this many others.
 const LONGEST_CHAIN: usize = 8;
+/// From this size, a vector scan of a twentieth of a shard saves more by sharing a pass than its extra frames cost.
+const LARGE_SHARD_ROWS: u64 = 1 << 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Strategy {
@@ -232,9 +234,11 @@ fn best(places: impl Iterator<Item = usize>, bid: impl Fn(usize) -> NodeStatus) 
 }
 
 impl Strategy {
-    pub fn of(query: &ShardQuery) -> Self {
+    /// `shard_rows` gives the size of a shard, if it is known. Only a large cluster has nodes that know of none.
+    pub fn of(query: &ShardQuery, shard_rows: impl FnOnce() -> Option<u64>) -> Self {
         let has_vector = matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. });
-        if has_vector && query.filter.is_none() { Strategy::PreferredReplicas } else { Strategy::FewNodes }
+        let is_long = || query.filter.is_none() || shard_rows().is_none_or(|rows| rows >= LARGE_SHARD_ROWS);
+        if has_vector && is_long() { Strategy::PreferredReplicas } else { Strategy::FewNodes }
     }
 }
 

@@ -231,7 +231,7 @@ impl<'a> Coordinator<'a> {
         if let Some(early) = self.early_ranking.lock().take_if(|early| early.query == *query) {
             return early.ranked;
         }
-        let strategy = Strategy::of(query);
+        let strategy = Strategy::of(query, || self.searcher.worker.shard_rows(self.collection.id));
         let mut targets = self.targets(self.every_shard(), strategy);
         if is_first_try && known.is_none() {
             match self.guessing_ranker(query, targets) {
@@ -262,7 +262,9 @@ impl<'a> Coordinator<'a> {
         };
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let _encoded = self.room.hold(task.value_bytes())?;
-        self.scan(Ranker::new(self.plan(&task, targets), goal), strategy, pending()).await
+        let ranker = Ranker::new(self.plan(&task, targets), goal);
+        let may_stream = self.searcher.log.cluster_state().version() >= Version::V5;
+        self.scan(if may_stream { ranker.streaming_cutoffs() } else { ranker }, strategy, pending()).await
     }
 
     /// Only a ranker that begins early waits for the `confirmation`.

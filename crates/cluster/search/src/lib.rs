@@ -95,8 +95,8 @@ pub struct Settings {
     /// A text ranking guesses its statistics if it has no more than this many winners for each node that is asked.
     /// Looking up and scoring more of them again would cost more than the round that it saves.
     pub guessed_hits_a_node: usize,
-    // Gains: a check that no answer depends on a cutoff. Off because cutoffs save a quarter of the CPU of a
-    // top 10. Turn it on only to test or measure that. See journal/cutoff-measurements.md.
+    // Gains: a check that no answer depends on a cutoff. Off because cutoffs save CPU and most reads of
+    // vectors. Turn it on only to test or measure that. See journal/early-cutoffs.md.
     /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
     pub loses_cutoffs: bool,
     /// How many values each shard first sends for a facet, and how many all shards send in a page.

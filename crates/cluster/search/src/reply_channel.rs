@@ -4,19 +4,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tideline_model::{Advisor, RankKey, Score};
 use tideline_protocol::{AttemptId, Frame, NodeScan, Reply, ReplyBatch};
 use tideline_scheduler::{Phase, RequestContext};
 use tideline_transport::Network;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use crate::relay::Origin;
+
+/// A scan that was too short to report still waits for the last cutoff if it has this many vectors to read.
+const READS_WORTH_A_WAIT: usize = 8;
+/// The other nodes' scans take about as long as this one, so it waits as long again as it has taken, within these
+/// bounds. After that it reads the vectors that its latest cutoff calls for.
+const SHORTEST_WAIT: Duration = Duration::from_millis(20);
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) struct ReplyChannel {
     network: Arc<dyn Network>,
     pub coordinator: Origin,
     pub attempt: AttemptId,
     pub scan: Mutex<NodeScan>,
+    has_last_cutoff: Notify,
     cancelled: AtomicBool,
 }
 
@@ -27,12 +38,27 @@ pub(crate) struct ScanAdvisor {
     pub reports: bool,
     /// A report is dropped if the scan seems to have less work left than this. Its cutoff would come too late.
     pub least_work_left: Duration,
+    pub has_reported: AtomicBool,
+    /// When the node received the request.
+    pub began: Instant,
     pub context: Arc<RequestContext>,
 }
 
 impl ReplyChannel {
     pub fn new(network: Arc<dyn Network>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
-        Self { network, coordinator, attempt, scan: Mutex::new(scan), cancelled: AtomicBool::new(false) }
+        Self {
+            network,
+            coordinator,
+            attempt,
+            scan: Mutex::new(scan),
+            has_last_cutoff: Notify::new(),
+            cancelled: AtomicBool::new(false),
+        }
+    }
+
+    pub fn end_advice(&self) {
+        self.scan.lock().end_advice();
+        self.has_last_cutoff.notify_one();
     }
 
     pub fn cancel(&self) {
@@ -78,9 +104,30 @@ impl Advisor for ScanAdvisor {
         if self.reports {
             let report = self.channel.scan.lock().report(found, done);
             if let Some(report) = report.filter(|_| self.has_enough_work_left(done)) {
+                self.has_reported.store(true, Ordering::Relaxed);
                 self.channel.send(report);
             }
         }
+    }
+
+    fn seed(&self) -> u32 {
+        if self.reports { self.channel.scan.lock().seed() } else { 0 }
+    }
+
+    fn last_cutoff(
+        &self,
+        best: &mut dyn Iterator<Item = Score>,
+        unread: usize,
+    ) -> Option<BoxFuture<'static, ()>> {
+        let least_unread = if self.has_reported.load(Ordering::Relaxed) { 1 } else { READS_WORTH_A_WAIT };
+        if !self.reports || unread < least_unread {
+            return None;
+        }
+        let report = self.channel.scan.lock().last_report(best)?;
+        self.channel.send(report);
+        let channel = self.channel.clone();
+        let wait = self.began.elapsed().clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        Some(Box::pin(async move { _ = timeout(wait, channel.has_last_cutoff.notified()).await }))
     }
 
     fn is_cancelled(&self) -> bool {

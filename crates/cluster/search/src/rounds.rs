@@ -466,7 +466,7 @@ impl<R: Round> Running<'_, R> {
                     ask.client = client;
                     self.paths.push(Path { node: *node, route: Some(routes.route_to(*node)) });
                 }
-                Order::Cutoff(_) => self.trace.profile().cutoffs_sent += 1,
+                Order::Cutoff(_) | Order::LastCutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
             }
         }

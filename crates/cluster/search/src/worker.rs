@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_index::View;
 use tideline_model::{
-    Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardQuery, ShardTerms, Statistics,
-    TallyQuery, TextQuery, run_steps,
+    CollectionId, Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardQuery, ShardTerms,
+    Statistics, TallyQuery, TextQuery, run_steps,
 };
 use tideline_protocol::{
     AttemptId, Frame, Guess, NodeRequest, NodeScan, Order, Reply, RunningTask, Scoring, ScoringBasis,
@@ -119,8 +119,13 @@ impl Worker {
         self.running.load(Ordering::Relaxed)
     }
 
+    /// About how many rows each of the collection's shards has, if this node holds one of them.
+    pub fn shard_rows(&self, collection: CollectionId) -> Option<u64> {
+        self.replication.rows_of_any_shard(collection)
+    }
+
     pub fn handle_order(self: &Arc<Self>, from: Origin, attempt: AttemptId, mut order: Order) {
-        if self.settings.loses_cutoffs && matches!(order, Order::Cutoff(_)) {
+        if self.settings.loses_cutoffs && matches!(order, Order::Cutoff(_) | Order::LastCutoff(_)) {
             return;
         }
         // A request's vector is decoded before the lock is taken.
@@ -488,13 +493,15 @@ impl LeafTask {
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let rows = views.iter().map(View::rows).sum::<u64>();
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
-        // Each node makes its own guess, so no other could use a cutoff from these scores.
         let is_guessed = matches!(self.ask.scoring, Some(Scoring::Guessed(_)));
-        let reports = !is_guessed && (self.ask.is_watched || rows >= settings.reporting_rows);
+        let reports =
+            (self.ask.is_watched || rows >= settings.reporting_rows) && self.channel.scan.lock().reports();
         let advisor = Arc::new(ScanAdvisor {
             channel: self.channel.clone(),
             reports,
             least_work_left: if self.ask.is_watched { Duration::ZERO } else { settings.reporting_work },
+            has_reported: AtomicBool::new(false),
+            began: self.began,
             context: RequestContext::current(),
         });
         let results =
@@ -589,6 +596,10 @@ impl Drop for LeafTask {
 impl RunningTask for JobHandle {
     fn advise(&mut self, cutoff: &RankKey) {
         self.channel.scan.lock().advise(cutoff);
+    }
+
+    fn end_advice(&mut self) {
+        self.channel.end_advice();
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_model::NodeId;
-use tideline_protocol::{Frame, Order, Pruning};
+use tideline_model::{NodeId, Query, RankKey, Score};
+use tideline_protocol::{Frame, Order, Pruning, Task};
 use tideline_transport::{LocalNetwork, Network, decode, encode};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -16,21 +16,29 @@ pub enum Channel {
         ms: u64,
     },
     LosesCutoffs,
+    /// The nodes report nothing, and have only their quotas.
+    Quotas,
+    /// The request carries the score of the answer's last hit.
+    Final,
     /// Each node is told that it has the whole corpus, so it keeps k hits and reports nothing.
     Unaided,
 }
 
+/// The validated queries that are being run, each with the score of its k-th hit.
+pub type FinalCutoffs = Vec<(Query, Score)>;
+
 impl Channel {
     pub const PLAIN: Channel = Self::RoundTrip { ms: 0 };
-    pub const ALL: [Channel; 5] = [
+    pub const ALL: [Channel; 6] = [
         Self::PLAIN,
-        Self::RoundTrip { ms: 1 },
         Self::RoundTrip { ms: 20 },
+        Self::Final,
         Self::LosesCutoffs,
+        Self::Quotas,
         Self::Unaided,
     ];
 
-    pub fn carry(self, network: &Arc<LocalNetwork>, to: NodeId, frame: Bytes) {
+    pub fn carry(self, network: &Arc<LocalNetwork>, to: NodeId, frame: Bytes, finals: &FinalCutoffs) {
         // Only orders are decoded, so that the cost of decoding hits is not measured twice. The name of a
         // frame's variant starts at its third byte.
         let is_order = frame.get(2..).is_some_and(|rest| rest.starts_with(b"Order"));
@@ -44,7 +52,18 @@ impl Channel {
                 }
                 network.send(to, encode(&Frame::Order(attempt, Order::Ask(ask))));
             }
-            (Channel::LosesCutoffs, Order::Cutoff(_)) => {}
+            // A guessed score can't be compared with the final cutoff.
+            (Channel::Quotas | Channel::Final, Order::Ask(mut ask)) if ask.scoring.is_none() => {
+                if let Pruning::Advised { cutoff, is_streamed, .. } = &mut ask.pruning
+                    && let Some(Task::Scan(query)) = decode(&ask.task)
+                {
+                    let query = Query::Ranked(query.ranking);
+                    let known = finals.iter().find(|it| self == Channel::Final && it.0 == query);
+                    (*cutoff, *is_streamed) = (known.map(|it| RankKey::just_below(it.1)), false);
+                }
+                network.send(to, encode(&Frame::Order(attempt, Order::Ask(ask))));
+            }
+            (Channel::LosesCutoffs, Order::Cutoff(_) | Order::LastCutoff(_)) => {}
             (Channel::RoundTrip { ms: ms @ 1.. }, _) => {
                 let network = network.clone();
                 tokio::spawn(async move {
@@ -62,6 +81,8 @@ impl std::fmt::Display for Channel {
         match self {
             Self::RoundTrip { ms } => write!(out, "{ms} ms"),
             Self::LosesCutoffs => write!(out, "cutoffs lost"),
+            Self::Quotas => write!(out, "quotas"),
+            Self::Final => write!(out, "final cutoff"),
             Self::Unaided => write!(out, "no quota or cutoff"),
         }
     }

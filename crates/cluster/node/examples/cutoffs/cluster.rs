@@ -16,7 +16,7 @@ use tideline_scan::Engine;
 use tideline_state::{CollectionSpec, NodeSpec};
 use tideline_transport::LocalHub;
 
-use crate::channel::Channel;
+use crate::channel::{Channel, FinalCutoffs};
 use crate::cpu;
 
 pub const COLLECTION: &str = "cutoffs";
@@ -32,7 +32,8 @@ const IDLE_CPU: Duration = Duration::from_millis(10);
 /// The nodes share their scan threads, so their scans go in step, as on equal machines.
 pub struct Cluster {
     pub nodes: Vec<Arc<Node>>,
-    pub channel: Arc<RwLock<Channel>>,
+    pub channel: Arc<RwLock<(Channel, FinalCutoffs)>>,
+    pub engine: Engine,
     _folder: TempDir,
 }
 
@@ -42,12 +43,14 @@ impl Cluster {
         let engine = Engine::new(SCAN_THREADS);
         let folder = tempfile::tempdir()?;
         let mut nodes = Vec::new();
-        let channel = Arc::new(RwLock::new(Channel::PLAIN));
+        let channel = Arc::new(RwLock::new((Channel::PLAIN, Vec::new())));
         for id in (1..=size).map(NodeId) {
             let env = Env::real(folder.path().join(id.to_string()))?;
             let channel = channel.clone();
-            let network =
-                hub.join(id).intercepted(move |plain, to, frame| channel.read().carry(plain, to, frame));
+            let network = hub.join(id).intercepted(move |plain, to, frame| {
+                let (channel, finals) = &*channel.read_recursive();
+                channel.carry(plain, to, frame, finals)
+            });
             let node = Node::start(env, network.clone(), config(id, engine.clone()));
             network.serve(node.clone());
             nodes.push(node);
@@ -66,7 +69,7 @@ impl Cluster {
         writes.buffered(WRITES_AT_ONCE).try_collect::<()>().await?;
         tokio::time::sleep(SETTLING).await;
         wait_for_merges(size).await;
-        Ok(Self { nodes, channel, _folder: folder })
+        Ok(Self { nodes, channel, engine, _folder: folder })
     }
 }
 

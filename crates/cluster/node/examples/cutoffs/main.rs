@@ -38,7 +38,8 @@ struct Costs {
     /// The CPU time of the search's own task, which excludes the transport and the decoding of frames.
     coordinator: Duration,
     cpu: Duration,
-    access_filter: Duration,
+    wall: Duration,
+    vectors_read: u64,
 }
 
 #[tokio::main]
@@ -57,8 +58,12 @@ async fn main() -> Result<()> {
         ..Settings::default()
     });
     let cluster = Cluster::start(nodes.parse()?, &corpus).await?;
-    println!("shape,kind,k,channel,hits,bytes,cutoffs,repaired_percent,coordinator_ms,cpu_ms,wall_ms");
-    for (kind, k) in [Kind::Text, Kind::Vector].into_iter().flat_map(|kind| DEPTHS.map(|k| (kind, k))) {
+    println!(
+        "shape,kind,k,channel,hits,vectors_read,bytes,cutoffs,repaired_percent,coordinator_ms,cpu_ms,wall_ms"
+    );
+    for (kind, k) in
+        [Kind::Vector, Kind::Sum, Kind::Text].into_iter().flat_map(|kind| DEPTHS.map(|k| (kind, k)))
+    {
         let mix = Mix { kinds: vec![(kind, 1)], depths: vec![(k, 1)], in_one_matter_percent: 0 };
         let searches: Vec<Search> =
             (0..searches.parse()?).map(|number| corpus.search(&mix, number).1).collect();
@@ -70,11 +75,17 @@ async fn main() -> Result<()> {
 }
 
 /// The channels take turns, so that a busy machine slows them all alike.
-async fn compare(cluster: &Cluster, searches: &[Search], at_once: usize) -> Result<[(Channel, Costs); 5]> {
+async fn compare(cluster: &Cluster, searches: &[Search], at_once: usize) -> Result<[(Channel, Costs); 6]> {
     let mut cases = Channel::ALL.map(|channel| (channel, Costs::default()));
     for round in searches.chunks(at_once).take(COMPARED) {
         // This also warms the caches.
         let expected = run(cluster, Channel::PLAIN, round, &mut Costs::default()).await?;
+        let schema = cluster.nodes[0].log.cluster_state().collection(COLLECTION)?.schema.clone();
+        let finals = round.iter().zip(&expected).filter_map(|(search, answer)| {
+            let last = answer.hits.get(search.k as usize - 1)?;
+            Some((schema.validate_search(search.clone()).ok()?.query, last.key.score))
+        });
+        cluster.channel.write().1 = finals.collect();
         for (channel, costs) in &mut cases {
             let answers = run(cluster, *channel, round, costs).await?;
             for ((answer, expected), search) in answers.iter().zip(&expected).zip(round) {
@@ -94,8 +105,9 @@ async fn run(
     round: &[Search],
     costs: &mut Costs,
 ) -> Result<Vec<Answer>> {
-    *cluster.channel.write() = channel;
-    let access_filter = Instant::now();
+    cluster.channel.write().0 = channel;
+    let vectors_read = cluster.engine.vectors_read();
+    let wall = Instant::now();
     let process = cpu(ClockId::ProcessCPUTime);
     let search = |it: &Search| cluster.nodes[0].searcher.search(COLLECTION, it.clone(), Options::default());
     let mut answers = pin!(try_join_all(round.iter().map(search)));
@@ -107,7 +119,8 @@ async fn run(
     });
     let answers = timed.await?;
     costs.cpu += cpu(ClockId::ProcessCPUTime) - process;
-    costs.access_filter += access_filter.elapsed() * round.len() as u32;
+    costs.wall += wall.elapsed() * round.len() as u32;
+    costs.vectors_read += cluster.engine.vectors_read() - vectors_read;
     costs.profiles.extend(answers.iter().map(|answer| answer.profile.clone()));
     Ok(answers)
 }
@@ -123,14 +136,15 @@ impl std::fmt::Display for Costs {
         let ms = |total: Duration| total.as_secs_f64() * 1000.0 / searches;
         write!(
             out,
-            "{:.0},{:.0},{:.0},{:.1},{:.2},{:.2},{:.2}",
+            "{:.0},{:.0},{:.0},{:.0},{:.1},{:.2},{:.2},{:.2}",
             mean(|it| it.hits_received),
+            self.vectors_read as f64 / searches,
             mean(|it| it.bytes_received),
             mean(|it| it.cutoffs_sent),
             mean(|it| 100 * u64::from(it.repairs > 0)),
             ms(self.coordinator),
             ms(self.cpu),
-            ms(self.access_filter)
+            ms(self.wall)
         )
     }
 }

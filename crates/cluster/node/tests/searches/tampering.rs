@@ -40,7 +40,7 @@ async fn repairs_when_cutoffs(
     mut become_: impl FnMut(AttemptId, Packet) -> Deliveries + Send + 'static,
 ) -> u32 {
     repairs_under(move |packet| match packet.frame {
-        Frame::Order(attempt, Order::Cutoff(_)) => become_(attempt, packet),
+        Frame::Order(attempt, Order::Cutoff(_) | Order::LastCutoff(Some(_))) => become_(attempt, packet),
         _ => packet.pass(),
     })
     .await
@@ -90,7 +90,9 @@ async fn cutoffs_of_other_searches_are_passed_off_as_this_ones() {
 #[tokio::test(start_paused = true)]
 async fn cutoffs_are_forged_too_high() {
     let raise = |attempt, packet: Packet| {
-        let Frame::Order(_, Order::Cutoff(honest)) = packet.frame else { unreachable!() };
+        let Frame::Order(_, Order::Cutoff(honest) | Order::LastCutoff(Some(honest))) = packet.frame else {
+            unreachable!()
+        };
         now(cutoff(attempt, honest.score.value() + honest.score.value().abs() / 2.0))
     };
     assert!(repairs_when_cutoffs(raise).await > 0);

@@ -36,6 +36,8 @@ pub enum Order {
     Ask(NodeRequest),
     /// Advises that hits which rank after this key are unlikely to be served.
     Cutoff(RankKey),
+    /// Like `Cutoff`, and says that no other will follow, so a scan need wait no longer. It needs version 5.
+    LastCutoff(Option<RankKey>),
     /// Asks for [`Reply::Running`].
     Probe,
     Cancel,
@@ -174,9 +176,16 @@ pub struct ShardRequest {
 /// What a scan may withhold.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Pruning {
-    /// The scan follows every cutoff that it is sent. It also keeps only its quota of hits, which depends on
-    /// its share of the collection's `shards`.
-    Advised { cutoff: Option<RankKey>, shards: u32 },
+    /// The scan follows this cutoff. It also keeps only its quota of hits, which depends on its share of the
+    /// collection's `shards`.
+    Advised {
+        cutoff: Option<RankKey>,
+        shards: u32,
+        /// More cutoffs are to come, until an [`Order::LastCutoff`]. Only then does a scan report its progress, and
+        /// follow the cutoffs that it is sent. It needs version 5.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_streamed: bool,
+    },
     /// The scan follows this cutoff and no other. The coordinator already holds k hits at or before it, so it is safe.
     Proven(Option<RankKey>),
 }
@@ -214,14 +223,16 @@ pub struct Spent {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ScanProgress {
     pub shards: u32,
-    /// How much of the scan is done, out of [`Self::STEPS`].
-    pub steps: u8,
-    /// The best scores so far, highest first.
+    /// The share of their documents that the scores come from, out of [`Self::ALL`].
+    pub scanned: u16,
+    /// The best scores so far, in any order. They may be estimates.
     pub scores: Vec<Score>,
 }
 
 impl ScanProgress {
-    pub const STEPS: u8 = 32;
+    pub const ALL: u16 = 1 << 12;
+    /// A scan reports when it has got this far, and again at its end if it waits for the last cutoff.
+    pub const MILESTONES: [u16; 3] = [Self::ALL / 64, Self::ALL / 12, Self::ALL / 3];
 }
 
 /// What a shard's hits depend on, besides the query and its own documents. Hits can be compared only if they

@@ -53,7 +53,7 @@ mod tests {
     #[test]
     fn each_node_gets_its_own_order_back() {
         let ask = |shard| {
-            let pruning = Pruning::Advised { cutoff: None, shards: 2 };
+            let pruning = Pruning::Advised { cutoff: None, shards: 2, is_streamed: true };
             let shard_requests = vec![ShardRequest { shard: ShardId(shard), ..ShardRequest::default() }];
             Order::Ask(NodeRequest {
                 lineage: Default::default(),

@@ -19,7 +19,7 @@ fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
 }
 
 fn advised(advice: &[u8]) -> NodeScan {
-    scan(Pruning::Advised { cutoff: None, shards: 1 }, advice)
+    scan(Pruning::Advised { cutoff: None, shards: 1, is_streamed: true }, advice)
 }
 
 /// The hits in each frame, and the floor, for a shard that found the scores 8, 6, 4 and 2.

@@ -24,6 +24,8 @@ struct FaultRates {
     restart: f64,
     /// Not a fault, but it may happen at any moment too.
     backups: Option<f64>,
+    /// See [`Corpus::overestimate`].
+    overestimate: Option<i8>,
 }
 
 /// Makes a random corpus. It often has few distinct scores, so that ties are common, and half of the time all
@@ -48,6 +50,7 @@ fn corpus(rng: &mut ChaCha8Rng) -> Corpus {
         k,
         page: size as usize / 3,
         is_gathered: rng.random_ratio(1, 4),
+        overestimate: None,
     }
 }
 
@@ -125,7 +128,7 @@ fn search_under(rates: FaultRates) -> (u64, u32) {
     let mut repairs = 0;
     for seed in 0..SEEDS {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let corpus = Arc::new(corpus(rng));
+        let corpus = Arc::new(Corpus { overestimate: rates.overestimate, ..corpus(rng) });
         let foreign_frames = foreign_frames(&corpus, rng);
         let (world, _) =
             run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), rates, &foreign_frames, rng);
@@ -159,12 +162,27 @@ fn forged_cutoffs_are_repaired() {
     assert!(repairs > 0);
 }
 
-const EVERY_FAULT: FaultRates =
-    FaultRates { loss: 0.1, repeat: 0.2, forgery: 0.2, foreign: 0.2, restart: 0.01, backups: None };
+const EVERY_FAULT: FaultRates = FaultRates {
+    loss: 0.1,
+    repeat: 0.2,
+    forgery: 0.2,
+    foreign: 0.2,
+    restart: 0.01,
+    backups: None,
+    overestimate: None,
+};
 
 #[test]
 fn every_fault_at_once_gives_the_right_answer_or_a_named_error() {
     assert!(search_under(EVERY_FAULT).0 > SEEDS * 9 / 10);
+}
+
+#[test]
+fn estimates_change_nothing_however_wrong_they_are() {
+    for overestimate in [-1, 0, 1, 100].map(Some) {
+        assert_eq!(search_under(FaultRates { overestimate, ..FaultRates::default() }).0, SEEDS);
+        assert!(search_under(FaultRates { overestimate, ..EVERY_FAULT }).0 > SEEDS * 9 / 10);
+    }
 }
 
 #[test]

@@ -5,5 +5,6 @@ mod endings;
 mod hostile;
 mod model_check;
 mod one_round;
+mod predictions;
 mod stories;
 mod world;

@@ -40,6 +40,8 @@ enum Fault {
     Lose(usize),
     Repeat(usize),
     Forge(NodeId, f32),
+    /// A last cutoff that is too high, and after which the node stops reporting.
+    ForgeLast(NodeId),
     /// A request's quota is one hit, as if the hash had put all winners on that node.
     ShrinkQuota(usize),
     /// An ending from before the coordinator restarted, with the same attempt number.
@@ -72,7 +74,15 @@ impl Protocol {
     fn new(k: u32, faults: u32, without: Option<Rule>) -> Self {
         let shards = vec![vec![key(3.0, "a"), key(1.0, "d")], vec![key(2.0, "c"), key(3.0, "b")]];
         Self {
-            corpus: Arc::new(Corpus { shards, nodes: 2, replicas: 2, k, page: 1, is_gathered: false }),
+            corpus: Arc::new(Corpus {
+                shards,
+                nodes: 2,
+                replicas: 2,
+                k,
+                page: 1,
+                is_gathered: false,
+                overestimate: None,
+            }),
             faults,
             without,
             sends_backups: false,
@@ -88,6 +98,12 @@ impl Protocol {
     fn with_a_third_shard(self) -> Self {
         let shards = [&self.corpus.shards[..], &[vec![key(2.5, "e")]]].concat();
         Self { corpus: Arc::new(Corpus { shards, ..(*self.corpus).clone() }), ..self }
+    }
+
+    /// The node that reports also waits for the last cutoff, or gives up at any moment.
+    fn with_estimates(self, too_high_by: i8) -> Self {
+        let corpus = Corpus { overestimate: Some(too_high_by), ..(*self.corpus).clone() };
+        Self { corpus: Arc::new(corpus), ..self }.with_a_third_shard()
     }
 
     /// One shard's two replicas race, from any moment on. Two such shards have too many orders of events.
@@ -130,6 +146,10 @@ impl Protocol {
             Fault::Forge(node, score) => {
                 let attempt = world.scans(node).first()?.attempt;
                 world.deliver((node, Frame::Order(attempt, Order::Cutoff(key(score, "a")))));
+            }
+            Fault::ForgeLast(node) => {
+                let attempt = world.scans(node).first().filter(|scan| scan.end.reports())?.attempt;
+                world.deliver((node, Frame::Order(attempt, Order::LastCutoff(Some(key(4.0, "a"))))));
             }
             Fault::ShrinkQuota(nth) => {
                 let Frame::Order(_, Order::Ask(ask)) = &mut world.in_flight[nth].1 else { return None };
@@ -193,8 +213,16 @@ impl Model for Protocol {
         if *faults_left > 0 {
             use Fault::*;
             let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth), ShrinkQuota(nth)]);
-            let of_node =
-                |it| [Forge(it, 3.0), Forge(it, f32::INFINITY), Restart(it), OldSnapshot(it), OtherSums(it)];
+            let of_node = |it| {
+                [
+                    Forge(it, 3.0),
+                    Forge(it, f32::INFINITY),
+                    ForgeLast(it),
+                    Restart(it),
+                    OldSnapshot(it),
+                    OtherSums(it),
+                ]
+            };
             let faults = of_frames.chain(NODES.into_iter().flat_map(of_node)).chain([ForeignEnding, Stall]);
             actions.extend(faults.map(Action::Fault));
         }
@@ -234,6 +262,21 @@ impl Model for Protocol {
             Property::<Self>::sometimes("a repaired search is served", |model, State { world, .. }| {
                 world.profile().repairs > 0 && world.outcome == Some(Ok(model.corpus.truth()))
             }),
+            Property::<Self>::sometimes("estimates lead to a last cutoff", |model, State { world, .. }| {
+                let is_last = |it: &Packet| matches!(it.1, Frame::Order(_, Order::LastCutoff(Some(_))));
+                model.corpus.overestimate.is_none() || world.in_flight.iter().any(is_last)
+            }),
+            Property::<Self>::sometimes(
+                "a wrong prediction is repaired by quotas",
+                |model, State { world, .. }| {
+                    let is_by_quota = |it: &Pruning| {
+                        matches!(it, Pruning::Advised { cutoff: None, is_streamed: false, .. })
+                    };
+                    let is_repair = |it: &Packet| matches!(&it.1, Frame::Order(_, Order::Ask(ask)) if is_by_quota(&ask.pruning));
+                    model.corpus.overestimate <= Some(0)
+                        || world.profile().repairs > 0 && world.in_flight.iter().any(is_repair)
+                },
+            ),
         ]
     }
 }
@@ -270,6 +313,16 @@ fn no_fault_changes_an_answer_while_cutoffs_are_streamed() {
     std::mem::take(&mut world.in_flight).into_iter().for_each(|report| world.deliver(report));
     assert!(matches!(world.in_flight[..], [(_, Frame::Order(_, Order::Cutoff(_))), ..]));
     check(protocol);
+}
+
+#[test]
+fn no_fault_changes_an_answer_while_a_scan_awaits_its_last_cutoff() {
+    check(Protocol::new(1, 1, None).with_estimates(0));
+}
+
+#[test]
+fn no_fault_changes_an_answer_whose_cutoff_was_predicted_too_high() {
+    check(Protocol::new(1, 1, None).with_estimates(2));
 }
 
 #[test]

@@ -13,12 +13,13 @@ use crate::world::{COORDINATOR, Corpus, Packet, ROUND, Scan, World, key, one_sha
 fn world(shards: u32, nodes: u32, replicas: u32, k: u32) -> World {
     let document = |shard: u32, n: u32| key((n * 37 % 64 * shards + shard) as f32, &format!("{shard}-{n}"));
     let shards = (0..shards).map(|shard| (0..64).map(|n| document(shard, n)).collect()).collect();
-    let corpus = Arc::new(Corpus { shards, nodes, replicas, k, page: 1024, is_gathered: false });
+    let corpus =
+        Arc::new(Corpus { shards, nodes, replicas, k, page: 1024, is_gathered: false, overestimate: None });
     World::new(corpus.clone(), ROUND, Some(corpus.sums()))
 }
 
 /// Delivers in order until nothing is in flight, but for what `channel` swallows.
-fn settle(world: &mut World, channel: &mut impl FnMut(Packet) -> Option<Packet>) {
+pub fn settle(world: &mut World, channel: &mut impl FnMut(Packet) -> Option<Packet>) {
     while !world.in_flight.is_empty() {
         let packets = std::mem::take(&mut world.in_flight);
         packets.into_iter().filter_map(&mut *channel).for_each(|packet| world.deliver(packet));
@@ -112,7 +113,7 @@ fn the_cutoff_keeps_most_hits_at_home() {
 fn quotas_keep_most_hits_at_home_even_if_every_cutoff_is_lost() {
     let mut world = world(400, 400, 1, 1000);
     finish(&mut world, 16, |packet| {
-        Some(packet).filter(|it| !matches!(it.1, Frame::Order(_, Order::Cutoff(_))))
+        Some(packet).filter(|it| !matches!(it.1, Frame::Order(_, Order::Cutoff(_) | Order::LastCutoff(_))))
     });
     assert_served(&world);
     let profile = world.profile();
@@ -177,7 +178,7 @@ fn refusals_are_passed_on_by_name() {
 fn one_repair_is_enough_however_many_cutoffs_are_forged() {
     let mut world = world(3, 3, 1, 5);
     finish(&mut world, 8, |(node, frame)| match frame {
-        Frame::Order(attempt, Order::Cutoff(_) | Order::Probe) => {
+        Frame::Order(attempt, Order::Cutoff(_) | Order::LastCutoff(_) | Order::Probe) => {
             Some((node, Frame::Order(attempt, Order::Cutoff(key(f32::INFINITY, "")))))
         }
         frame => Some((node, frame)),

@@ -63,6 +63,9 @@ pub struct Corpus {
     pub page: usize,
     /// Whether every shard's first replica is on one node.
     pub is_gathered: bool,
+    /// If there is one, scans act like those of vectors. They report estimates that are this much too high, and
+    /// wait for the last cutoff before they end.
+    pub overestimate: Option<i8>,
 }
 
 impl Corpus {
@@ -91,16 +94,26 @@ pub struct Scan {
     pub position: usize,
     found: Vec<(RankKey, ShardId)>,
     floor: Option<RankKey>,
+    /// It has made its last report. If it is stepped before the last cutoff has come, its wait has run out.
+    has_waited: bool,
 }
 
 impl RunningTask for Scan {
     fn advise(&mut self, cutoff: &RankKey) {
         self.end.advise(cutoff);
     }
+
+    fn end_advice(&mut self) {
+        self.end.end_advice();
+    }
 }
 
 impl Scan {
-    fn step(&mut self, documents: usize, page: usize) -> Vec<Reply> {
+    pub fn is_waiting(&self) -> bool {
+        self.has_waited && self.end.reports()
+    }
+
+    fn step(&mut self, documents: usize, corpus: &Corpus) -> Vec<Reply> {
         let all = self.candidates.len();
         let from = self.position;
         self.position = all.min(from + documents);
@@ -111,9 +124,21 @@ impl Scan {
             self.floor = self.floor.take().into_iter().chain(cutoff).min();
         }
         let done = self.position as f32 / all as f32;
-        let report = self.end.report(found.iter().map(|(key, _)| key.score), done);
+        let error = f32::from(corpus.overestimate.unwrap_or(0));
+        let estimate = |(key, _): &(RankKey, ShardId)| Score::new(key.score.value() + error);
+        let report = self.end.report(found.iter().map(estimate), done);
         self.found.extend(found);
-        report.into_iter().chain(if self.position == all { self.finish(page) } else { Vec::new() }).collect()
+        if self.position < all {
+            return Vec::from_iter(report);
+        }
+        if corpus.overestimate.is_some()
+            && !self.has_waited
+            && let Some(report) = self.end.last_report(self.found.iter().map(estimate))
+        {
+            self.has_waited = true;
+            return vec![report];
+        }
+        self.finish(corpus.page)
     }
 
     fn finish(&mut self, page: usize) -> Vec<Reply> {
@@ -159,7 +184,8 @@ impl World {
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
         let plan = plan(round, SNAPSHOT, targets);
         let ranker =
-            Ranker::new(plan, RankingGoal { k: corpus.k, sums: sums.clone(), side: RankingKind::Text });
+            Ranker::new(plan, RankingGoal { k: corpus.k, sums: sums.clone(), side: RankingKind::Text })
+                .streaming_cutoffs();
         let task_tables = (0..corpus.nodes).map(|node| (NodeId(node), TaskTable::new(64))).collect();
         let mut world = Self { corpus, sums, ranker, task_tables, in_flight: Vec::new(), outcome: None };
         world.advance();
@@ -183,11 +209,11 @@ impl World {
 
     /// Lets the node's `nth` scan go through some more documents.
     pub fn scan(&mut self, node: NodeId, nth: usize, documents: usize) {
-        let page = self.corpus.page;
+        let corpus = self.corpus.clone();
         let Some(scan) = self.scans(node).into_iter().nth(nth) else { return };
-        let replies = scan.step(documents, page);
+        let replies = scan.step(documents, &corpus);
         let attempt = scan.attempt;
-        if scan.position == scan.candidates.len() {
+        if matches!(replies.last(), Some(Reply::Ended(..))) {
             self.task_tables.get_mut(&node).unwrap().finish(COORDINATOR, attempt);
         }
         self.reply(node, attempt, replies);
@@ -254,6 +280,7 @@ impl World {
                 position: 0,
                 found: Vec::new(),
                 floor: None,
+                has_waited: false,
             })
         });
         self.reply(node, attempt, replies);
