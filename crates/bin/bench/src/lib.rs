@@ -23,11 +23,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 pub use greedy::GreedyWorkload;
 pub use load::{load, numbers_in_shard};
+pub use rate::RateSearch;
 pub use record::check_records;
+pub use schedule::arrivals;
 pub use target::Target;
 use tideline_corpus::{Corpus, Mix};
 
-use crate::rate::RateSearch;
 use crate::traffic::{RateStep, Traffic};
 
 /// A search whose answer comes this long after its scheduled time counts as a miss, just as a

@@ -1,0 +1,179 @@
+//! One scan of a search, prepared so that playing its coordinator takes almost no CPU while it is measured.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tideline_corpus::SeededRng;
+use tideline_model::{RankKey, Ranking, Score, ShardQuery};
+use tideline_protocol::{NodeRequest, Order, Pruning, Ranker, RankingGoal, Round, ScanProgress, Task};
+use tideline_transport::encode;
+
+use crate::others::{Others, Shortfall};
+use crate::shard::{Scanned, Shard};
+
+/// How many of the real shard's hits are found beforehand, beyond twice its share of k.
+const KNOWN_HITS: u32 = 200;
+/// The shortfall of estimates is averaged over this many hits.
+const COMPARED_HITS: usize = 16;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    /// The shard has its quota, and reports nothing.
+    None,
+    Streamed,
+    /// The shard reports, but no cutoff arrives.
+    Lost,
+    /// The request carries the score at this many times the rank k.
+    Handed(f64),
+}
+
+impl FromStr for Mode {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        Ok(match name {
+            "none" => Self::None,
+            "streamed" => Self::Streamed,
+            "lost" => Self::Lost,
+            "final" => Self::Handed(1.0),
+            _ => {
+                Self::Handed(name.parse().context("expected none, streamed, lost, final or a multiple of k")?)
+            }
+        })
+    }
+}
+
+pub struct Scan {
+    request: NodeRequest,
+    /// A weighted sum has a round of statistics first.
+    statistics: Option<NodeRequest>,
+    shards: u32,
+    /// The real shard's best hits, found without quota or cutoff.
+    known: Vec<RankKey>,
+    /// The score of the whole corpus's k-th hit.
+    last_score: Option<Score>,
+    handed: Vec<(Mode, Score)>,
+    orders: Vec<(u16, Order)>,
+}
+
+/// What a scan sent, and whether it had to be repaired.
+#[derive(Default)]
+pub struct Sent {
+    pub hits: usize,
+    pub reports: usize,
+    pub repairs: usize,
+}
+
+impl Scan {
+    pub async fn prepare(
+        shard: &Shard,
+        query: ShardQuery,
+        shards: u32,
+        modes: &[Mode],
+        seed: u64,
+    ) -> Result<Self> {
+        let k = query.limit;
+        let goal = RankingGoal { k, sums: None, side: query.ranking.side() };
+        let mut ranker =
+            Ranker::new(shard.plan(&Task::ScanWhole(query.clone()), shards)?, goal).streaming_cutoffs();
+        ranker.advance();
+        let (.., Order::Ask(mut request)) = ranker.dispatch().take_orders().swap_remove(0) else {
+            bail!("a round begins with its requests")
+        };
+        (request.client.user, request.client.weight) = (seed, 1);
+        let deep = ShardQuery { limit: KNOWN_HITS + 2 * k / shards, ..query.clone() };
+        let (known, shortfall) =
+            explore(shard, NodeRequest { task: encode(&Task::ScanWhole(deep)), ..request.clone() }).await?;
+        let others = Others::like(&known, k, shards, &mut SeededRng::new(&[seed]));
+        let handed = modes.iter().filter_map(|&mode| match mode {
+            Mode::Handed(multiple) => {
+                Some((mode, others.score_of_rank(&known, (f64::from(k) * multiple) as usize)?))
+            }
+            _ => None,
+        });
+        let statistics = match query.ranking {
+            Ranking::Sum { text, .. } => {
+                Some(NodeRequest { task: encode(&Task::Statistics(text)), ..request.clone() })
+            }
+            _ => None,
+        };
+        let (handed, last_score) = (handed.collect(), others.score_of_rank(&known, k as usize));
+        Ok(Self {
+            request,
+            statistics,
+            shards,
+            known,
+            last_score,
+            handed,
+            orders: others.play(ranker, shortfall),
+        })
+    }
+
+    /// Runs the scan, and its repair if the proof would ask for one. It fails if the shard's answer is wrong.
+    pub async fn run(&self, shard: &Shard, mode: Mode, delay: Duration) -> Result<Sent> {
+        if let Some(statistics) = &self.statistics {
+            shard.ask(statistics.clone(), delay, |_| None).await?;
+        }
+        let cutoff = self.handed.iter().find(|it| it.0 == mode).map(|it| RankKey::just_below(it.1));
+        let is_streamed = matches!(mode, Mode::Streamed | Mode::Lost);
+        let with = |pruning| NodeRequest { pruning, ..self.request.clone() };
+        let advise = |report: &ScanProgress| {
+            let latest = self.orders.iter().rfind(|(scanned, _)| *scanned <= report.scanned);
+            latest.filter(|_| mode == Mode::Streamed).map(|(_, order)| order.clone())
+        };
+        let scanned = shard
+            .ask(with(Pruning::Advised { cutoff, shards: self.shards, is_streamed }), delay, advise)
+            .await?;
+        self.check(&scanned)?;
+        let mut sent = Sent { hits: scanned.hits.len(), reports: scanned.reports.len(), repairs: 0 };
+        if scanned.floor.is_some_and(|floor| Some(floor.score) > self.last_score) {
+            let pruning = Pruning::Advised { cutoff: None, shards: self.shards, is_streamed: false };
+            let repaired = shard.ask(with(pruning), delay, |_| None).await?;
+            self.check(&repaired)?;
+            (sent.hits, sent.repairs) = (sent.hits + repaired.hits.len(), 1);
+        }
+        Ok(sent)
+    }
+
+    fn check(&self, Scanned { hits, floor, .. }: &Scanned) -> Result<()> {
+        let promised = self.known.iter().take_while(|&hit| floor.as_ref().is_none_or(|floor| hit <= floor));
+        ensure!(
+            hits.iter().eq(promised),
+            "WRONG ANSWER: {hits:?} are not the shard's hits down to {floor:?}"
+        );
+        Ok(())
+    }
+}
+
+/// Finds the real shard's best hits, and how its reports compare with them.
+async fn explore(shard: &Shard, request: NodeRequest) -> Result<(Vec<RankKey>, Shortfall)> {
+    let watch = |cutoff| {
+        let pruning = Pruning::Advised { cutoff, shards: 1, is_streamed: true };
+        let advise =
+            |report: &ScanProgress| (report.scanned == ScanProgress::ALL).then_some(Order::LastCutoff(None));
+        shard.ask(NodeRequest { pruning, is_watched: true, ..request.clone() }, Duration::ZERO, advise)
+    };
+    let unadvised = watch(None).await?;
+    let early = shortfall(&unadvised);
+    // A shard reads some vectors before its last report only if it has a cutoff.
+    let last = match unadvised.hits.get(COMPARED_HITS).filter(|_| early != 0.0) {
+        Some(hit) => {
+            shortfall(&watch(Some(RankKey::just_below(Score::new(hit.score.value() - early)))).await?)
+        }
+        None => early,
+    };
+    Ok((unadvised.hits, Shortfall { early, last }))
+}
+
+fn shortfall(Scanned { reports, hits, .. }: &Scanned) -> f32 {
+    let mut reported =
+        Vec::from_iter(reports.iter().filter(|it| it.scanned == ScanProgress::ALL).flat_map(|it| &it.scores));
+    reported.sort_by(|a, b| b.cmp(a));
+    let gaps = hits
+        .iter()
+        .zip(reported)
+        .take(COMPARED_HITS)
+        .map(|(hit, reported)| hit.score.value() - reported.value());
+    gaps.clone().sum::<f32>() / gaps.count().max(1) as f32
+}

@@ -1,0 +1,153 @@
+//! The real node, which gets its requests as the frames that a coordinator would send.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use tideline_model::{NodeId, RankKey, ShardId};
+use tideline_node::{Config, Node, Settings};
+use tideline_protocol::{
+    AttemptId, Frame, NodeRequest, Order, Reply, RoundId, RoundPlan, ScanProgress, ShardRequest, ShardTarget,
+    Task,
+};
+use tideline_runtime::Env;
+use tideline_scan::Engine;
+use tideline_state::NodeSpec;
+use tideline_transport::{LocalHub, Network, decode, encode};
+use tokio::sync::mpsc;
+
+const NODE: NodeId = NodeId(1);
+const COORDINATOR: NodeId = NodeId(2);
+
+type Inboxes = Mutex<BTreeMap<AttemptId, mpsc::UnboundedSender<Reply>>>;
+
+pub struct Shard {
+    node: Arc<Node>,
+    pub engine: Engine,
+    inboxes: Arc<Inboxes>,
+    asked: AtomicU64,
+}
+
+/// All that the node sent for one request.
+#[derive(Default)]
+pub struct Scanned {
+    pub reports: Vec<ScanProgress>,
+    pub hits: Vec<RankKey>,
+    pub floor: Option<RankKey>,
+}
+
+impl Shard {
+    /// Opens the data folder of a `tideline serve` that has stopped.
+    pub async fn open(folder: &Path, threads: usize, memory_bytes: Option<u64>) -> Result<Self> {
+        let env = Env::real(folder.to_owned())?;
+        let engine = Engine::new(threads);
+        let mut settings = Settings::default();
+        settings.replication.cores = threads;
+        if let Some(limit) = memory_bytes {
+            env.memory.set_limit(limit);
+            settings.replication.fit_memory(limit);
+        }
+        let config = Config {
+            me: NodeSpec { id: NODE, name: "n1".into(), ..NodeSpec::default() },
+            seeds: [(NODE, String::new())].into(),
+            peers: Default::default(),
+            may_found: true,
+            voters: 1,
+            bootstrap_disk: env.disk.clone(),
+            engine: engine.clone(),
+            settings,
+        };
+        let inboxes = Arc::<Inboxes>::default();
+        let coordinator = inboxes.clone();
+        let network = LocalHub::default().join(NODE).intercepted(move |plain, to, frame| match to {
+            COORDINATOR => deliver(&coordinator, &frame),
+            _ => plain.send(to, frame),
+        });
+        let node = Node::start(env, network.clone(), config);
+        network.serve(node.clone());
+        while !node.is_ready() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(Self { node, engine, inboxes, asked: AtomicU64::new(0) })
+    }
+
+    /// A round of so many `shards`, each on a node of its own. The first is the real one.
+    pub fn plan(&self, task: &Task, shards: u32) -> Result<RoundPlan> {
+        let state = self.node.log.cluster_state();
+        let collection = state.collection("bench")?;
+        ensure!(collection.shard_count() == 1, "the collection must have one shard");
+        let snapshot = collection.last_write;
+        let needs = collection.shards[0].needed_for(snapshot);
+        let target = |shard| ShardTarget {
+            request: ShardRequest { shard: ShardId(shard), needs, ..ShardRequest::default() },
+            replicas: vec![NodeId(shard)],
+        };
+        Ok(RoundPlan {
+            round: RoundId::default(),
+            lineage: self.node.log.lineage(),
+            is_watched: false,
+            collection: collection.id,
+            snapshot,
+            scope: None,
+            task: encode(task),
+            targets: (0..shards).map(target).collect(),
+        })
+    }
+
+    /// Sends the request, and answers each report after the `delay` with what `advise` returns.
+    pub async fn ask(
+        &self,
+        request: NodeRequest,
+        delay: Duration,
+        advise: impl Fn(&ScanProgress) -> Option<Order>,
+    ) -> Result<Scanned> {
+        let attempt =
+            AttemptId { round: RoundId { boot_id: 1, number: self.asked.fetch_add(1, Relaxed) }, number: 0 };
+        let (sender, mut inbox) = mpsc::unbounded_channel();
+        self.inboxes.lock().insert(attempt, sender);
+        self.node.searcher.frame(COORDINATOR, encode(&Frame::Order(attempt, Order::Ask(request))));
+        let mut scanned = Scanned::default();
+        loop {
+            match inbox.recv().await.context("the inbox is open")? {
+                Reply::Progress(_, report) => {
+                    advise(&report)
+                        .into_iter()
+                        .for_each(|order| self.send_after(delay, Frame::Order(attempt, order)));
+                    scanned.reports.push(report);
+                }
+                Reply::Hits(_, hits, _) => scanned.hits.extend(hits),
+                Reply::Ended(_, hits, ending) => {
+                    scanned.hits.extend(hits);
+                    scanned.floor = ending.floor;
+                    break;
+                }
+                Reply::Answer(..) => break,
+                Reply::Refused(_, error) => bail!("the node refused a request: {error}"),
+                _ => {}
+            }
+        }
+        self.inboxes.lock().remove(&attempt);
+        Ok(scanned)
+    }
+
+    fn send_after(&self, delay: Duration, frame: Frame) {
+        let node = self.node.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            node.searcher.frame(COORDINATOR, encode(&frame));
+        });
+    }
+}
+
+fn deliver(inboxes: &Inboxes, frame: &[u8]) {
+    let pass = |attempt, reply| inboxes.lock().get(&attempt).map(|inbox| inbox.send(reply).is_ok());
+    match decode(frame) {
+        Some(Frame::Reply(attempt, reply)) => _ = pass(attempt, reply),
+        Some(Frame::Batch(attempt, batch)) => batch.unpack(attempt, |reply| _ = pass(attempt, reply)),
+        _ => {}
+    }
+}
