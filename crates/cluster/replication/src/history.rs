@@ -157,6 +157,6 @@ impl JoinedPages {
             (number, write)
         };
         let writes = self.writes.into_iter().map(sorted).collect();
-        HistoryPage { writes, through: self.through, purged: self.purged }
+        HistoryPage { writes, through: self.through, through_id: None, purged: self.purged }
     }
 }

@@ -156,7 +156,7 @@ impl Replication {
     /// Checks and opens a kept replica, if there is the memory for it. The caller must hold `kept_turn`, since
     /// opening a folder deletes its drafts.
     pub(crate) async fn open_kept(&self, folder: String, schema: Arc<Schema>) -> Result<(Index, Charge)> {
-        let (env, settings) = (self.env.clone(), self.settings.index);
+        let (env, settings) = (self.env.clone(), self.index_settings());
         let open = move || {
             Index::check_files(env.disk.clone(), &folder)?;
             let fits = |[held, step]: [u64; 2]| env.memory.reserve(held + step, Purpose::Retention).map(drop);

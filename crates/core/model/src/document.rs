@@ -87,6 +87,10 @@ pub struct HistoryPage {
     pub writes: Vec<(Snapshot, Write)>,
     /// The page is complete up to this snapshot, and the next page begins after it.
     pub through: Snapshot,
+    /// If this is set, the page holds only a piece of one write, which is the next after `through`. The piece ends
+    /// with this id, and the next page begins after it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub through_id: Option<DocId>,
     /// The numbers of earlier writes whose content was erased by the purges on this page.
     pub purged: BTreeSet<Snapshot>,
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use tideline_model::{Change, Digest, Document, HistoryPage, Result, Snapshot, Write};
+use tideline_model::{Change, Digest, DocId, Document, HistoryPage, Result, Snapshot, Write};
 
+use crate::purge::ChangeRef;
 use crate::segment::{CHAINS, Kind, PARTS, Segment};
 use crate::sweep::{Batch, CHANGE_BYTES, Sweep};
 use crate::{View, purge};
@@ -100,7 +101,18 @@ impl View {
     /// size. Each write's changes are sorted by id and verified against their digests. Content that
     /// has been purged is returned as erased, even if the purge came after the snapshot.
     pub fn history(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
-        let mut page = self.writes_after(after, bytes)?;
+        self.history_in_pieces((after, None), bytes, usize::MAX)
+    }
+
+    /// Like [`Self::history`], but a first write that is larger than both `bytes` and `piece_bytes` is divided: see
+    /// [`HistoryPage::through_id`]. The page begins after `from`, which is where the previous one ended.
+    pub fn history_in_pieces(
+        &self,
+        from: (Snapshot, Option<DocId>),
+        bytes: usize,
+        piece_bytes: usize,
+    ) -> Result<HistoryPage> {
+        let mut page = self.writes_after(from, bytes, piece_bytes.max(bytes))?;
         for (number, write) in &mut page.writes {
             write.changes.sort_by(|a, b| a.id().cmp(b.id()));
             for purge in write.changes.iter().filter(|change| matches!(change, Change::Purge(_))) {
@@ -118,15 +130,28 @@ impl View {
         self.changes_after(after).bytes_left().min(self.settings().shelf_piece_bytes as u64)
     }
 
-    fn writes_after(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
+    fn writes_after(
+        &self,
+        (after, after_id): (Snapshot, Option<DocId>),
+        bytes: usize,
+        piece_bytes: usize,
+    ) -> Result<HistoryPage> {
         let batch = self.changes_after(after).next_batch(bytes as u64)?;
         let Batch { mut changes, through } =
             batch.unwrap_or(Batch { changes: Vec::new(), through: self.snapshot() });
         changes.sort_unstable();
+        let first_write = changes.chunk_by(|a, b| a.0 == b.0).next().unwrap_or_default();
+        if after_id.is_some() && first_write.first().is_some_and(|change| change.0.0 - 1 == after.0) {
+            return self.piece_of(first_write, after_id, piece_bytes);
+        }
         let (mut page, mut size) = (HistoryPage { through, ..HistoryPage::default() }, 0);
         let mut readers = BTreeMap::new();
-        for (number, place, ordinal) in changes {
+        for &(number, place, ordinal) in &changes {
             match page.writes.last() {
+                Some(_) if number == first_write[0].0 && size >= piece_bytes => {
+                    drop((page, readers));
+                    return self.piece_of(first_write, None, piece_bytes);
+                }
                 Some(&(last, _)) if last == number => {}
                 Some(_) if size >= bytes => {
                     return Ok(HistoryPage { through: Snapshot(number.0 - 1), ..page });
@@ -139,6 +164,32 @@ impl View {
             size += rough_bytes(&change);
             page.writes.last_mut().expect("a write was begun").1.changes.push(change);
         }
+        Ok(page)
+    }
+
+    /// About `bytes` of one write's changes: those with the lowest ids above `after_id`.
+    fn piece_of(&self, write: &[ChangeRef], after_id: Option<DocId>, bytes: usize) -> Result<HistoryPage> {
+        let (number, segments) = (write[0].0, self.all_segments());
+        let mut readers = Vec::from_iter(segments.iter().map(|segment| segment.row_reader()));
+        let named = write.iter().map(|&(_, place, ordinal)| {
+            readers[place as usize].id(ordinal).map(|id| (DocId::from(id), place, ordinal))
+        });
+        // Each change counts for something, so the piece is full before it has taken this many.
+        let enough = (bytes / PER_FIELD + 2).min(write.len());
+        let lowest = named
+            .process_results(|all| all.filter(|it| Some(&it.0) > after_id.as_ref()).k_smallest(enough))?;
+        let (mut page, mut piece, mut size) =
+            (HistoryPage { through: number, ..HistoryPage::default() }, Write::default(), 0);
+        for (_, place, ordinal) in lowest {
+            if let Some(last) = piece.changes.last().filter(|_| size >= bytes) {
+                (page.through, page.through_id) = (Snapshot(number.0 - 1), Some(last.id().clone()));
+                break;
+            }
+            let change = segments[place as usize].change(&mut readers[place as usize], ordinal)?;
+            size += rough_bytes(&change);
+            piece.changes.push(self.erased_if_purged(change, number)?);
+        }
+        page.writes.extend((!piece.changes.is_empty()).then_some((number, piece)));
         Ok(page)
     }
 

@@ -17,7 +17,9 @@ use tideline_model::{
 };
 use tideline_runtime::{Disk, MemoryDisk, RealDisk, process_cpu_time};
 
-#[global_allocator]
+#[path = "limits/reservations.rs"]
+mod reservations;
+
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 static TURN: Mutex<()> = Mutex::new(());
 

@@ -111,7 +111,7 @@ pub async fn read(
     QueryString(range): QueryString<HistoryParameters>,
 ) -> HandlerResult {
     let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
-    let HistoryPage { writes, through, purged } =
+    let HistoryPage { writes, through, purged, .. } =
         app.node.replication.history(&name, Snapshot(range.after), Snapshot(range.through)).await?;
     let changes = writes.iter().flat_map(|(_, write)| &write.changes);
     let bytes = changes.map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();

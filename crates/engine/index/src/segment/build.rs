@@ -18,8 +18,10 @@ use super::sink::{MemorySink, aligned_copy};
 use super::{POSTINGS, Segment, Tombstone};
 
 /// A write that has been indexed, and only needs its number to be applied.
+#[derive(Default)]
 pub struct PreparedWrite {
-    segment: Option<Segment>,
+    /// There are several if the write was indexed in pieces.
+    pub(super) segments: Vec<Segment>,
     chain: Digest,
     part: Option<Digest>,
 }
@@ -39,7 +41,7 @@ pub struct CommittedWrite {
 pub fn prepare(schema: &Schema, changes: &[Change]) -> PreparedWrite {
     let unnumbered = changes.iter().map(|change| (Snapshot::default(), change));
     let segment = build(schema, unnumbered.collect(), RowList::new(schema.dimensions));
-    PreparedWrite { segment, chain: Digest::default(), part: None }
+    PreparedWrite { segments: segment.into_iter().collect(), ..PreparedWrite::default() }
 }
 
 /// Builds one segment for several writes. They must be in the order of their numbers, and no two
@@ -87,14 +89,21 @@ impl PreparedWrite {
         Self { part: Some(name), ..self }
     }
 
-    pub fn heap_bytes(&self) -> u64 {
-        self.segment.as_ref().map_or(0, Segment::heap_bytes)
+    /// Takes in another piece of the same write, which must have none of its ids.
+    pub fn add_piece(&mut self, piece: Self) {
+        self.segments.extend(piece.segments);
     }
 
-    pub(crate) fn numbered(self, number: Snapshot) -> Option<Segment> {
-        let mut segment = self.segment?;
-        segment.rows.number_all(&mut segment.sections, number, self.chain, self.part);
-        Some(segment.with_upserts())
+    pub fn heap_bytes(&self) -> u64 {
+        self.segments.iter().map(Segment::heap_bytes).sum()
+    }
+
+    pub(crate) fn numbered(self, number: Snapshot) -> Vec<Segment> {
+        let numbered = |mut segment: Segment| {
+            segment.rows.number_all(&mut segment.sections, number, self.chain, self.part);
+            segment.with_upserts()
+        };
+        self.segments.into_iter().map(numbered).collect()
     }
 }
 

@@ -16,7 +16,7 @@ const BYTES_PER_SECTION: u64 = 160;
 /// About how much memory a row takes in a `RowList`, not counting its id.
 pub(crate) const BYTES_PER_ROW: u64 = 64;
 /// About how much a merge takes for a row besides its id: the list, the plan, and the keys by which it is sorted.
-const BYTES_PER_MERGED_ROW: u64 = 160;
+pub(super) const BYTES_PER_MERGED_ROW: u64 = 160;
 /// A merge builds the postings in growing buffers and then concatenates those, so they are in
 /// memory several times.
 const COPIES_OF_POSTINGS: u64 = 3;
@@ -29,11 +29,14 @@ impl Segment {
     /// About how much the segment holds on the heap at the moment.
     pub fn heap_bytes(&self) -> u64 {
         let resident = &self.resident;
-        let readers = resident.readers.peek().filter(|_| self.file.is_some());
+        let readers = resident.readers.peek().filter(|it| self.file.is_some() || it.postings.is_stored());
         let parts = [
             resident.upserts.peek().map(|upserts| upserts.heap_bytes()),
             resident.row_map.peek().map(|map| map.heap_bytes()),
-            readers.map(|it| it.postings.copied_bytes() + it.codes.as_ref().map_or(0, Codes::heap_bytes)),
+            readers.map(|it| {
+                it.postings.copied_bytes()
+                    + it.codes.as_ref().filter(|_| self.file.is_some()).map_or(0, Codes::heap_bytes)
+            }),
             self.purges.peek().map(|purges| size_of_val(&purges[..])),
             Some(self.removals.heap_bytes()),
         ];
@@ -55,7 +58,7 @@ impl Segment {
     pub fn memory_to_rewrite(&self) -> u64 {
         let rows_bytes = 2 * (Rows::id_bytes(&self.sections, &Kind::ALL) + self.rows.patch_bytes)
             + BYTES_PER_MERGED_ROW * u64::from(self.rows.changes());
-        if self.file.is_none() {
+        if self.file.is_none() && self.spilled_bytes() == 0 {
             return self.bytes + rows_bytes;
         }
         let columns = self.sections.iter().filter(|it| it.0.starts_with(COLUMN)).map(|it| it.1.len() as u64);

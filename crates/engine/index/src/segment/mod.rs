@@ -17,10 +17,12 @@ mod members;
 mod memory;
 mod merge;
 pub(crate) mod patched;
+mod pieces;
 pub(crate) mod removals;
 mod resident;
 mod rows;
 mod sink;
+mod spill;
 mod vectors;
 
 use std::ops::Range;
@@ -116,7 +118,8 @@ impl Segment {
         let rows = list.write_tables(&mut sink).expect("memory takes any bytes");
         let columns = list.columns.values().map(|column| column.heap_bytes());
         let bytes: usize = sink.sections.iter().map(|(_, section)| section.len()).chain(columns).sum();
-        let mut segment = Self::new(rows, sink.sections, bytes as u64, None);
+        let bytes = bytes as u64 + BYTES_PER_ROW / 2 * u64::from(rows.changes());
+        let mut segment = Self::new(rows, sink.sections, bytes, None);
         segment.resident.columns =
             list.columns.into_iter().map(|(name, column)| (name, column.into())).collect();
         segment.readers().expect("just built");

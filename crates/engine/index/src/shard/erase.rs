@@ -2,15 +2,19 @@
 //! its content. `crate::purge` hides that content from views until then.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
-use tideline_model::{DocId, Result, Snapshot};
+use tideline_model::{DocId, ErrorCode, Result, Snapshot};
 
 use super::bases::PurgedVersions;
 use crate::purge::{Purge, purges_after};
 use crate::segment::{HashedId, Kind, Segment};
 use crate::{RewriteCost, ShardStore};
+
+/// A piece of an erasure takes the size of the largest file, divided by this, of memory.
+const PIECES_OF_THE_LARGEST_FILE: u64 = 4;
 
 impl ShardStore {
     /// A write up to which the shard is saved and every purge has been carried out on disk.
@@ -53,16 +57,16 @@ impl ShardStore {
             if ordinals.is_empty() {
                 continue;
             }
-            let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
-            return self.rewrite_without(segment, &ordinals, Self::known_basis);
+            let (pieces, _reservation) = self.plan_erasure(segment, &reserve)?;
+            return self.rewrite_without(segment, &ordinals, pieces, Self::known_basis);
         }
         if let Some(segment) = self.file_with_purged_basis(erased)? {
-            let _reservation = reserve(RewriteCost::to_rewrite([&segment]))?;
-            return self.rewrite_without(&segment, &[], Self::known_basis);
+            let (pieces, _reservation) = self.plan_erasure(&segment, &reserve)?;
+            return self.rewrite_without(&segment, &[], pieces, Self::known_basis);
         }
         self.remove_orphans()?;
         self.erased_through.fetch_max(goal.0, Ordering::Release);
-        Ok(())
+        self.fold_patches()
     }
 
     /// Erases all saved content of these documents, although no write of this shard purges them. It is for the files
@@ -79,11 +83,27 @@ impl ShardStore {
         for segment in &*segments {
             let ordinals = to_erase(segment, &purges, after_all)?;
             if !ordinals.is_empty() || purged.spoil_basis_of(segment)? {
-                let _reservation = reserve(RewriteCost::to_rewrite([segment]))?;
-                self.rewrite_without(segment, &ordinals, |_, _| Ok(None))?;
+                let (pieces, _reservation) = self.plan_erasure(segment, &reserve)?;
+                self.rewrite_without(segment, &ordinals, pieces, |_, _| Ok(None))?;
             }
         }
         self.remove_orphans()
+    }
+
+    /// Reserves the room to rewrite a file, and returns the ordinals for each new one. That is one file if the
+    /// memory allows it, since each costs every search something. Merges join the pieces again when there is room.
+    fn plan_erasure<R>(
+        &self,
+        segment: &Arc<Segment>,
+        reserve: impl Fn(RewriteCost) -> Result<R>,
+    ) -> Result<(Vec<Vec<u32>>, R)> {
+        let whole = RewriteCost::to_rewrite([segment]);
+        match reserve(whole) {
+            Err(error) if error.code == ErrorCode::MemoryFull => {}
+            reserved => return Ok((vec![(0..segment.rows.changes()).collect()], reserved?)),
+        }
+        let pieces = segment.pieces(self.settings.max_segment_bytes.div_ceil(PIECES_OF_THE_LARGEST_FILE))?;
+        Ok((pieces.ordinals, reserve(RewriteCost { memory_bytes: pieces.memory_bytes, ..whole })?))
     }
 }
 

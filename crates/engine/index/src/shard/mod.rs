@@ -200,6 +200,15 @@ impl ShardStore {
         self.append(number, prepared.numbered(number))
     }
 
+    /// Moves the bulk of a write to a temporary file, where it stays until a checkpoint has saved it. If the disk
+    /// doesn't allow that, the write simply stays in memory.
+    pub fn spill(&self, prepared: &mut PreparedWrite) {
+        let _writing = self.writing.read();
+        if let Err(error) = check_open(&self.closed).and_then(|()| prepared.spill(&self.folder)) {
+            tracing::warn!(%error, "a piece of a large write stays in memory");
+        }
+    }
+
     /// Indexes and applies several writes, which must be in the order of their numbers. They share
     /// segments, which costs far less than building one for each and merging those later. Only one
     /// thread at a time may apply writes to a shard.
@@ -207,23 +216,23 @@ impl ShardStore {
         let mut rest = &writes[writes.partition_point(|write| write.number <= self.applied())..];
         while !rest.is_empty() {
             let (run, later) = rest.split_at(count_with_distinct_ids(rest));
-            self.append(run[run.len() - 1].number, build_run(schema, run))?;
+            self.append(run[run.len() - 1].number, build_run(schema, run).into_iter().collect())?;
             rest = later;
         }
         Ok(())
     }
 
-    /// Adds a segment, which must hold the changes of all writes after [`Self::applied`] and up to
+    /// Adds segments, which must hold the changes of all writes after [`Self::applied`] and up to
     /// `number`.
-    fn append(&self, number: Snapshot, new: Option<Segment>) -> Result<()> {
+    fn append(&self, number: Snapshot, new: Vec<Segment>) -> Result<()> {
         let _changing = self.changing.lock();
         let State { applied, durable, mut segments, .. } = self.state();
         if number <= applied {
             return Ok(());
         }
-        if let Some(new) = new {
-            removals::supersede(&segments, &new);
-            segments = segments.iter().cloned().chain([Arc::new(new)]).collect();
+        if !new.is_empty() {
+            new.iter().for_each(|new| removals::supersede(&segments, new));
+            segments = segments.iter().cloned().chain(new.into_iter().map(Arc::new)).collect();
         }
         *self.state.lock() = State::new(number, durable, segments);
         self.merge_recent()

@@ -59,13 +59,7 @@ impl ShardStore {
         for inputs in
             policy::batches(&claim.segments.clone(), |it| it.merge_bytes, self.settings.max_segment_bytes)
         {
-            outputs.push(claim.write(
-                inputs,
-                state.applied,
-                sources(inputs).collect(),
-                &[],
-                Self::known_basis,
-            )?);
+            outputs.push(claim.write(inputs, state.applied, sources(inputs).collect(), Self::known_basis)?);
         }
         let (applied, files) = (state.applied, Vec::from_iter(outputs.iter().map(|it| it.segment.clone())));
         drop(state);
@@ -178,7 +172,7 @@ impl ShardStore {
         };
         let mut outputs = Vec::new();
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
-            outputs.push(claim.write(&inputs, saved, part, &[], choose_basis)?);
+            outputs.push(claim.write(&inputs, saved, part, choose_basis)?);
         }
         // Writes leave room only for a copy of the files that exist. If they have taken the rest meanwhile,
         // the larger file could never be erased from.
@@ -190,13 +184,15 @@ impl ShardStore {
     }
 
     /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge is using the
-    /// file or has replaced it, and the caller then tries again. `purged` are ordinals, and
+    /// file or has replaced it, and the caller then tries again. `purged` are ascending ordinals. Each of the
+    /// `pieces`, which have all of the ordinals between them, becomes a file.
     /// `choose_basis` must not choose one that was fitted on purged vectors.
     pub(super) fn rewrite_without(
         &self,
         segment: &Arc<Segment>,
         purged: &[u32],
-        choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
+        pieces: Vec<Vec<u32>>,
+        choose_basis: impl Fn(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
@@ -205,10 +201,16 @@ impl ShardStore {
         if claim.segments.is_empty() {
             return Ok(());
         }
-        let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
-        let output =
-            claim.write(&inputs, self.durable(), sources(&inputs).collect(), &purged, choose_basis)?;
-        claim.commit(vec![output], Snapshot::default())
+        let (saved, mut outputs) = (self.durable(), Vec::new());
+        for mut piece in pieces {
+            piece.sort_unstable();
+            let sources = Vec::from_iter(piece.into_iter().map(|ordinal| Source { input: 0, ordinal }));
+            let purged = Vec::from_iter(
+                sources.iter().copied().filter(|it| purged.binary_search(&it.ordinal).is_ok()),
+            );
+            outputs.push(claim.write_unfolded(&inputs, saved, sources, &purged, &choose_basis)?);
+        }
+        claim.commit(outputs, Snapshot::default())
     }
 
     /// Removes files that are in no manifest. A crash, a failed commit or a failed removal can leave
@@ -290,6 +292,18 @@ impl RewriteGuard<'_> {
         inputs: &[Arc<Segment>],
         saved: Snapshot,
         sources: Vec<Source>,
+        choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
+    ) -> Result<Output> {
+        let output = self.write_unfolded(inputs, saved, sources, &[], choose_basis)?;
+        output.segment.fold_patches(output.carried_through).map(|()| output)
+    }
+
+    /// An erasure folds the new file's patches only after the old columns have gone, so it needs no room for both.
+    fn write_unfolded(
+        &mut self,
+        inputs: &[Arc<Segment>],
+        saved: Snapshot,
+        sources: Vec<Source>,
         purged: &[Source],
         choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<Output> {
@@ -307,7 +321,6 @@ impl RewriteGuard<'_> {
         output
             .segment
             .set_patch_log(output.segment.patch_log().thinned(&output.segment, &shard.settings).into());
-        output.segment.fold_patches(output.carried_through)?;
         // The checkpoint of a huge write loads its file only once the copy in memory is gone.
         if !matches!(inputs, [only] if only.file.is_none() && only.bytes > shard.settings.max_segment_bytes) {
             output.segment.make_resident()?;
@@ -380,6 +393,10 @@ fn size(segment: &Segment, saved: Snapshot, settings: &Settings) -> Size {
     let bare_bytes = u64::from(segment.rows.changes() - documents) * BYTES_PER_ROW + segment.rows.patch_bytes;
     let is_heavy = segment.file.is_some() && dead == documents && bare_bytes >= settings.smallest_tier_bytes;
     let weight = (settings.max_segment_bytes / MAX_BARE_CHANGE_BYTES).max(LEAST_BARE_CHANGE_WEIGHT);
+    // A merge in memory would bring back what has been spilled.
+    if segment.file.is_none() && segment.spilled_bytes() > 0 {
+        return Size { bytes: segment.merge_bytes.max(settings.max_memory_merge_bytes), documents, dead };
+    }
     Size {
         bytes: segment.merge_bytes.max(if is_heavy { weight.saturating_mul(bare_bytes) } else { 0 }),
         documents,

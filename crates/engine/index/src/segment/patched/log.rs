@@ -65,6 +65,11 @@ impl Log {
         is_due.then(|| Snapshot(self.entries[self.entries.len() - recent].number.0 - 1).max(self.floor))
     }
 
+    /// The memory for a copy, which shares the operations.
+    pub fn memory_to_copy(&self) -> usize {
+        (ENTRY_BYTES + size_of::<Logged>()) * self.entries.len()
+    }
+
     /// How many entries of the log the snapshot sees.
     pub fn seen_at(&self, snapshot: Snapshot) -> usize {
         self.entries.partition_point(|entry| entry.number <= snapshot)

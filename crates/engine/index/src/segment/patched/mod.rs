@@ -185,6 +185,11 @@ impl PatchLog {
         self.0.lock().values().map(bytes).sum::<usize>() as u64
     }
 
+    /// The memory that [`Self::carry`] takes for all of this log.
+    pub fn memory_to_carry(&self) -> u64 {
+        self.0.lock().values().map(|it| it.log.lock().memory_to_copy()).sum::<usize>() as u64
+    }
+
     fn append(&self, name: &str, operations: Vec<Logged>) {
         if !operations.is_empty() {
             let attribute = self.0.lock().entry(name.to_owned()).or_default().clone();

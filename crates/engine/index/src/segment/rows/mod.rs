@@ -49,7 +49,7 @@ pub(crate) const RECORDS: [&str; 2] = ["records", "record_ends"];
 /// The [`Tombstone`] of each erased upsert and then of each erased patch, in the tagged encoding, and where it ends.
 const TOMBSTONES: [&str; 2] = ["tombstones", "tombstone_ends"];
 /// The patches' distinct edits in the same way. Then for each patch the place of its edit, and its salt.
-const EDITS: [&str; 2] = ["edits", "edit_ends"];
+pub(super) const EDITS: [&str; 2] = ["edits", "edit_ends"];
 const PATCH_EDITS: &str = "patches/edits";
 const PATCH_SALTS: &str = "patches/salts";
 /// For each write in ascending order, its number (u64) and the collection's hash chain after it.

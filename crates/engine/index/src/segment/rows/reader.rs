@@ -138,6 +138,14 @@ impl<'a> RowReader<'a> {
         if tombstone.kind() == kind { Ok(Some(tombstone)) } else { Err(malformed()) }
     }
 
+    /// The place of a patch's edit among the segment's edits, and the size in which that is stored.
+    pub fn stored_edit(&mut self, ordinal: u32) -> Result<(u32, usize)> {
+        let (sections, rows) = (self.sections, self.rows);
+        let patches = self.patches.get_or_insert_with(|| Patches::new(sections, rows));
+        let place = patches.edit_places.get(ordinal - rows.ordinals(Kind::Patch).start)? as u32;
+        Ok((place, patches.edits.span(place)?.len()))
+    }
+
     /// The edit and the salt of a patch that has not been erased.
     pub fn patch(&mut self, ordinal: u32) -> Result<(Arc<Edit>, Salt)> {
         let patches = self.patches.get_or_insert_with(|| Patches::new(self.sections, self.rows));

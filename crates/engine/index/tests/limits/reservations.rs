@@ -1,0 +1,177 @@
+//! Compares what each kind of work reserves with the most that it really has allocated.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tempfile::TempDir;
+use tideline_corpus::Corpus;
+use tideline_index::{PreparedWrite, RewriteCost, Settings, ShardStore, memory_to_prepare, prepare};
+use tideline_model::{Change, Error, ErrorCode, Operation, Schema, Snapshot, Value, Write};
+use tideline_runtime::RealDisk;
+
+use crate::{HEAP, TURN, bare, patches};
+
+const MIB: u64 = 1 << 20;
+/// No estimate counts the buffers of a fixed size with which files are read and written.
+const BUFFER_BYTES: u64 = 4 * MIB;
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting { now: AtomicU64::new(0), peak: AtomicU64::new(0) };
+
+/// Adds the peak to what [`HEAP`] counts.
+struct Counting {
+    now: AtomicU64,
+    peak: AtomicU64,
+}
+
+impl Counting {
+    fn add(&self, bytes: usize) {
+        self.peak.fetch_max(self.now.fetch_add(bytes as u64, Relaxed) + bytes as u64, Relaxed);
+    }
+}
+
+#[allow(unsafe_code)]
+// SAFETY: it passes every call on unchanged.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        self.add(layout.size());
+        // SAFETY: the caller's promises hold for this call too.
+        unsafe { HEAP.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        self.add(layout.size());
+        // SAFETY: likewise.
+        unsafe { HEAP.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, address: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        self.add(bytes);
+        self.now.fetch_sub(layout.size() as u64, Relaxed);
+        // SAFETY: likewise.
+        unsafe { HEAP.realloc(address, layout, bytes) }
+    }
+
+    unsafe fn dealloc(&self, address: *mut u8, layout: Layout) {
+        self.now.fetch_sub(layout.size() as u64, Relaxed);
+        // SAFETY: likewise.
+        unsafe { HEAP.dealloc(address, layout) }
+    }
+}
+
+/// Runs `work`, which returns what it reserved, and fails if it took more.
+fn check(name: &str, work: impl FnOnce() -> u64) {
+    let before = ALLOCATOR.now.load(Relaxed);
+    ALLOCATOR.peak.store(before, Relaxed);
+    let (reserved, taken) = (work(), ALLOCATOR.peak.load(Relaxed) - before);
+    println!("{name}: reserved {} KiB, and took {}", reserved >> 10, taken >> 10);
+    assert!(taken <= reserved + BUFFER_BYTES, "{name} takes more than it reserves");
+}
+
+/// Writes of three kinds: ordinary documents, bare ids, and one large write of patches.
+fn workloads() -> [(&'static str, Schema, Vec<Vec<Change>>); 3] {
+    let corpus = Corpus::new(tideline_corpus::Settings { documents: 2000, ..Default::default() });
+    let documents = corpus.schema().validate_write(corpus.write(0..2000)).unwrap().changes;
+    let tagging = patches(60_000, Operation::Set(Value::Keywords(vec!["hot".into()])));
+    [
+        ("documents", corpus.schema(), vec![documents]),
+        ("ids", Schema::default(), vec![bare(100_000)]),
+        ("patches", Schema::default(), vec![bare(60_000), tagging]),
+    ]
+}
+
+/// A shard as a node of 128 MiB has it.
+fn small_shard(schema: &Schema) -> (TempDir, ShardStore) {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(folder.path().into()).unwrap());
+    let settings =
+        Settings { max_segment_bytes: 128 * MIB / 10, shelf_piece_bytes: 2 << 20, ..Settings::default() };
+    (folder, ShardStore::open(disk, "shard", schema.clone(), settings).unwrap())
+}
+
+fn apply(shard: &ShardStore, prepared: PreparedWrite) {
+    shard.apply(Snapshot(shard.applied().0 + 1), prepared).unwrap();
+}
+
+fn whole_history(shard: &ShardStore) -> Vec<(Snapshot, Write)> {
+    shard.view(shard.applied()).history(Snapshot(0), usize::MAX).unwrap().writes
+}
+
+#[test]
+fn indexing_checkpoints_and_erasures_take_what_they_reserve_and_an_erasure_fits_its_pool() {
+    let _turn = TURN.lock();
+    for (name, schema, writes) in workloads() {
+        let (_folder, shard) = small_shard(&schema);
+        for changes in &writes {
+            check(&format!("indexing {name}"), || {
+                apply(&shard, prepare(&schema, &changes.clone()));
+                memory_to_prepare(&schema, changes) + shard.memory_to_fold(changes)
+            });
+        }
+        let reserved = shard.memory_to_checkpoint();
+        check(&format!("saving {name}"), || shard.checkpoint().map(|_| reserved).unwrap());
+        for (change, pool_bytes) in writes[0].iter().zip([u64::MAX, 128 * MIB / 20 * 3]) {
+            apply(&shard, prepare(&schema, &[Change::Purge(change.id().clone())]));
+            let before = (shard.checkpoint().unwrap(), whole_history(&shard));
+            while shard.erased_through() < shard.durable() {
+                check(&format!("erasing from {name} within {pool_bytes}"), || erase_once(&shard, pool_bytes));
+            }
+            assert!((shard.durable(), whole_history(&shard)) == before);
+        }
+    }
+}
+
+fn erase_once(shard: &ShardStore, pool_bytes: u64) -> u64 {
+    let reserved = Cell::new(0);
+    let reserve = |cost: RewriteCost| {
+        reserved.set(cost.memory_bytes);
+        (cost.memory_bytes <= pool_bytes)
+            .then_some(())
+            .ok_or(Error::new(ErrorCode::MemoryFull, format!("{cost:?}")))
+    };
+    shard.erase_once_within(reserve).map(|()| reserved.get()).unwrap()
+}
+
+#[test]
+fn a_write_is_indexed_and_read_back_in_pieces_that_take_little() {
+    let _turn = TURN.lock();
+    for (name, schema, writes) in workloads() {
+        let [(_folder, shard), (_other, whole)] = [(); 2].map(|()| small_shard(&schema));
+        for changes in &writes {
+            let mut prepared = PreparedWrite::default();
+            for piece in changes.chunks(changes.len() / 8) {
+                let mut piece = prepare(&schema, piece);
+                shard.spill(&mut piece);
+                prepared.add_piece(piece);
+            }
+            apply(&shard, prepared);
+            apply(&whole, prepare(&schema, changes));
+        }
+        assert!(name != "documents" || shard.heap_bytes() < whole.heap_bytes() / 2, "the bulk is in files");
+        let reserved = shard.memory_to_checkpoint();
+        check(&format!("saving pieces of {name}"), || shard.checkpoint().map(|_| reserved).unwrap());
+
+        let (view, mut from, mut read) = (shard.view(shard.applied()), (Snapshot(0), None), Vec::new());
+        while from.0 < shard.applied() {
+            let mut page = None;
+            check(&format!("a page of {name}"), || {
+                page = view.history_in_pieces(from.clone(), MIB as usize, MIB as usize).ok();
+                // A page of tiny changes takes a few times the size that it counts for.
+                3 * MIB + view.memory_to_read_history(from.0)
+            });
+            let page = page.unwrap();
+            from = (page.through, page.through_id);
+            read.extend(page.writes);
+        }
+        let changes = |writes: Vec<(Snapshot, Write)>| {
+            Vec::from_iter(
+                writes
+                    .into_iter()
+                    .flat_map(|(number, it)| it.changes.into_iter().map(move |it| (number, it))),
+            )
+        };
+        assert!(read.len() > writes.len() && changes(read) == changes(whole_history(&whole)));
+    }
+}
