@@ -15,8 +15,6 @@ const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
 const RETURN_SHORT_MEMORY_EVERY: Duration = Duration::from_millis(100);
 /// Up to this limit, what a node frees within a second can be more than all that it keeps in reserve.
 const SMALL_LIMIT_BYTES: u64 = 256 << 20;
-/// mimalloc's `mi_option_purge_delay`, which the bindings don't name.
-const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
 /// Like [`block_on`], for a node. If its limit is small, the allocator returns each page as soon as it is free.
 /// It would otherwise keep the page for a second, and no reservation covers that.
@@ -30,7 +28,7 @@ pub fn block_on_within(
         // Without a delay, the allocator no longer looks for pages that were waiting.
         release_free_pages_now();
         // SAFETY: no other thread may use the allocator meanwhile, and none has been started yet.
-        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, 0) }
+        unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0) }
     }
     block_on(Some(threads), task)
 }
