@@ -533,4 +533,10 @@ impl SegmentView {
     pub fn begin_dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<crate::Dots> {
         self.segment.begin_dots(isa, query, ordinals)
     }
+
+    /// Calls `visit` with each of these documents whose only vector is cached and intact, and a checked copy of that.
+    /// It never waits, and leaves it to [`Self::dots`] to report damage.
+    pub fn visit_cached_vectors(&self, isa: Isa, ordinals: &[u32], visit: impl FnMut(u32, &[f32])) {
+        self.segment.visit_cached_vectors(isa, ordinals, visit);
+    }
 }

@@ -16,7 +16,7 @@ const LINE_PIECES: usize = LINE_BYTES / PIECE_BYTES;
 
 pub struct Avx2;
 
-#[target_feature(enable = "avx2,popcnt,lzcnt,bmi1,bmi2")]
+#[target_feature(enable = "avx2,fma,popcnt,lzcnt,bmi1,bmi2")]
 pub fn vectorize<T>(work: impl FnOnce() -> T) -> T {
     work()
 }

@@ -109,6 +109,16 @@ proptest! {
     }
 
     #[test]
+    fn a_row_is_scored_for_many_queries_as_for_each(values in vec(component(), 1..800), length in 1..80usize) {
+        let vectors = Vec::from_iter(values.chunks_exact(length.min(values.len())));
+        for isa in Isa::available() {
+            let mut dots = Vec::new();
+            isa.exact_dots(vectors[0], &vectors, |dot| dots.push(dot.to_bits()));
+            prop_assert_eq!(dots, Vec::from_iter(vectors.iter().map(|it| isa.exact_dot(it, vectors[0]).to_bits())));
+        }
+    }
+
+    #[test]
     fn the_exact_dot_has_the_score_s_bits(pairs in vec((component(), component()), 0..100)) {
         let (mut a, mut b): (Vec<f32>, Vec<f32>) = pairs.into_iter().unzip();
         // With the sum's own `f32` taken off, the score shows the low bits of the `f64`.

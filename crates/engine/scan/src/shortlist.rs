@@ -54,9 +54,9 @@ impl Shortlist {
         Self { limit: limit as usize, threshold, speculative_up_to, survivors, pruned_len, lowers }
     }
 
-    /// A list whose `threshold` proves nothing until it has risen above `speculative_up_to`.
-    pub fn speculative(limit: u32, threshold: f32, speculative_up_to: f32) -> Self {
-        Self { speculative_up_to: Some(speculative_up_to), ..Self::new(limit, threshold) }
+    /// A list whose `threshold` proves nothing until it has risen.
+    pub fn speculative(limit: u32, threshold: f32) -> Self {
+        Self { speculative_up_to: Some(threshold), ..Self::new(limit, threshold) }
     }
 
     /// A document whose upper bound is below this may be left out.
@@ -76,6 +76,11 @@ impl Shortlist {
 
     pub fn survivors(&self) -> &[Survivor] {
         &self.survivors
+    }
+
+    /// The caller may only narrow their bounds.
+    pub fn survivors_mut(&mut self) -> &mut [Survivor] {
+        &mut self.survivors
     }
 
     /// Its `threshold`, if that is unproven.
@@ -209,8 +214,8 @@ pub mod tests {
     fn only_a_proven_cutoff_passes_to_the_list_that_waits() {
         let lists = [
             Shortlist::new(10, 5.0),
-            Shortlist::speculative(10, 5.0, 4.0),
-            Shortlist::speculative(10, 5.0, 5.0),
+            Shortlist { threshold: 5.0, ..Shortlist::speculative(10, 4.0) },
+            Shortlist::speculative(10, 5.0),
         ];
         let passed = |list| {
             let mut waiting = Shortlist::new(10, NO_CUTOFF);

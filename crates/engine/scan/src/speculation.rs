@@ -6,6 +6,7 @@
 //! With a large k that still rises slowly, and lets about sixteen documents through for each hit. But each slice
 //! shows the score at which its proportional share of the hits would end. The lowest such score so far is the
 //! other speculative cutoff. It is too high only if every slice swept so far was richer in hits than the average.
+//! Until there is such a score, a sample of the slice stands in for it.
 //!
 //! **A speculative cutoff proves nothing, and never becomes part of the floor.** A slice that was swept
 //! under one is remembered as unproven. At the end of the scan either a proven cutoff has reached the
@@ -18,8 +19,10 @@ use crate::shortlist::{Shortlist, Survivor, nth_highest};
 const MIN_EXPECTED_HITS: f64 = 8.0;
 /// An estimate is lowered by this many standard deviations of its error, so that nearly every score reaches it.
 const MARGIN_DEVIATIONS: f32 = 5.5;
-/// The first slice has no speculative cutoff yet, so it keeps this many times its expected hits.
-const FIRST_EXCESS: f64 = 3.0;
+/// A slice for which no level is known first has one in so many of its documents swept. Its speculative cutoff is the
+/// estimate at which that sample shows this many times the slice's share of the hits.
+pub const SAMPLED_ONE_IN: u32 = 8;
+const SAMPLED_EXCESS: f64 = 1.5;
 /// The most slices that one round sweeps again. Their survivors may raise the cutoff for the next round.
 const MAX_SWEPT_AGAIN: usize = 8;
 
@@ -30,8 +33,10 @@ pub struct Speculation {
     reached: Option<f32>,
     /// The lowest score at which any slice's share of the hits has ended.
     lowest: Option<f32>,
-    /// Set if a slice fell short of the speculative cutoff by an unknown amount, or all slices are swept.
+    /// Set if a slice fell short of the speculative cutoff by an unknown amount.
     is_suspended: bool,
+    /// Set once all slices are swept. A second sweep must be final.
+    is_over: bool,
     /// One for each slice at most.
     unproven: Vec<UnprovenSlice>,
 }
@@ -64,15 +69,18 @@ impl Speculation {
 
     /// For a slice that would hold `expected_hits` if all were alike. `threshold` is a true cutoff.
     pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
-        let is_off = self.is_suspended || expected_hits < MIN_EXPECTED_HITS;
-        let kept = (FIRST_EXCESS * expected_hits) as u32;
+        let is_off = self.is_suspended || self.is_over || expected_hits < MIN_EXPECTED_HITS;
         match self.lowest.filter(|_| !is_off).into_iter().chain(self.reached).reduce(f32::max) {
-            Some(speculative) if speculative > threshold => {
-                Shortlist::speculative(limit, speculative, speculative)
-            }
-            None if !is_off && kept < limit => Shortlist::speculative(kept, threshold, f32::INFINITY),
+            Some(speculative) if speculative > threshold => Shortlist::speculative(limit, speculative),
             _ => Shortlist::new(limit, threshold),
         }
+    }
+
+    /// If a sample of the slice is to set its speculative cutoff, the rank in that sample whose estimate does.
+    pub fn rank_to_sample(&self, limit: u32, expected_hits: f64) -> Option<u32> {
+        let rank = likely_hits(SAMPLED_EXCESS * expected_hits / f64::from(SAMPLED_ONE_IN)) as u32;
+        let lacks_level = (self.lowest.is_none() || self.is_suspended) && !self.is_over;
+        (lacks_level && expected_hits >= MIN_EXPECTED_HITS && rank * SAMPLED_ONE_IN < limit).then_some(rank)
     }
 
     /// Takes note of a slice's list, once it is full, and of its survivors' `estimates`.
@@ -111,7 +119,7 @@ impl Speculation {
     /// Some of what must be swept again, given `threshold`, a cutoff that the floor covers. If there is
     /// nothing, every slice is proven. It may be called only after every slice has been swept once.
     pub fn take_missed(&mut self, threshold: f32, slices: &[Slice]) -> Vec<Slice> {
-        (self.is_suspended, self.reached) = (true, None);
+        (self.is_over, self.reached) = (true, None);
         self.unproven.retain(|slice| slice.speculative > threshold);
         let missed = self.unproven.drain(..MAX_SWEPT_AGAIN.min(self.unproven.len()));
         let unlisted = |UnprovenSlice { position, listed, .. }| {
@@ -185,16 +193,17 @@ mod tests {
     }
 
     #[test]
-    fn a_first_slice_keeps_three_times_its_share_if_that_is_fewer_than_the_limit() {
-        let kept = |expected_hits| {
-            let mut list = Speculation::default().shortlist(LIMIT, NO_CUTOFF, expected_hits);
-            (0..1000).for_each(|ordinal| list.push(survivor(ordinal, -(ordinal as f32), 0.0)));
-            (-list.threshold(), list.speculative_threshold().is_some())
-        };
-        assert_eq!(
-            [7.0, 8.0, 99.0, 100.0].map(kept),
-            [(300.0, false), (24.0, true), (297.0, true), (300.0, false)]
-        );
+    fn a_slice_is_sampled_while_no_level_is_known_if_that_would_keep_fewer_than_the_limit() {
+        let mut speculation = Speculation::default();
+        let ranks =
+            [7.0, 8.0, 100.0, 150.0].map(|expected_hits| speculation.rank_to_sample(LIMIT, expected_hits));
+        assert_eq!(ranks, [None, Some(4), Some(28), None]);
+        for (best, rank) in [(114.0, None), (50.0, Some(4))] {
+            sweep(&mut speculation, 8.0, best);
+            assert_eq!(speculation.rank_to_sample(LIMIT, 8.0), rank);
+        }
+        speculation.take_missed(NO_CUTOFF, &[slice()]);
+        assert_eq!(speculation.rank_to_sample(LIMIT, 8.0), None, "a second sweep is final");
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tideline_container::StoredSection;
-use tideline_kernels::{Isa, READ_ROWS, prefetch};
+use tideline_kernels::{Isa, READ_ROWS, prefetch, prefetch_whole};
 use tideline_model::{Document, Result};
 use tideline_runtime::{FileRange, read_many_here};
 
@@ -21,6 +21,8 @@ const LOOKED_UP_ROWS: usize = 64;
 /// The rows of a document with many passages are read in runs of about this size.
 const RUN_BYTES: usize = 64 << 10;
 const RUNS_AT_ONCE: usize = 64;
+/// A row that several queries share is fetched this many rows before it is scored.
+const ROWS_AHEAD: usize = 2;
 
 struct Row<'a> {
     bytes: &'a [u8],
@@ -76,6 +78,33 @@ impl Segment {
             read_many_here(reads).into_iter().try_for_each(|read| dots.add(isa, query, read))?;
         }
         Ok(dots.values().collect())
+    }
+
+    /// See [`crate::SegmentView::visit_cached_vectors`].
+    pub fn visit_cached_vectors(&self, isa: Isa, ordinals: &[u32], mut visit: impl FnMut(u32, &[f32])) {
+        let Some(section) = self.sections.get(VECTORS) else { return };
+        let (Ok(row_map), Ok(stored)) = (self.row_map(), section.stored()) else { return };
+        let (pinned, row_bytes) = (section.pinned().unwrap_or_default(), self.rows.vector_bytes());
+        let row_of = |(place, &ordinal)| {
+            let number = Some(row_map.rows_of(ordinal)).filter(|rows| rows.len() == 1)?.start as usize;
+            let span = || number * row_bytes..(number + 1) * row_bytes;
+            Some(Row {
+                bytes: pinned.get(span()).or_else(|| stored.as_ref()?.cached(span()))?,
+                number,
+                place,
+            })
+        };
+        let rows = Vec::from_iter(ordinals.iter().enumerate().filter_map(row_of));
+        let mut copy = vec![0.0; row_bytes / size_of::<f32>()];
+        for (next, row) in (ROWS_AHEAD..).zip(&rows) {
+            rows.get(next).into_iter().for_each(|next| prefetch_whole(next.bytes));
+            let (checksum, largest) = isa.copy_row(row.bytes, &mut copy);
+            let is_intact =
+                stored.as_ref().is_none_or(|it| it.checksums().get(row.number) == Some(&checksum));
+            if is_intact && Document::can_score(&[largest]) {
+                visit(ordinals[row.place], &copy);
+            }
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{Isa, prefetch};
 
 /// A list is worked off once it is this long. By then most of its lines have arrived.
 const ROUND_PAIRS: usize = 16;
+const LONG_LIST_PAIRS: usize = 192;
 
 pub(super) struct Pairs<'a> {
     isa: Isa,
@@ -21,6 +22,7 @@ pub(super) struct Pairs<'a> {
     starting: Vec<Vec<Pair>>,
     /// The same, for pairs that lack only that plane.
     going_on: Vec<Vec<Pair>>,
+    has_long_list: bool,
     visit: &'a mut dyn FnMut(Survivor) -> i32,
 }
 
@@ -34,7 +36,16 @@ impl<'a> Pairs<'a> {
         let queries = requests.iter().map(|it| &it.query.close[..planes.len()]).collect();
         let thresholds = requests.iter().map(|it| it.threshold).collect();
         let lists = vec![Vec::new(); planes.len()];
-        Self { isa, planes, queries, thresholds, starting: lists.clone(), going_on: lists, visit }
+        Self {
+            isa,
+            planes,
+            queries,
+            thresholds,
+            starting: lists.clone(),
+            going_on: lists,
+            has_long_list: false,
+            visit,
+        }
     }
 
     /// Adds a pair that is first tested at the end of these `planes`. Those before them need no fetching.
@@ -44,11 +55,21 @@ impl<'a> Pairs<'a> {
         self.planes[planes].iter().take(3).for_each(|plane| prefetch(&plane.codes[row]));
         prefetch(&self.planes[plane].measures[row]);
         self.starting[plane].push(Pair { request: request as u16, row: row as u16, sum: 0 });
+        self.has_long_list |= self.starting[plane].len() >= LONG_LIST_PAIRS;
     }
 
     /// The last plane comes first, so that the pairs which go on wait for the next call.
     pub fn advance(&mut self) {
         (0..self.planes.len()).rev().for_each(|plane| self.work_off(plane, ROUND_PAIRS));
+    }
+
+    /// Takes long lists of new pairs at once, while the rows that the dense part has just read are near.
+    #[inline]
+    pub fn relieve(&mut self) {
+        if self.has_long_list {
+            self.has_long_list = false;
+            (0..self.planes.len()).rev().for_each(|plane| self.work_off(plane, LONG_LIST_PAIRS));
+        }
     }
 
     pub fn finish(&mut self) {

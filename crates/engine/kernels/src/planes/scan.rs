@@ -208,6 +208,7 @@ impl Scan<'_> {
                     });
                 });
             }
+            self.pairs.relieve();
         }
     }
 

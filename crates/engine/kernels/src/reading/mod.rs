@@ -10,6 +10,7 @@
 
 #[cfg(target_arch = "x86_64")]
 mod folding;
+mod shared;
 
 use crate::{Isa, LINE_BYTES, prefetch};
 
@@ -35,26 +36,29 @@ impl Isa {
         if let Some(readings) = folding::read_rows(self, query, rows, next) {
             return readings;
         }
-        let mut copy = Vec::with_capacity(query.len());
+        let mut copy = vec![0.0; query.len()];
         std::array::from_fn(|place| {
             // In two halves, since a processor stalls once too many fetches are open.
             let (front, back) = next[place].split_at(next[place].len() / 2);
             front.iter().step_by(LINE_BYTES).for_each(prefetch);
-            copy.clear();
-            copy.extend(floats(rows[place]));
-            let checksum = crc32fast::hash(bytemuck::cast_slice(&copy));
+            let (checksum, largest) = self.copy_row(rows[place], &mut copy);
             back.iter().step_by(LINE_BYTES).for_each(prefetch);
-            let largest = self.vectorize(|| largest(&copy));
             Reading { dot: self.exact_dot(query, &copy), checksum, largest }
         })
+    }
+
+    /// Copies a stored row. Returns the CRC-32 of the copy, and the size of its largest component.
+    pub fn copy_row(self, row: &[u8], copy: &mut [f32]) -> (u32, f32) {
+        bytemuck::cast_slice_mut(copy).copy_from_slice(row);
+        let largest = self.vectorize(
+            #[inline(always)]
+            || largest(copy),
+        );
+        (crc32fast::hash(bytemuck::cast_slice(copy)), largest)
     }
 }
 
 type Rows<'a> = [&'a [u8]; READ_ROWS];
-
-fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
-    bytes.as_chunks().0.iter().copied().map(f32::from_ne_bytes)
-}
 
 /// Sizes order as their bits do, with NaN above all.
 #[inline(always)]

@@ -13,7 +13,7 @@
 use tideline_model::{RankKey, Ranking, Result, Score, score};
 
 use super::Job;
-use super::sweep::sweep;
+use super::sweep::{sampled_estimate, sweep};
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
 use crate::speculation::{Speculation, estimate};
@@ -156,13 +156,17 @@ fn threshold_of(cutoff: Option<RankKey>) -> f32 {
 impl Job {
     /// An empty list for a slice, with the highest cutoff that is known or speculated.
     pub fn shortlist_for(&self, slice: &Slice) -> Shortlist {
+        let (limit, expected_hits) = (self.query.limit, self.expected_hits(slice));
         let threshold = threshold_of(self.exchange(&[], self.segments()));
         let rescore_queue = self.rescore_queue.lock();
-        rescore_queue.speculation.shortlist(
-            self.query.limit,
-            threshold.max(rescore_queue.waiting.threshold()),
-            self.expected_hits(slice),
-        )
+        let threshold = threshold.max(rescore_queue.waiting.threshold());
+        let list = rescore_queue.speculation.shortlist(limit, threshold, expected_hits);
+        let rank = rescore_queue.speculation.rank_to_sample(limit, expected_hits);
+        drop(rescore_queue);
+        match rank.and_then(|rank| sampled_estimate(self, slice, rank, list.threshold())) {
+            Some(sampled) if sampled > list.threshold() => Shortlist::speculative(limit, sampled),
+            _ => list,
+        }
     }
 
     pub(super) fn estimate(&self, survivor: &Survivor) -> f32 {
@@ -174,7 +178,7 @@ impl Job {
         self.rescore_queue.lock().speculation.begin_at(cutoff);
     }
 
-    fn expected_hits(&self, slice: &Slice) -> f64 {
+    pub(super) fn expected_hits(&self, slice: &Slice) -> f64 {
         f64::from(self.query.limit) * f64::from(slice.documents) / self.plan().documents as f64
     }
 
@@ -286,7 +290,7 @@ mod tests {
             &slice,
             1,
             0.0,
-            &Shortlist::speculative(1, 0.0, 0.0),
+            &Shortlist::speculative(1, 0.0),
             &mut []
         )));
     }

@@ -1,6 +1,7 @@
 //! Scans one slice of codes for all the jobs that want it, and shortlists what each cannot rule out.
 
 mod sum;
+mod together;
 
 use tideline_index::SegmentView;
 use tideline_kernels::Isa;
@@ -10,7 +11,8 @@ use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
 
 use super::Job;
 use crate::plan::Slice;
-use crate::shortlist::{Shortlist, Survivor};
+use crate::shortlist::{Shortlist, Survivor, nth_highest};
+use crate::speculation::SAMPLED_ONE_IN;
 use crate::top::reaches;
 use sum::SumScan;
 pub use sum::first_cutoff;
@@ -38,9 +40,29 @@ pub struct SweepOutput<'a> {
 /// All the slices have the same position. The caller must then [deliver](SweepQuery::deliver) each output.
 pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput<'a>)> {
     let queries: Vec<SweepQuery> = slices.iter().map(|&(job, slice)| SweepQuery::new(job, slice)).collect();
-    let Some(first) = queries.first() else { return Vec::new() };
-    let mut outputs: Vec<SweepOutput> = queries.iter().map(SweepQuery::empty_output).collect();
-    let requests = queries.iter().zip(&outputs);
+    let mut outputs = Vec::from_iter(queries.iter().map(|it| it.output(it.job.shortlist_for(it.slice))));
+    fill(&queries, &mut outputs);
+    together::score_if_shared(&queries, &mut outputs);
+    queries.into_iter().zip(outputs).collect()
+}
+
+/// The estimate of this `rank`, counting from 0, in a sample of the slice. `None` if too few reach the `threshold`.
+pub fn sampled_estimate(job: &Job, slice: &Slice, rank: u32, threshold: f32) -> Option<f32> {
+    let word =
+        |number: u32| if number.is_multiple_of(SAMPLED_ONE_IN) { slice.passing.word(number) } else { 0 };
+    let sample = Slice { passing: DocSet::from_words(slice.passing.bounds(), word), ..*slice };
+    let query = (!sample.passing.is_empty()).then(|| SweepQuery::new(job, &sample))?;
+    let mut output = query.output(Shortlist::new(rank, threshold));
+    fill(std::slice::from_ref(&query), std::slice::from_mut(&mut output));
+    // The sweep of the whole slice reports an error that matters.
+    let list = query.finish(output).ok()?;
+    let mut estimates = Vec::from_iter(list.survivors().iter().map(|it| job.estimate(it)));
+    (estimates.len() > rank as usize).then(|| nth_highest(&mut estimates, rank as usize))
+}
+
+fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput]) {
+    let Some(first) = queries.first() else { return };
+    let requests = queries.iter().zip(&*outputs);
     let requests = requests.map(|(it, output)| Request {
         coded: &it.coded,
         wanted: &it.wanted,
@@ -57,7 +79,6 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepO
         }
         output.threshold()
     });
-    queries.into_iter().zip(outputs).collect()
 }
 
 impl Job {
@@ -96,8 +117,7 @@ impl<'a> SweepQuery<'a> {
         }
     }
 
-    fn empty_output(&self) -> SweepOutput<'a> {
-        let mut shortlist = self.job.shortlist_for(self.slice);
+    fn output(&self, mut shortlist: Shortlist) -> SweepOutput<'a> {
         let sum = self.job.best_texts.get().map(|texts| SumScan::begin(texts, self, &mut shortlist));
         SweepOutput { shortlist, sum }
     }

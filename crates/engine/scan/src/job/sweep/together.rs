@@ -1,0 +1,93 @@
+//! Scores a slice's survivors exactly at once, if deep searches in one sweep want the same f32 rows.
+//!
+//! Reading a row costs several times what scoring it does. Searches that read theirs at their ends each pay for that, and
+//! here a row is read once for all. The price is that some are scored which a later cutoff would have dropped. A scored
+//! survivor has its score as both its bounds, and is not read again.
+
+use tideline_vectors::BLOCK_ROWS;
+
+use super::{SweepOutput, SweepQuery};
+
+/// What it costs, in nanoseconds on a Zen 5, to read and score a row for one search at its end, to read a row here, and to
+/// score it here for one search. See `journal/scoring-together.md`.
+const LATE_READ_NS: f64 = 240.0;
+const SHARED_READ_NS: f64 = 200.0;
+const SCORE_NS: f64 = 45.0;
+/// A search would read about this many rows at its end, for each hit.
+const READS_PER_HIT: f64 = 1.3;
+/// Fewer survivors than this are seldom of the same rows.
+const MIN_SURVIVORS: usize = BLOCK_ROWS as usize / 8;
+
+/// A place among the queries, and one among that query's survivors.
+type Listing = (u16, u16);
+
+pub fn score_if_shared(queries: &[SweepQuery], outputs: &mut [SweepOutput]) {
+    let savings = queries.iter().zip(&*outputs).map(|(query, output)| saving_ns(query, output));
+    let deep = Vec::from_iter(savings.enumerate().filter(|&(_, saving)| saving > 0.0));
+    let lists = || deep.iter().map(|&(place, _)| (place, outputs[place].shortlist.survivors()));
+    if lists().map(|(_, list)| list.len()).sum::<usize>() < MIN_SURVIVORS {
+        return;
+    }
+    // One that may lie on an earlier page must keep its lower bound of minus infinity.
+    let by_row = ByRow::new(lists().flat_map(|(place, list)| {
+        let numbered = list.iter().enumerate().filter(|(_, it)| it.lower > f32::NEG_INFINITY);
+        numbered.map(move |(number, it)| (it.ordinal % BLOCK_ROWS, (place as u16, number as u16)))
+    }));
+    let rows = (0..BLOCK_ROWS).filter(|&row| !by_row.of(row).is_empty());
+    let ordinals = Vec::from_iter(rows.map(|row| queries[0].base + row));
+    if ordinals.len() as f64 * SHARED_READ_NS < deep.iter().map(|&(_, saving)| saving).sum() {
+        score(queries, outputs, &by_row, &ordinals);
+    }
+}
+
+/// What the query would save if others read its rows for it.
+fn saving_ns(query: &SweepQuery, output: &SweepOutput) -> f64 {
+    let listed = output.shortlist.survivors().len() as f64;
+    listed.min(READS_PER_HIT * query.job.expected_hits(query.slice)) * LATE_READ_NS - listed * SCORE_NS
+}
+
+fn score(queries: &[SweepQuery], outputs: &mut [SweepOutput], by_row: &ByRow, ordinals: &[u32]) {
+    let SweepQuery { isa, segment, .. } = queries[0];
+    let all_vectors = Vec::from_iter(queries.iter().map(|query| query.job.vector()));
+    let mut vectors = Vec::new();
+    segment.visit_cached_vectors(isa, ordinals, |ordinal, row| {
+        let mut listings = by_row.of(ordinal % BLOCK_ROWS).iter();
+        vectors.clear();
+        vectors.extend(listings.clone().map(|&(place, _)| all_vectors[usize::from(place)]));
+        isa.exact_dots(row, &vectors, |dot| {
+            let &(place, number) = listings.next().expect("each product has its listing");
+            let survivor = &mut outputs[usize::from(place)].shortlist.survivors_mut()[usize::from(number)];
+            let score = queries[usize::from(place)].job.blend(survivor.text, dot as f32).value();
+            (survivor.lower, survivor.upper) = (score, score);
+        });
+    });
+}
+
+/// The listings of each row of a block.
+struct ByRow {
+    starts: Vec<u32>,
+    listings: Vec<Listing>,
+}
+
+impl ByRow {
+    /// A counting sort.
+    fn new(all: impl Iterator<Item = (u32, Listing)> + Clone) -> Self {
+        let mut starts = vec![0; BLOCK_ROWS as usize + 1];
+        all.clone().for_each(|(row, _)| starts[row as usize] += 1);
+        let mut total = 0;
+        for end in &mut starts {
+            total += *end;
+            *end = total;
+        }
+        let mut listings = vec![(0, 0); total as usize];
+        all.for_each(|(row, listing)| {
+            starts[row as usize] -= 1;
+            listings[starts[row as usize] as usize] = listing;
+        });
+        Self { starts, listings }
+    }
+
+    fn of(&self, row: u32) -> &[Listing] {
+        &self.listings[self.starts[row as usize] as usize..self.starts[row as usize + 1] as usize]
+    }
+}
