@@ -10,6 +10,7 @@ use tideline_model::{
 use utoipa::ToSchema;
 
 use crate::json::{UniqueMap, object};
+use crate::vector::misplaced_sentence;
 use crate::{Attribute, Vector};
 
 /// Chooses the documents that a search may return.
@@ -63,8 +64,7 @@ impl SimilarBody {
         match (self.vector, self.sentence) {
             _ if !(self.gte as f32).is_finite() => Err(Error::invalid("gte: it must be a finite f32")),
             (Some(vector), None) => Ok(Filter::similar(vector.into(), Score::new(self.gte as f32))),
-            (Some(_), Some(_)) => Err(Error::invalid("sentence: give it or `vector`, not both")),
-            (None, Some(_)) => Err(Error::invalid("sentence: only a vector can stand here")),
+            (vector, Some(_)) => Err(misplaced_sentence(vector.is_some())),
             (None, None) => Err(Error::invalid("vector: give it or a `sentence`")),
         }
     }

@@ -8,6 +8,7 @@
 
 mod answer;
 mod attribute;
+mod batch;
 mod cluster;
 mod collection;
 mod cover;
@@ -29,6 +30,7 @@ mod report_response;
 mod score_bits;
 mod search;
 mod secret;
+mod sentence;
 mod signers;
 mod sort;
 #[cfg(test)]
@@ -37,6 +39,7 @@ mod vector;
 
 pub use answer::{Highlight, HitBody, SearchResponse};
 pub use attribute::Attribute;
+pub use batch::{BatchRequest, BatchResponse};
 pub use cluster::{
     ClusterBody, Done, GoOnWithout, LocalReplica, MoveBody, NodeBody, NodeUsageBody, PauseRepairs,
     ReplicaBody, ReplicaState, ReplicasBody, ShardBody, UsageBody, ZoneBody,
@@ -63,8 +66,9 @@ pub use receipt::{Receipt, RerunRequest, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use score_bits::ScoreBits;
-pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
+pub use search::{After, CollapseBody, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;
+pub use sentence::Sentence;
 pub use signers::{Confirmation, HistoryEnd, KeyUse, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;

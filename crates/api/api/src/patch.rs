@@ -183,6 +183,11 @@ impl PatchRequest {
         Self { filter, scope: None, snapshot: None, idempotency_key: None, set, unset, remove, add }
     }
 
+    /// What tells a retry from another patch with the same idempotency key.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&serde_json::to_vec(self).expect("a request has only strings for keys"))
+    }
+
     /// Converts the request into a patch, which is not validated yet, and its idempotency key. The
     /// patch can choose only documents that pass `access_filter`.
     pub fn into_parts(
@@ -190,7 +195,7 @@ impl PatchRequest {
         access_filter: Option<&AccessFilter>,
     ) -> Result<(PatchByFilter, Option<String>)> {
         check_label("idempotency_key", self.idempotency_key.as_deref())?;
-        let request = Digest::of(&serde_json::to_vec(&self).expect("a request has only strings for keys"));
+        let request = self.digest();
         let edit = self.take_edit()?.into();
         let listing = SearchRequest {
             filter: Some(self.filter),

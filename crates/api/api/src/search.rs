@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 use crate::attribute::converted;
 use crate::json::{UniqueMap, check_label, check_timeout, object};
 use crate::sort::present;
+use crate::vector::misplaced_sentence;
 use crate::{Attribute, FacetBody, FilterBody, ScoreBits, SortBody, Vector};
 
 const DEFAULT_K: u32 = 10;
@@ -43,6 +44,8 @@ pub struct SearchRequest {
     pub scope: Option<Attribute>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<SortBody>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub collapse: Option<CollapseBody>,
     /// How many hits to return.
     #[schema(minimum = 1, maximum = 100_000, default = 10)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -133,6 +136,16 @@ impl Default for RrfBody {
     }
 }
 
+/// Keeps only the first of the matches that share a value, such as one of each thread. A document without a
+/// value stands alone. `k` and `after` apply to what is left, while `count` and `facets` still count documents.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct CollapseBody {
+    /// The name of a `keyword` attribute.
+    pub by: String,
+}
+object!(CollapseBody);
+
 /// The last hit of the previous page. The search returns the hits that come after it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
@@ -201,6 +214,7 @@ impl SearchRequest {
             filter: search.filter.as_ref().map(FilterBody::from),
             scope: search.scope.clone().map(|scope| scope.value.into()),
             sort: search.query.sort().cloned().map(SortBody::from),
+            collapse: search.collapse.clone().map(|by| CollapseBody { by }),
             k: Some(search.k),
             snapshot: search.snapshot,
             after: After::of(search),
@@ -231,18 +245,6 @@ impl SearchRequest {
         }
     }
 
-    /// Removes the sentence and returns it. The caller embeds it, and stores the result in
-    /// `vector`.
-    pub fn take_sentence(&mut self) -> Result<Option<String>> {
-        match (self.sentence.take(), &self.vector, &self.after) {
-            (Some(_), Some(_), _) => Err(Error::invalid("sentence: give it or `vector`, not both")),
-            (Some(_), _, Some(_)) => Err(Error::invalid(
-                "sentence: a model may not give the same vector twice, so later pages need the `vector` of the first's receipt",
-            )),
-            (sentence, ..) => Ok(sentence),
-        }
-    }
-
     /// The same search, restricted to the documents that pass an API key's filter.
     pub fn within(self, access_filter: &AccessFilter) -> Result<Self> {
         Ok(Self { filter: Some(FilterBody::within(self.filter, access_filter)?), ..self })
@@ -257,7 +259,7 @@ impl SearchRequest {
     /// Like [`Self::into_parts`], but reads each `match` in the given syntax.
     pub(crate) fn into_parts_as(self, syntax: Syntax) -> Result<(Search, SearchOptions)> {
         if self.sentence.is_some() {
-            return Err(Error::invalid("sentence: only a vector can stand here"));
+            return Err(misplaced_sentence(self.vector.is_some()));
         }
         let timeout = check_timeout(self.timeout_ms)?;
         check_label("request_id", self.request_id.as_deref())?;
@@ -283,7 +285,7 @@ impl SearchRequest {
             count: self.count,
             facets: converted(self.facets.0),
             include,
-            collapse: None,
+            collapse: self.collapse.map(|collapse| collapse.by),
         };
         Ok((search, SearchOptions { timeout, profile: self.profile, request_id: self.request_id }))
     }

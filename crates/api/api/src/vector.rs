@@ -28,6 +28,12 @@ impl From<Vector> for Vec<f32> {
     }
 }
 
+/// The error for a `sentence` that has not been replaced by its vector.
+pub(crate) fn misplaced_sentence(is_beside_vector: bool) -> tideline_model::Error {
+    let why = if is_beside_vector { "give it or `vector`, not both" } else { "only a vector can stand here" };
+    tideline_model::Error::invalid(why).within("sentence")
+}
+
 impl Serialize for Vector {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         match self {

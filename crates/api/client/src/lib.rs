@@ -21,8 +21,8 @@ use tideline_api::{
     TermsRequest, TermsResponse, USER_HEADER, UniqueMap, UsageBody, WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
-    ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, LoadRequest, LoadResponse,
-    PatchRequest, PatchResponse, Receipt, SearchOptions, Secret,
+    BatchRequest, BatchResponse, ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings,
+    LoadRequest, LoadResponse, PatchRequest, PatchResponse, Receipt, SearchOptions, Secret,
 };
 use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
@@ -229,6 +229,11 @@ impl Client {
         request: &SearchRequest,
     ) -> Result<SearchResponse> {
         read(self.request(Method::POST, &["v1", "collections", collection, "search"]).json(request)).await
+    }
+
+    /// Runs several searches at one snapshot.
+    pub async fn search_all(&self, collection: &str, request: &BatchRequest) -> Result<BatchResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "searches"]).json(request)).await
     }
 
     pub async fn embed(&self, collection: &str, request: &EmbedRequest) -> Result<EmbedResponse> {

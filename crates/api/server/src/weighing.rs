@@ -15,6 +15,8 @@ const TEXT_FACTOR: usize = 40;
 const STRING_COPIES: usize = 5;
 /// A value of a list is held in the request and in the filter, and a list has room to grow.
 const VALUE_BYTES: usize = 96;
+/// A vector's component is an f32 in the request, the search and its task, and has up to 22 bytes in the receipt.
+const COMPONENT_BYTES: usize = 40;
 /// An object is a node of a map in the request, and a clause in each copy of the filter.
 const OBJECT_BYTES: usize = 1024;
 
@@ -55,6 +57,8 @@ enum Place {
     Outside,
     /// It belongs to a clause that compares strings as they are.
     InClause,
+    /// It is a vector, whose string is base64.
+    InVector,
     /// It is a receipt's request, which is a string of JSON.
     Request,
     /// Like `Outside`, but within such a request. That holds no other, so the depth is bounded.
@@ -68,7 +72,8 @@ struct Scales<'a> {
 
 impl Scales<'_> {
     fn add<E>(self, bytes: usize) -> Result<(), E> {
-        self.weight.parsed += VALUE_BYTES + bytes;
+        self.weight.parsed +=
+            bytes + if self.place == Place::InVector { COMPONENT_BYTES } else { VALUE_BYTES };
         if self.place == Place::InClause {
             self.weight.sent += size_of::<Value>();
         }
@@ -114,7 +119,7 @@ impl<'de> Visitor<'de> for Scales<'_> {
     fn visit_str<E>(self, text: &str) -> Result<(), E> {
         let bytes = match self.place {
             Place::Outside | Place::InRequest => TEXT_FACTOR * text.len(),
-            Place::InClause => STRING_COPIES * text.len(),
+            Place::InClause | Place::InVector => STRING_COPIES * text.len(),
             Place::Request => {
                 let Weight { parsed, sent } = weigh(text.as_bytes(), Place::InRequest);
                 self.weight.sent += sent;
@@ -134,7 +139,8 @@ impl<'de> Visitor<'de> for Scales<'_> {
         while let Some(key) = map.next_key::<String>()? {
             self.weight.parsed += VALUE_BYTES + STRING_COPIES * key.len();
             let place = match key.as_str() {
-                _ if self.place == Place::InClause => Place::InClause,
+                _ if matches!(self.place, Place::InClause | Place::InVector) => Place::InClause,
+                "vector" => Place::InVector,
                 "in" | "eq" | "range" | "like" | "after" => Place::InClause,
                 _ if self.place == Place::InRequest => Place::InRequest,
                 "request" => Place::Request,

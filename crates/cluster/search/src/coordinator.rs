@@ -7,9 +7,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::{
-    AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, Held, NodeId, Query, RankKey, Ranking,
-    Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery,
-    Value, Version,
+    AccessFilter, Answer, Details, Digest, DocId, Error, ErrorCode, Filter, Held, NodeId, Query, RankKey,
+    Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics,
+    TextQuery, Value, Version,
 };
 use tideline_protocol::{
     Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
@@ -49,6 +49,8 @@ pub(crate) struct Coordinator<'a> {
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
     pub access_filter: Option<&'a AccessFilter>,
     pub is_rerun: bool,
+    /// The snapshot's hash chain, if a batch has found it for all its searches.
+    pub known_chain: Option<Digest>,
     /// Where the search reserves the memory that it works in.
     pub room: Room,
     pub early_ranking: Mutex<Option<EarlyRanking>>,
@@ -105,6 +107,7 @@ impl<'a> Coordinator<'a> {
             salvage: None,
             access_filter: None,
             is_rerun: false,
+            known_chain: None,
             room: searcher.env.memory.room_for_one_search(),
             early_ranking: Mutex::default(),
         })
@@ -118,14 +121,31 @@ impl<'a> Coordinator<'a> {
             collection,
             scope: None,
             salvage: None,
+            known_chain: None,
             room: self.room.clone(),
             early_ranking: Mutex::default(),
             ..*self
         }
     }
 
+    /// A coordinator for one search of this one's batch. It prefers the same replicas, so that they share passes.
+    pub fn for_search_of_batch<'b>(&'b self, trace: &'b Trace) -> Coordinator<'b> {
+        trace.profile().shards = self.collection.shard_count();
+        let room = self.searcher.env.memory.room_for_one_search();
+        Coordinator {
+            trace,
+            room,
+            snapshot: self.snapshot,
+            known_chain: self.known_chain,
+            ..self.at_newest()
+        }
+    }
+
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
-        let mut search = self.collection.schema.validate_search(search)?;
+        self.answer_validated(self.collection.schema.validate_search(search)?).await
+    }
+
+    pub async fn answer_validated(&mut self, mut search: Search) -> Result<Answer> {
         self.require_version_5(search.feature_of_version_5()).await?;
         self.scope.clone_from(&search.scope);
         let _related = self.collect_related(search.filter.as_mut()).await?;
@@ -139,7 +159,10 @@ impl<'a> Coordinator<'a> {
             // Counts take no notice of `after`.
             self.trace.profile().hits_without_cutoff = None;
         }
-        let hits = self.hits(keys, search).await?;
+        let hits = match search.include.passage {
+            true => Box::pin(self.hits_with_passages(keys, search)).await?,
+            false => self.hits(keys, search).await?,
+        };
         let details = Details { sorts, facets };
         let token_rule = self.collection.schema.token_rule;
         Ok(Answer {
@@ -172,11 +195,19 @@ impl<'a> Coordinator<'a> {
                     None => after.clone(),
                 });
                 let query = ShardQuery { after, ..query };
-                match search.query.sort() {
-                    Some(sort) => self.sorted(sort, query).await,
-                    None => self.ranked(query).await,
+                match &search.collapse {
+                    Some(by) => Box::pin(self.collapsed(by, query)).await,
+                    None => self.page(query).await,
                 }
             }
+        }
+    }
+
+    /// One proven page of a ranking or of a sorted listing.
+    pub async fn page(&self, query: ShardQuery) -> Result<Winners> {
+        match &query.ranking {
+            Ranking::Sorted(sort) => self.sorted(&sort.clone(), query).await,
+            _ => self.ranked(query).await,
         }
     }
 
@@ -191,6 +222,9 @@ impl<'a> Coordinator<'a> {
         let fusion = move || fuse(constant, text.keys, vector.keys);
         let mut keys = if is_quick { fusion() } else { self.searcher.env.compute(0, fusion).await };
         let count = search.count.then_some(keys.len() as u64);
+        if let Some(by) = &search.collapse {
+            keys = Box::pin(self.firsts_of_groups(by, &keys, search)).await?;
+        }
         keys.retain(|key| search.after.as_ref().is_none_or(|after| key > after));
         keys.truncate(search.k as usize);
         Ok(Winners { keys, count, statistics: text.statistics })

@@ -7,13 +7,16 @@
 
 mod accounting;
 mod backups;
+mod batch;
 mod choice;
+mod collapse;
 mod coordinator;
 mod counters;
 mod fetch;
 mod guessing;
 mod health;
 mod hidden;
+mod hit_details;
 mod large_frames;
 mod last_versions;
 mod lookups;
@@ -54,6 +57,7 @@ use tideline_scheduler::{Admission, Demand, RequestContext};
 use tideline_transport::{Network, decode, decode_first, encode};
 
 use accounting::Admitted;
+pub use batch::BatchedSearch;
 use coordinator::Coordinator;
 pub use coordinator::Salvage;
 pub use counters::Counters;

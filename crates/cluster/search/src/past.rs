@@ -47,6 +47,9 @@ pub(crate) struct Remains {
 impl Coordinator<'_> {
     /// The cluster state has only the newest chain. Each older one is with the shards that its write touched.
     pub async fn chain(&self) -> Result<Digest> {
+        if let Some(chain) = self.known_chain {
+            return Ok(chain);
+        }
         if self.snapshot >= self.collection.last_write {
             return Ok(self.collection.chain);
         }

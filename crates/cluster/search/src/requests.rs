@@ -61,6 +61,11 @@ impl Requests {
         self.table.lock().running.len()
     }
 
+    /// Whether so few places are taken that batches may have more.
+    pub fn has_places_to_spare(&self) -> bool {
+        self.running() < self.max / 4
+    }
+
     /// Returns whether there was such a request.
     pub fn cancel(&self, request_id: &str) -> bool {
         let mut found = false;

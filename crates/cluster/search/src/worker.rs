@@ -37,7 +37,7 @@ use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
 use crate::shelves::Shelves;
 use crate::turns::in_turns;
-use crate::{Settings, fetch, guessing, hidden, last_versions, past, report, tally};
+use crate::{Settings, fetch, guessing, hidden, hit_details, last_versions, past, report, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -360,6 +360,14 @@ impl LeafTask {
                 let ids = part.ids.clone();
                 let bytes = worker.settings.fetch_bytes;
                 encode(&worker.env.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
+            }
+            Task::Groups(by) => {
+                let (ids, by, bytes) = (part.ids.clone(), by.clone(), worker.settings.fetch_bytes);
+                worker.env.compute_parking(hit_details::groups(view, ids, by, bytes)).await?
+            }
+            Task::BestPassages(query) => {
+                let (ids, query, bytes) = (part.ids.clone(), query.clone(), worker.settings.fetch_bytes);
+                worker.env.compute_parking(hit_details::best_passages(view, ids, query, bytes)).await?
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
             Task::Tally(_) | Task::Terms(_) => unreachable!("shards share one copy of these"),

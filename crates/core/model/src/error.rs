@@ -100,6 +100,11 @@ impl Error {
         self
     }
 
+    /// Says which search of a batch has failed.
+    pub fn in_batch_at(self, place: usize) -> Self {
+        self.within(format_args!("searches[{place}]"))
+    }
+
     /// Prefixes the message with where the error arose, such as a field of the request or a file.
     pub fn within(mut self, place: impl std::fmt::Display) -> Self {
         self.message = format!("{place}: {}", self.message);

@@ -25,7 +25,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { threads, slice_rows: BLOCK_ROWS, ..Self::small() }
+        Self { threads, slice_rows: BLOCK_ROWS, few_similar: 512, ..Self::small() }
     }
 }
 
@@ -37,7 +37,7 @@ impl Settings {
             isa: Isa::best(),
             slice_rows: 16,
             max_searches: 16_384,
-            few_similar: 512,
+            few_similar: 4,
             longest_hold: LONGEST_HOLD,
         }
     }

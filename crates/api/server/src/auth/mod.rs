@@ -31,7 +31,7 @@ use utoipa::openapi::{ObjectBuilder, Required, Type};
 pub use browsers::AllowedHosts;
 pub use caller::Caller;
 use caller::{MAX_USER_BYTES, user_in};
-pub use deadline::KeyWait;
+pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
 use permissions::{Permission, is_repair, is_search, required_permission};
 

@@ -22,7 +22,7 @@ pub fn is_search(route: &str) -> bool {
     route == "/v1/rerun"
         || matches!(
             route.strip_prefix("/v1/collections/{name}/"),
-            Some("search" | "explain" | "terms" | "embed")
+            Some("search" | "searches" | "explain" | "terms" | "embed")
         )
 }
 

@@ -9,8 +9,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
-    AccessFilter, CollectionId, DocId, Error, ErrorCode, Pacer, Ranking, Result, Schema, Scope, Search,
-    Snapshot, Value,
+    AccessFilter, CollectionId, DocId, Error, ErrorCode, Pacer, PatchByFilter, Ranking, Result, Schema,
+    Scope, Search, Snapshot, Value,
 };
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
@@ -20,8 +20,9 @@ use tracing::Instrument;
 use utoipa::IntoParams;
 
 use super::Shared;
+use super::embed::{Parsed, embed_sentences};
 use crate::App;
-use crate::auth::Caller;
+use crate::auth::{Caller, KeyWait};
 use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
 use crate::responses::document_bytes;
@@ -102,10 +103,18 @@ pub async fn patch(
     let memory = app.node.env.memory.clone();
     let read = move |json: &[u8]| {
         let for_filter = reserve_for_filter(json, &memory)?;
-        Ok((parse::<PatchRequest>(json)?.into_parts(forced_filter.as_ref())?, for_filter))
+        let mut request = parse::<PatchRequest>(json)?;
+        Ok(match request.filter.sentences()?.is_empty() {
+            true => (Parsed::Ready(Box::new(request.into_parts(forced_filter.as_ref())?)), for_filter),
+            false => (Parsed::WithSentences(Box::new(request)), for_filter),
+        })
     };
-    let ((((patch, key), for_filter), share), permit) =
+    let (((parsed, for_filter), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
+    let (patch, key) = match parsed {
+        Parsed::Ready(ready) => *ready,
+        Parsed::WithSentences(request) => embedded_patch(&app, &caller, &name, *request).await?,
+    };
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     let destination = Destination::confirm(&app, &caller, &name, key).await?;
@@ -117,6 +126,20 @@ pub async fn patch(
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&PatchResponse { snapshot, count })))
+}
+
+/// A model may not give the same vector twice, so a retry is recognised by the request as it was sent.
+async fn embedded_patch(
+    app: &App,
+    caller: &Caller,
+    name: &str,
+    mut request: PatchRequest,
+) -> Result<(PatchByFilter, Option<String>)> {
+    let as_sent = request.digest();
+    embed_sentences(app, caller, name, request.filter.sentences()?, KeyWait::default().deadline(None))
+        .await?;
+    let (patch, key) = request.into_parts(caller.forced_filter())?;
+    Ok((PatchByFilter { request: as_sent, ..patch }, key))
 }
 
 /// Reserves the memory for a patch's filter before it is parsed. The body has been weighed as a write, but a

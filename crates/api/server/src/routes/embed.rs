@@ -1,16 +1,18 @@
 //! The route that turns texts into vectors with a collection's embedding model.
 
+use std::time::Instant;
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{EmbedRequest, EmbedResponse, TextRole, Vector, parse};
+use tideline_api::{EmbedRequest, EmbedResponse, Sentence, TextRole, Vector, parse};
 use tideline_model::Result;
 use tideline_scheduler::{Phase, timed};
 use tideline_state::ClusterState;
 
 use super::Shared;
 use crate::App;
-use crate::auth::Caller;
+use crate::auth::{Caller, Deadline};
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json};
 
@@ -32,9 +34,36 @@ pub async fn embed(
     Ok(json(&EmbedResponse { model, vectors: vectors.into_iter().map(Vector::Packed).collect() }))
 }
 
+/// A request as it has been parsed. One that has sentences can be converted only once they have been embedded.
+pub enum Parsed<Ready, Request> {
+    Ready(Box<Ready>),
+    WithSentences(Box<Request>),
+}
+
+/// Replaces each sentence by its vector. A model has a timeout of its own, so the deadline is returned
+/// without the wait for it.
+pub async fn embed_sentences(
+    app: &App,
+    caller: &Caller,
+    collection: &str,
+    mut sentences: Vec<Sentence<'_>>,
+    deadline: Deadline,
+) -> Result<Deadline> {
+    let cluster_state = deadline.cover(app.node.log.read_index()).await?;
+    let began = Instant::now();
+    while !sentences.is_empty() {
+        let next = Vec::from_iter(sentences.drain(..sentences.len().min(EmbedRequest::MAX_TEXTS)));
+        let texts = Vec::from_iter(next.iter().map(|sentence| sentence.text().to_owned()));
+        let (_, vectors) =
+            embed_for(app, caller, &cluster_state, collection, &texts, TextRole::Query).await?;
+        next.into_iter().zip(vectors).for_each(|(sentence, vector)| sentence.replace_by(vector));
+    }
+    Ok(deadline.postponed_by(began.elapsed()))
+}
+
 /// Embeds texts for a collection. Returns the name of its model, and one vector for each text.
 /// `cluster_state` must come from a read of the log.
-pub async fn embed_for(
+async fn embed_for(
     app: &App,
     caller: &Caller,
     cluster_state: &ClusterState,

@@ -1,6 +1,7 @@
 //! The table of routes. `/openapi.json` is generated from the same table, so the two can't drift
 //! apart. The doc comment of each handler is its description there.
 
+mod batch;
 mod cluster;
 mod collections;
 mod console;
@@ -67,6 +68,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(documents::read_by_query))
         .routes(routes!(versions::list))
         .routes(routes!(search::search))
+        .routes(routes!(batch::search_all))
         .routes(routes!(embed::embed))
         .routes(routes!(report::explain))
         .routes(routes!(report::terms))

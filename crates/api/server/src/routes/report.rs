@@ -12,6 +12,7 @@ use tideline_api::{
 use tideline_search::Options;
 
 use super::Shared;
+use super::embed::{Parsed, embed_sentences};
 use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
@@ -62,12 +63,23 @@ async fn report(
     let read = move |json: &[u8]| {
         let asked = ReportRequest::parse(kind, json)?.with_plain_terms()?;
         let mut request = access_filter.iter().try_fold(asked, ReportRequest::within)?;
-        Ok((request.take_timeout()?, request.report()?, request))
+        let timeout = request.take_timeout()?;
+        Ok(match request.sentences()?.is_empty() {
+            true => (timeout, Parsed::Ready(Box::new((request.report()?, request)))),
+            false => (timeout, Parsed::WithSentences(Box::new(request))),
+        })
     };
     let body = app.shed_search(body).await?;
-    let ((timeout, report, request), _share) = app.other_bodies.read(body, read).await?;
+    let ((timeout, parsed), _share) = app.other_bodies.read(body, read).await?;
+    let mut deadline = waited.deadline(timeout);
+    let (report, request) = match parsed {
+        Parsed::Ready(ready) => *ready,
+        Parsed::WithSentences(mut request) => {
+            deadline = embed_sentences(app, &caller, name, request.sentences()?, deadline).await?;
+            (request.report()?, *request)
+        }
+    };
     caller.grant().check_scope(report.scope.as_ref())?;
-    let deadline = waited.deadline(timeout);
     let options =
         Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;

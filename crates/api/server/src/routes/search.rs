@@ -1,46 +1,69 @@
 //! The routes that run and cancel a search.
 
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
-use tideline_api::{
-    Done, Receipt, SearchOptions, SearchRequest, SearchResponse, TextRole, Vector, check_timeout, parse,
-};
-use tideline_model::{Error, ErrorCode, Result, Search};
+use tideline_api::{Done, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse};
+use tideline_model::{Answer, Error, ErrorCode, Include, Result, Search};
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
+use tideline_signature::SecretKey;
 
 use super::Shared;
-use super::embed::embed_for;
+use super::embed::{Parsed, embed_sentences};
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
 use crate::observe::milliseconds_by_phase;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 use crate::responses::answer_bytes;
 
-enum ParsedSearch {
-    Ready(Box<SearchParts>),
-    /// A sentence that must first be embedded, and the rest of the request.
-    BySentence(String, Box<SearchRequest>),
+pub(super) struct SearchParts {
+    pub form: ReplyForm,
+    pub is_watched: bool,
+    pub search: Search,
+    pub asked: SearchOptions,
 }
 
-struct SearchParts {
+/// What a request says about its reply.
+pub(super) struct ReplyForm {
     /// The request as the receipt will record it.
     request: SearchRequest,
-    is_watched: bool,
-    search: Search,
-    asked: SearchOptions,
+    include: Include,
+    has_profile: bool,
 }
 
 impl SearchParts {
-    fn of(request: SearchRequest) -> Result<Self> {
+    pub fn of(request: SearchRequest) -> Result<Self> {
         let essentials = request.essentials();
         let is_watched = request.watch;
         let (search, asked) = request.into_parts()?;
-        Ok(Self { request: essentials, is_watched, search, asked })
+        let form = ReplyForm { request: essentials, include: search.include, has_profile: asked.profile };
+        Ok(Self { form, is_watched, search, asked })
+    }
+}
+
+impl ReplyForm {
+    pub fn add_times(&self, answer: &mut Answer, context: &RequestContext) {
+        if self.has_profile {
+            answer.profile.ms = milliseconds_by_phase(context);
+        }
+    }
+
+    /// The JSON of the reply, with a signed receipt.
+    pub fn write(
+        self,
+        answer: Answer,
+        collection: &str,
+        caller: &Caller,
+        asked_at: SystemTime,
+        key: &SecretKey,
+    ) -> Vec<u8> {
+        let mut receipt = Receipt::new(collection, &self.request, &answer, asked_at);
+        receipt.asked_by = caller.name().map(str::to_owned);
+        SearchResponse::write(answer, receipt.signed(key), self.include, self.has_profile)
     }
 }
 
@@ -62,38 +85,31 @@ pub async fn search(
     let asker = caller.clone();
     let read = move |json: &[u8]| {
         let mut request = asker.forced_filter().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
-        let read = match request.take_sentence()? {
-            Some(sentence) => ParsedSearch::BySentence(sentence, Box::new(request)),
-            None => ParsedSearch::Ready(Box::new(SearchParts::of(request)?)),
+        let read = match request.sentences()?.is_empty() {
+            true => Parsed::Ready(Box::new(SearchParts::of(request)?)),
+            false => Parsed::WithSentences(Box::new(request)),
         };
         Ok((read, json.len()))
     };
     let ((read, request_bytes), _share) = app.other_bodies.read(body, read).await?;
-    let (deadline, SearchParts { request, is_watched, search, asked }) = match read {
-        ParsedSearch::Ready(parts) => (waited.deadline(parts.asked.timeout), *parts),
-        ParsedSearch::BySentence(sentence, request) => {
+    let (deadline, SearchParts { form, is_watched, search, asked }) = match read {
+        Parsed::Ready(parts) => (waited.deadline(parts.asked.timeout), *parts),
+        Parsed::WithSentences(mut request) => {
             let deadline = waited.deadline(check_timeout(request.timeout_ms)?);
-            let cluster_state = deadline.cover(app.node.log.read_index()).await?;
-            // The model has a timeout of its own, so the wait for it doesn't count.
-            let began = Instant::now();
-            let (_, mut vectors) =
-                embed_for(&app, &caller, &cluster_state, &name, &[sentence], TextRole::Query).await?;
-            let request = SearchRequest { vector: vectors.pop().map(Vector::Packed), ..*request };
-            (deadline.postponed_by(began.elapsed()), SearchParts::of(request)?)
+            let deadline =
+                Box::pin(embed_sentences(&app, &caller, &name, request.sentences()?, deadline)).await?;
+            (deadline, SearchParts::of(*request)?)
         }
     };
     caller.grant().check_scope(search.scope.as_ref())?;
     let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
-    let include = search.include;
-    let window = request.fusion_window();
+    let window = form.request.fusion_window();
     let options = Options { timeout, request_id, is_watched, grant: caller.confinement(), is_rerun: false };
     let candidates = app.responses.reserve(&search)?;
     // This future is large. Boxed, it isn't copied by each layer above, and costs a refusal nothing.
     let mut answer = Box::pin(app.node.searcher.search(&name, search, options)).await?;
-    if asked.profile {
-        answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
-    }
+    form.add_times(&mut answer, &RequestContext::current());
     let key = deadline.cover(app.node.signer.key()).await?;
     let collection = name.clone();
     let (snapshot, count) = (answer.snapshot, answer.count);
@@ -101,11 +117,7 @@ pub async fn search(
     drop(candidates);
     let bytes = answer_bytes(&answer, request_bytes);
     app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
-    let body = move || {
-        let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
-        receipt.asked_by = caller.name().map(str::to_owned);
-        SearchResponse::write(answer, receipt.signed(&key), include, asked.profile)
-    };
+    let body = move || form.write(answer, &name, &caller, asked_at, &key);
     let response = with_window(window, count, app.responses.send(bytes, body).await?);
     Ok(with_audited_snapshot(collection, snapshot, response))
 }

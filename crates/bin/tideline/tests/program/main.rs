@@ -3,6 +3,7 @@
 mod access;
 mod answers;
 mod bad_input;
+mod batches;
 mod commands;
 mod conditions;
 mod durability;

@@ -132,6 +132,11 @@ pub enum Task {
     /// Answered with a `LastVersion` for each of the requested ids. A shard may answer for only the first few, but
     /// for at least one. It needs version 5.
     LastVersions,
+    /// Answered with an `Option<String>` for each of the requested ids: its value of this keyword attribute. A shard
+    /// may answer for only the first few, but for at least one. It needs version 5.
+    Groups(String),
+    /// Like `Groups`, with an `Option<BestPassage>` for this vector.
+    BestPassages(#[serde(with = "tideline_codec::floats")] Vec<f32>),
 }
 
 impl Task {
@@ -151,6 +156,8 @@ impl Task {
             | Task::Chain
             | Task::Lifetimes
             | Task::WriteSize
+            | Task::Groups(_)
+            | Task::BestPassages(_)
             | Task::LastVersions => [None, None],
         };
         let after = match self {

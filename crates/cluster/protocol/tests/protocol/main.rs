@@ -2,6 +2,7 @@
 //! scenarios, and in a model check.
 
 mod endings;
+mod groups;
 mod hostile;
 mod model_check;
 mod one_round;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Filter, Score};
+use crate::{Error, ErrorCode, Filter, Result, Score};
 
 /// A document passes if it has a vector score for `vector`, and that is at least `least`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,15 @@ pub struct Similar {
 impl Similar {
     /// The limit on `similar` clauses in one filter. Each takes a pass over the vectors.
     pub const MAX_CLAUSES: usize = 16;
+
+    /// Fails if one filter may not have so many.
+    pub fn check_count(clauses: usize) -> Result<()> {
+        if clauses > Self::MAX_CLAUSES {
+            let why = format!("filter: it may hold `similar` {} times at most", Self::MAX_CLAUSES);
+            return Err(Error::new(ErrorCode::TooLarge, why));
+        }
+        Ok(())
+    }
 
     fn bits(&self) -> impl Iterator<Item = u32> {
         self.vector.iter().map(|x| x.to_bits()).chain([self.least.bits()])

@@ -12,8 +12,7 @@ use std::sync::Arc;
 use super::{mismatch, unfit, within_limits};
 use crate::nesting::MAX_NESTING;
 use crate::{
-    AttributeKind, Date, Error, ErrorCode, Filter, Like, Match, Related, Result, Schema, Similar, Value,
-    Written,
+    AttributeKind, Date, Error, Filter, Like, Match, Related, Result, Schema, Similar, Value, Written,
 };
 
 impl Filter {
@@ -30,10 +29,7 @@ const _: () = assert!(Filter::MAX_DEPTH + Match::MAX_DEPTH == MAX_NESTING);
 
 impl Schema {
     pub fn validate_filter(&self, filter: Filter) -> Result<Filter> {
-        if filter.clauses().filter(|it| matches!(it, Filter::Similar(_))).count() > Similar::MAX_CLAUSES {
-            let why = format!("filter: it may hold `similar` {} times at most", Similar::MAX_CLAUSES);
-            return Err(Error::new(ErrorCode::TooLarge, why));
-        }
+        Similar::check_count(filter.clauses().filter(|it| matches!(it, Filter::Similar(_))).count())?;
         let mut validator = FilterValidator { schema: self, clauses: 0, related: 0 };
         validator.validate(filter, 1).map_err(|error| Error::invalid(format!("filter{error}")))
     }

@@ -58,6 +58,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents/{id}"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/versions"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/search"),
+    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/searches"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/embed"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/explain"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/terms"),

@@ -1,0 +1,150 @@
+//! The route that runs a batch of searches at one snapshot.
+
+use std::time::SystemTime;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{BatchRequest, BatchResponse, SearchRequest, Sentence, parse};
+use tideline_model::{Answer, Error, ErrorCode, Held, Result};
+use tideline_scheduler::RequestContext;
+use tideline_search::{BatchedSearch, Options};
+
+use super::Shared;
+use super::embed::embed_sentences;
+use super::search::{ReplyForm, SearchParts};
+use crate::App;
+use crate::auth::{Caller, KeyWait};
+use crate::body::{sized, within_limit};
+use crate::extract::Path;
+use crate::reply::{HandlerResult, with_audited_snapshot};
+use crate::responses::answer_bytes;
+
+/// The limit on all answers together, on a large machine. It is that of one search's documents.
+const MAX_ANSWER_BYTES: usize = 1 << 30;
+/// About how long an answer is without its hits and its request.
+const RECEIPT_BYTES: usize = 1024;
+const FILTER_COPIES: usize = 2;
+
+/// The answers that have come so far, by the places of their searches.
+struct Answers {
+    forms: Vec<ReplyForm>,
+    answers: Vec<Answer>,
+    hits: usize,
+    bytes: usize,
+    most_bytes: usize,
+    held: Held,
+}
+
+/// Run a batch of searches
+///
+/// Runs up to 1,000 searches at one snapshot. Each answer, with its receipt, is what that search would
+/// get alone there. Vector searches share their passes, so a batch is much cheaper than a loop.
+#[utoipa::path(post, path = "/v1/collections/{name}/searches", params(("name" = String, Path)),
+    request_body = BatchRequest, responses((status = 200, body = BatchResponse)))]
+pub async fn search_all(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Extension(waited): Extension<KeyWait>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
+    let asked_at = SystemTime::now();
+    let body = app.shed_search(body).await?;
+    let read = |json: &[u8]| Ok((parse::<BatchRequest>(json)?, json.len()));
+    let ((batch, request_bytes), _share) = app.other_bodies.read(body, read).await?;
+    let mut deadline = waited.deadline(batch.check()?);
+    let BatchRequest { mut searches, snapshot, request_id, .. } = batch;
+    let sentences = sentences_of(&mut searches)?;
+    if !sentences.is_empty() {
+        deadline = embed_sentences(&app, &caller, &name, sentences, deadline).await?;
+    }
+    let request_id = request_id.map(|id| caller.scoped(&id));
+    let options = Options {
+        timeout: deadline.time_left(),
+        request_id,
+        grant: caller.confinement(),
+        ..Options::default()
+    };
+    // A key's filter is copied into every search and every receipt, and can be far larger than the body.
+    let forced_bytes = searches.len() * caller.forced_filter().map_or(0, |it| it.filter().value_bytes());
+    let _forced = app.node.env.memory.room_for_one_search().hold(FILTER_COPIES * forced_bytes)?;
+    let request_bytes = request_bytes + forced_bytes;
+    let (asker, of_batch) = (caller.clone(), options.clone());
+    let convert = move || converted(searches, &asker, &of_batch);
+    let (searches, forms) = sized(app.node.engine.scheduler(), request_bytes, convert).await?;
+    let mut answers = Answers::new(&app, forms);
+    let take = |place, answer, context: &RequestContext| answers.take(place, answer, context);
+    let snapshot = app.node.searcher.search_all(&name, snapshot, searches, options, take).await?;
+    let key = deadline.cover(app.node.signer.key()).await?;
+    let Answers { forms, answers, bytes, held, .. } = answers;
+    // The response's own share takes over. On a full node, both would not fit.
+    drop(held);
+    let (collection, bytes) = (name.clone(), bytes + request_bytes);
+    let body = move || {
+        let each = forms.into_iter().zip(answers);
+        let each = each.map(|(form, answer)| form.write(answer, &name, &caller, asked_at, &key));
+        BatchResponse::write(snapshot, each, bytes)
+    };
+    Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
+}
+
+fn sentences_of(searches: &mut [SearchRequest]) -> Result<Vec<Sentence<'_>>> {
+    let mut all = Vec::new();
+    for (place, search) in searches.iter_mut().enumerate() {
+        all.extend(search.sentences().map_err(|error| error.in_batch_at(place))?);
+    }
+    Ok(all)
+}
+
+/// Confines each search to what the caller's key may see, as if it had been sent alone.
+fn converted(
+    requests: Vec<SearchRequest>,
+    caller: &Caller,
+    of_batch: &Options,
+) -> Result<(Vec<BatchedSearch>, Vec<ReplyForm>)> {
+    let convert = |request| {
+        let request = caller.forced_filter().into_iter().try_fold(request, SearchRequest::within)?;
+        let SearchParts { form, is_watched, search, asked } = SearchParts::of(request)?;
+        caller.grant().check_scope(search.scope.as_ref())?;
+        let (timeout, request_id) = (asked.timeout.unwrap_or(of_batch.timeout), asked.request_id);
+        let request_id = request_id.map(|id| caller.scoped(&id));
+        let options = Options { timeout, request_id, is_watched, ..Options::default() };
+        Ok((BatchedSearch { search, options }, form))
+    };
+    let numbered = requests.into_iter().enumerate();
+    numbered
+        .map(|(place, request)| convert(request).map_err(|error: Error| error.in_batch_at(place)))
+        .collect()
+}
+
+impl Answers {
+    fn new(app: &App, forms: Vec<ReplyForm>) -> Self {
+        let memory = &app.node.env.memory;
+        Self {
+            answers: vec![Answer::default(); forms.len()],
+            forms,
+            hits: 0,
+            bytes: 0,
+            most_bytes: within_limit(MAX_ANSWER_BYTES, memory),
+            held: memory.room_for_one_search().held(),
+        }
+    }
+
+    fn take(&mut self, place: usize, mut answer: Answer, context: &RequestContext) -> Result<()> {
+        self.hits += answer.hits.len();
+        BatchRequest::check_hits(self.hits)?;
+        self.bytes += answer_bytes(&answer, RECEIPT_BYTES);
+        if self.bytes > self.most_bytes {
+            let why = format!(
+                "searches: their answers hold over {} MiB; send fewer at once",
+                self.most_bytes >> 20
+            );
+            return Err(Error::new(ErrorCode::TooLarge, why));
+        }
+        self.held.grow_to(self.bytes)?;
+        self.forms[place].add_times(&mut answer, context);
+        self.answers[place] = answer;
+        Ok(())
+    }
+}

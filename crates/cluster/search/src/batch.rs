@@ -1,0 +1,112 @@
+//! Runs many searches at one snapshot.
+//!
+//! They share one place in the admission queue, one read of the log, the check of an old snapshot and the round
+//! for its hash chain. Many of them then run at once, so that they share passes over the vectors, and packets.
+
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
+use tideline_model::{Answer, Error, Result, Search, Snapshot};
+use tideline_scheduler::{Demand, Phase, RequestContext};
+
+use crate::coordinator::Coordinator;
+use crate::trace::Trace;
+use crate::{Options, Searcher};
+
+/// The most searches of one batch that run at once. That fills the passes, with as many waiting for the next.
+const MAX_RUNNING: usize = 256;
+/// The most hits that those may want together, since each search reserves memory for its own.
+const MAX_RUNNING_HITS: u32 = Search::MAX_K;
+
+/// One search of a batch. Its own snapshot and grant are ignored.
+pub struct BatchedSearch {
+    pub search: Search,
+    pub options: Options,
+}
+
+impl Searcher {
+    /// Gives `take` the exact answer of each search, in any order, after its place and with its times. Returns the
+    /// snapshot, or the first failure, which names its search. `options` are for the batch as a whole.
+    pub async fn search_all(
+        &self,
+        collection: &str,
+        snapshot: Option<Snapshot>,
+        searches: Vec<BatchedSearch>,
+        mut options: Options,
+        take: impl FnMut(usize, Answer, &RequestContext) -> Result<()>,
+    ) -> Result<Snapshot> {
+        let (trace, grant, began) =
+            (Trace::default(), options.grant.take(), self.log.cluster_state().position());
+        let work = async {
+            // A batch is long by nature, so its time says nothing of the load.
+            let _permit = self.admission.admit(Demand::Read).await?;
+            let mut shared = Coordinator::begin(self, &trace, collection, snapshot).await?;
+            shared.check_snapshot(grant.as_ref()).await?;
+            shared.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
+            shared.known_chain = Some(shared.chain().await?);
+            let searches = shared.validated(searches).await?;
+            shared.answer_all(searches, take).await.map(|()| shared.snapshot)
+        };
+        let work = work.or_else(|error| self.explain_purged(error, collection, snapshot, began));
+        self.supervise(&trace, options, Box::pin(work)).await
+    }
+}
+
+impl Coordinator<'_> {
+    /// All are validated before any is run, so that a bad one costs no work.
+    async fn validated(&self, searches: Vec<BatchedSearch>) -> Result<Vec<BatchedSearch>> {
+        let collection = self.collection.clone();
+        let validate = move |(place, BatchedSearch { search, options })| {
+            let search =
+                collection.schema.validate_search(search).map_err(|error| error.in_batch_at(place))?;
+            Ok::<_, Error>(BatchedSearch { search, options })
+        };
+        self.searcher.env.compute(0, move || searches.into_iter().enumerate().map(validate).collect()).await
+    }
+
+    async fn answer_all(
+        &self,
+        searches: Vec<BatchedSearch>,
+        mut take: impl FnMut(usize, Answer, &RequestContext) -> Result<()>,
+    ) -> Result<()> {
+        let mut waiting = searches.into_iter().enumerate().peekable();
+        let (mut running, mut hits) = (FuturesUnordered::new(), 0);
+        loop {
+            while let Some((place, next)) =
+                waiting.next_if(|(_, it)| self.has_room(running.len(), hits + it.search.k))
+            {
+                let k = next.search.k;
+                hits += k;
+                running.push(async move { (place, k, self.answer_one(next).await) });
+            }
+            let Some((place, k, outcome)) = running.next().await else { return Ok(()) };
+            let (answer, context) = outcome.map_err(|error| error.in_batch_at(place))?;
+            take(place, answer, &context)?;
+            hits -= k;
+        }
+    }
+
+    /// A batch was admitted as one request. So it runs more than one search only while the node has room to spare.
+    fn has_room(&self, running: usize, hits: u32) -> bool {
+        let Searcher { requests, admission, .. } = self.searcher;
+        let is_within_limits = running < MAX_RUNNING && hits <= MAX_RUNNING_HITS;
+        running == 0 || is_within_limits && requests.has_places_to_spare() && !admission.is_overloaded()
+    }
+
+    async fn answer_one(
+        &self,
+        BatchedSearch { search, options }: BatchedSearch,
+    ) -> Result<(Answer, Arc<RequestContext>)> {
+        // The batch's own searches make the nodes slow, and moving them would only split their passes.
+        let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes: true, ..Trace::default() };
+        let of_batch = RequestContext::current();
+        let context = RequestContext::new(of_batch.account);
+        let work = async { self.for_search_of_batch(&trace).answer_validated(search).await };
+        let answer = context.clone().scope(self.searcher.supervise(&trace, options, Box::pin(work))).await;
+        of_batch.add(Phase::Cpu, context.time_in(Phase::Cpu));
+        let profile = trace.into_profile();
+        self.searcher.totals.add(&profile);
+        Ok((Answer { profile, ..answer? }, context))
+    }
+}
