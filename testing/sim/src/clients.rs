@@ -253,6 +253,7 @@ impl Clients {
                 if count != write.changes.len() as u64 {
                     return Err(format!("patch {number} counted {count} documents, but is {write:?}"));
                 }
+                tracing::info!(ms = now_ms, key, %number, count, "acknowledged a patch");
                 let patch = Some(patch);
                 self.record.writes.push(Acknowledged {
                     key,

@@ -4,6 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::{NodeId, Snapshot};
@@ -11,6 +14,7 @@ use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_transport::{Network, NoReply, Service, decode, encode};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::Config;
 use crate::callers::Callers;
@@ -138,6 +142,26 @@ impl Context {
         }
         let reply = self.router.call_via(via, to, Service::Log, encode(&request), timeout).await;
         reply.and_then(|reply| decode(&reply)).ok_or(NoReply::Lost)
+    }
+
+    /// Asks `node` directly, and through every other voter if that is slow or fails. This is for steps that need
+    /// this very node's answer, which one broken link would otherwise stop for good.
+    pub async fn ask_by_any_route<Reply: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: impl Fn() -> LogRequest,
+        limit: Duration,
+    ) -> Option<Reply> {
+        let via = |via| Box::pin(self.ask_via(via, node, request(), limit));
+        let mut direct = via(node);
+        let direct = match timeout(limit / 3, &mut direct).await {
+            Ok(Ok(reply)) => return Some(reply),
+            Ok(Err(_)) => None,
+            Err(_) => Some(direct),
+        };
+        let routes: FuturesUnordered<_> =
+            self.possible_relays(node).into_iter().map(via).chain(direct).collect();
+        routes.filter_map(|reply| ready(reply.ok())).next().await
     }
 
     /// The contacts that might be able to reach `to` when this node can't.

@@ -69,16 +69,8 @@ impl Room {
             commands.iter().filter_map(target_of).filter(|it| has_sizes && is_unknown(it)),
         );
         let ask = |&node: &NodeId| async move {
-            for via in [node]
-                .into_iter()
-                .chain(context.possible_relays(node))
-                .filter(|&it| context.liveness.seems_alive(it))
-            {
-                if let Ok(size) = context.ask_via(via, node, LogRequest::SpareRoom, ASK_TIMEOUT).await {
-                    return (node, (size, Instant::now()));
-                }
-            }
-            (node, (Size::default(), Instant::now()))
+            let size = context.ask_by_any_route::<Size>(node, || LogRequest::SpareRoom, ASK_TIMEOUT).await;
+            (node, (size.unwrap_or_default(), Instant::now()))
         };
         self.spare.extend(join_all(nodes.iter().map(ask)).await);
         !nodes.is_empty()

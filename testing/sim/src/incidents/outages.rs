@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
 use tideline_node::Node;
+use tideline_runtime::DiskFault;
 use tideline_state::{ZoneLoss, zone_losses};
 
 use super::disks::put_all;
@@ -43,13 +44,23 @@ fn go_on_without_some(run: &mut Run, is_large: bool) -> Outcome {
         run.bring_back(id);
         run.pass_up_to(600)?;
     }
+    if run.rng.percent(25) {
+        // The voter answers the roll call, but can't store what the later rounds ask of it.
+        run.bring_back(absent[0]);
+        run.pass(STEP_MS)?;
+        run.cluster.machine(absent[0]).disk.set_fault(DiskFault::FailingSync);
+        run.cluster.machine(absent[0]).is_away = true;
+    }
     if !is_large {
         let go_on = |node| go_on_without(node, absent.to_vec());
         run.command("the operator's command has no effect", go_on, |_| true)?;
     }
     run.audit()?;
     run.clients.resume();
-    absent.iter().for_each(|&id| run.bring_back(id));
+    for &id in absent {
+        run.take_away(id);
+        run.bring_back(id);
+    }
     await_spread(run)
 }
 
@@ -57,8 +68,9 @@ fn go_on_without_some(run: &mut Run, is_large: bool) -> Outcome {
 fn refuse_old_logs(run: &mut Run) -> Outcome {
     let (old, victims) = (run.all_folders(), victims_without_a_common_shard(run)?);
     let log_end = run.ask_ready(|node| node.log.last_entry()).max().flatten();
+    // A patch that matches no document touches no shard, and so leaves no note.
     run.until("nothing is written", |run| {
-        run.clients.record.writes.iter().any(|it| Some(it.number) > log_end)
+        run.clients.record.writes.iter().any(|it| Some(it.number) > log_end && !it.write.changes.is_empty())
     })?;
     old.keys().for_each(|&id| run.take_away(id));
     let newest = old.keys().map(|&id| (id, run.folders(id))).collect();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, ready};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::raft::VoteRequest;
 use tideline_model::NodeId;
@@ -120,22 +120,21 @@ impl Voter {
         call: &mut RollCall,
     ) -> (Option<RecoveryStep>, Option<Vec<NodeId>>) {
         let if_vouched_for = Recovery { is_vouched_for: true, ..recovery.clone() }.next(request, reports);
-        match (request, if_vouched_for) {
-            (RecoveryRequest::Survey, Some(RecoveryStep::Ask(_))) => {
-                match self.call_roll(call, reports).await {
-                    Attendance::Lacking(absent) => return (recovery.next(request, reports), Some(absent)),
-                    attendance => recovery.is_vouched_for = attendance == Attendance::Sufficient,
-                }
+        let (is_survey, step) = (request == RecoveryRequest::Survey, recovery.next(request, reports));
+        if !is_survey && step.is_some() && self.has_come_to_need(call, reports) {
+            *call = RollCall::default();
+            return (Some(RecoveryStep::Ask(RecoveryRequest::Survey)), None);
+        }
+        // A voter that has answered the survey may be missing from a later round, if only because its disk is failing.
+        let is_up_to_the_roll = match is_survey {
+            true => matches!(if_vouched_for, Some(RecoveryStep::Ask(_))),
+            false => call.is_open() && step.is_none() && if_vouched_for.is_some(),
+        };
+        if is_up_to_the_roll {
+            match self.call_roll(call, reports).await {
+                Attendance::Lacking(absent) => return (step, Some(absent)),
+                attendance => recovery.is_vouched_for = attendance == Attendance::Sufficient,
             }
-            (RecoveryRequest::Survey, _) | (_, None) => {}
-            // A voter may have restarted or failed since the survey, and then only a roll call lets the rest go on.
-            _ if self.has_come_to_need(call, reports)
-                || recovery.next(request, reports).is_none() && self.needs_roll_call(reports) =>
-            {
-                *call = RollCall::default();
-                return (Some(RecoveryStep::Ask(RecoveryRequest::Survey)), None);
-            }
-            _ => {}
         }
         (recovery.next(request, reports), None)
     }
@@ -290,29 +289,9 @@ impl Voter {
     ) -> Option<(NodeId, RecoveryReply)> {
         let reply = match node == self.context.me {
             true => self.answer(request).await?,
-            false => self.ask_by_any_route(node, request, limit).await?,
+            false => self.context.ask_by_any_route(node, || LogRequest::Recover(request), limit).await?,
         };
         Some((node, reply))
-    }
-
-    /// Asks `node` directly, and through every other voter if that is slow or fails. Some steps need the
-    /// answer of every voter, so one broken link would otherwise stop them for good.
-    async fn ask_by_any_route(
-        &self,
-        node: NodeId,
-        request: RecoveryRequest,
-        limit: Duration,
-    ) -> Option<RecoveryReply> {
-        let via = |via| Box::pin(self.context.ask_via(via, node, LogRequest::Recover(request), limit));
-        let mut direct = via(node);
-        let direct = match timeout(limit / 3, &mut direct).await {
-            Ok(Ok(reply)) => return Some(reply),
-            Ok(Err(_)) => None,
-            Err(_) => Some(direct),
-        };
-        let routes: FuturesUnordered<_> =
-            self.context.possible_relays(node).into_iter().map(via).chain(direct).collect();
-        routes.filter_map(|reply| ready(reply.ok())).next().await
     }
 
     async fn wait_for_more(&self, recovery: &Recovery, reports: &VoterReports, disks: &str) {

@@ -24,13 +24,13 @@ const ASKED_AT_ONCE: usize = 128;
 pub struct RollCall {
     roll: Arc<Roll>,
     answers: RollAnswers,
-    /// Each member's last roll, and whether it was of that member's whole log.
-    rolls: BTreeMap<NodeId, (Arc<Roll>, bool)>,
+    /// Each member's last roll, where its log ended then, and whether the roll was of that whole log.
+    rolls: BTreeMap<NodeId, (Arc<Roll>, Option<Tip>, bool)>,
     /// The last node that was asked. The next survey goes on from there, so that dead nodes crowd no others out.
     asked_last: NodeId,
     /// Since when the surveys have needed a roll call, and the best log that the last one found.
     open: Option<(Instant, Option<Tip>)>,
-    /// A commit that this node has noted, and that the best log lacked in the last survey.
+    /// A commit that some node has noted, and that the best log lacked in the last survey.
     pub lost: Option<(NodeId, LogPlace)>,
 }
 
@@ -47,14 +47,17 @@ pub enum Attendance {
 
 impl RollCall {
     pub fn hear(&mut self, node: NodeId, reply: &RecoveryReply) {
-        let roll = reply.roll.clone().unwrap_or_default();
-        if roll.at > self.roll.at {
-            self.roll = roll.clone();
+        if let Some(roll) = &reply.roll {
+            self.rolls.insert(node, (roll.clone(), reply.report.tip, reply.is_roll_whole));
+            self.roll = std::cmp::max_by_key(roll, &self.roll, |roll| roll.at).clone();
         }
-        self.rolls.insert(node, (roll, reply.is_roll_whole));
         if !reply.is_reading_notes {
             self.answers.insert(node, reply.newest_note);
         }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
     }
 
     fn absent(&self) -> Vec<NodeId> {
@@ -108,12 +111,17 @@ impl Voter {
             best_log(reports).iter().flat_map(|it| &it.configs).flatten().copied().collect();
         let silent = voters.iter().filter(|voter| !reports.contains_key(voter)).copied();
         let absent: BTreeSet<_> = silent.chain(call.absent()).collect();
-        let logs = || voters.iter().filter_map(|voter| reports.get(voter).zip(call.rolls.get(voter)));
-        let roll = logs().map(|(_, (roll, _))| roll.clone()).max_by_key(|roll| roll.at).unwrap_or_default();
-        let best_logs = || logs().filter(|(report, _)| report.tip == tip);
-        let is_whole = best_logs().any(|(_, &(_, is_whole))| is_whole);
+        let logs = || {
+            voters.iter().filter_map(|voter| {
+                call.rolls.get(voter).filter(|it| reports.get(voter).is_some_and(|now| now.tip == it.1))
+            })
+        };
+        let roll = logs().map(|(roll, ..)| roll.clone()).max_by_key(|roll| roll.at).unwrap_or_default();
+        let is_whole = logs().any(|&(_, end, is_whole)| is_whole && end == tip);
         // A voter that kept running sends only what it has applied. Its log may have more.
-        let is_running = best_logs().any(|(report, _)| report.integrity == Integrity::Verified);
+        let is_running = reports
+            .iter()
+            .any(|(node, it)| voters.contains(node) && it.tip == tip && it.integrity == Integrity::Verified);
         let lacked = roll.lost_commit(Era::of(roll.at.0).lineage(), &call.answers);
         let lost_before = std::mem::replace(&mut call.lost, lacked.filter(|_| is_whole));
         // A log may begin to work between two answers, so only the next survey can tell a loss.
@@ -153,7 +161,7 @@ impl Voter {
 
     /// Chooses the absent nodes that the next survey asks, and tells the network where they are.
     pub(super) fn next_to_call(&self, call: &mut RollCall) -> Vec<NodeId> {
-        let mut nodes = if call.open.is_some() { call.absent() } else { Vec::new() };
+        let mut nodes = if call.is_open() { call.absent() } else { Vec::new() };
         let asked = nodes.partition_point(|node| *node <= call.asked_last);
         nodes.rotate_left(asked);
         nodes.truncate(ASKED_AT_ONCE);
