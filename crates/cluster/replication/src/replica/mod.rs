@@ -144,11 +144,16 @@ impl Replica {
             })
         });
         let address = |goal: &Option<Goal>| goal.as_ref().map(|goal| (Arc::as_ptr(&goal.shard), goal.uid));
-        self.goal.send_if_modified(|old| {
+        let is_moving = goal.as_ref().is_some_and(|goal| goal.shard.moving.is_some());
+        let has_changed = self.goal.send_if_modified(|old| {
             let changed = address(old) != address(&goal);
             *old = goal;
             changed
         });
+        // A move waits for a checkpoint, and the task that writes those watches only the state.
+        if is_moving && has_changed {
+            self.state.send_modify(|_| {});
+        }
     }
 
     /// Like [`Self::view`], but returns `None` where that would wait or fail.
