@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tideline_client::{Client, Secret};
 use tideline_model::NodeId;
+use tideline_state::{NodeSpec, spread_votes};
 use tideline_transport::tls::Authority;
 
 use crate::node_file::read;
@@ -73,21 +74,19 @@ impl ClusterFolder {
     }
 
     /// Writes the files of a new cluster, with one node at each site. The first few nodes are its
-    /// voters.
+    /// voters, except where a later one spreads the votes over more machines or zones.
     pub fn found(path: &Path, sites: &[Site], security: Security) -> Result<Self> {
         ensure!(!sites.is_empty(), "a cluster needs at least one node");
         ensure!(!Self::exists(path), "{} holds a cluster already", path.display());
         let path = std::path::absolute(path)?;
         let mut folder = Self { path, authority: Authority::generate()?, nodes: Vec::new(), last_number: 0 };
-        let voters = (0..voters_among(sites.len())).map(|index| sites[index].member(index));
-        let seeds: Vec<Seed> =
-            voters.map(|Member { id, peer_address, .. }| Seed { id, peer_address }).collect();
+        let seeds = seeds_among(sites);
         let access = folder.write_keys(security)?;
         for site in sites {
             folder.write_node(seeds.clone(), access.clone(), site)?;
         }
         folder.nodes.iter().try_for_each(|file| folder.write_peers(file))?;
-        for seed in &folder.nodes[..seeds.len()] {
+        for seed in folder.nodes.iter().filter(|file| seeds.iter().any(|seed| seed.id == file.node.id)) {
             create_folder(&seed.marks)?;
             replace(&seed.marks.join(MAY_FOUND), "", ANYONE_READS)?;
         }
@@ -254,6 +253,17 @@ fn name_of(index: usize) -> String {
     format!("n{}", index + 1)
 }
 
+fn seeds_among(sites: &[Site]) -> Vec<Seed> {
+    let spec = |(index, site): (usize, &Site)| {
+        let Member { id, name, url, peer_address, machine, zone } = site.member(index);
+        NodeSpec { id, name, address: peer_address, url, machine, zone }
+    };
+    let nodes = Vec::from_iter(sites.iter().enumerate().map(spec));
+    let voters = spread_votes(&nodes, voters_among(sites.len()));
+    let seeds = nodes.into_iter().filter(|node| voters.contains(&node.id));
+    seeds.map(|node| Seed { id: node.id, peer_address: node.address }).collect()
+}
+
 /// The number of voters. An even number tolerates no more failures than the odd number below it,
 /// and more than five would only slow each commit down. But both of two nodes vote, so that the log
 /// outlasts either disk.
@@ -359,6 +369,16 @@ mod tests {
         let sites = Vec::from_iter((0..4).map(site));
         ClusterFolder::found(&root.path().join("four"), &sites, Security::Loopback).unwrap();
         assert_eq!([ids("four/n1"), ids("four/n3"), ids("four/n4")], [vec![4], vec![4], vec![]]);
+    }
+
+    #[test]
+    fn hosts_that_are_listed_zone_by_zone_get_seeds_in_every_zone() {
+        let root = tempfile::tempdir().unwrap();
+        let sites = Vec::from_iter((0..15).map(|it| Site { zone: (it / 5).to_string(), ..site(it) }));
+        let folder = ClusterFolder::found(root.path(), &sites, Security::Insecure).unwrap();
+        let founders = folder.nodes().iter().filter(|file| file.marks.join(MAY_FOUND).exists());
+        assert_eq!(Vec::from_iter(founders.map(|file| file.node.id.0)), [1, 2, 6, 7, 11]);
+        assert_eq!(Vec::from_iter(folder.nodes()[14].seeds.iter().map(|seed| seed.id.0)), [1, 2, 6, 7, 11]);
     }
 
     #[test]
