@@ -205,7 +205,9 @@ async fn confirm(raft: &Raft) -> bool {
 fn leads_alone(raft: &Raft) -> bool {
     let metrics = raft.metrics();
     let now = metrics.borrow_watched();
-    now.membership_config.nodes().count() == 1
+    // A leader that has handed its vote on also sees a single member, which is the other node.
+    now.state.is_leader()
+        && now.membership_config.nodes().map(|(id, _)| id).eq([&now.id])
         && now.last_applied.is_some_and(|applied| applied.leader_id.term == now.current_term)
 }
 
