@@ -52,8 +52,10 @@ impl<'a> Pairs<'a> {
     #[inline(always)]
     pub fn start(&mut self, request: usize, row: usize, planes: Range<usize>) {
         let plane = planes.end - 1;
-        self.planes[planes].iter().take(3).for_each(|plane| prefetch(&plane.codes[row]));
-        prefetch(&self.planes[plane].measures[row]);
+        if !planes.is_empty() {
+            self.planes[planes].iter().take(3).for_each(|plane| prefetch(&plane.codes[row]));
+            prefetch(&self.planes[plane].measures[row]);
+        }
         self.starting[plane].push(Pair { request: request as u16, row: row as u16, sum: 0 });
         self.has_long_list |= self.starting[plane].len() >= LONG_LIST_PAIRS;
     }

@@ -15,9 +15,9 @@ use super::{GROUP_ROWS, MAX_PLANES};
 /// Streaming and transposing one plane of a row, for all queries.
 const STREAM_NS: f32 = 2.5;
 /// For a pair that goes on alone: listing and testing it once, multiplying one plane, and fetching one that was not streamed.
-const TEST_NS: f32 = 5.0;
-const PLANE_NS: f32 = 1.5;
-const FETCH_NS: f32 = 4.0;
+const TEST_NS: f32 = 7.0;
+const PLANE_NS: f32 = 2.0;
+const FETCH_NS: f32 = 5.0;
 /// The scale, and the origin before anything is learnt, in standard deviations of the scores.
 const SCALE: f32 = 0.4;
 const FIRST_ORIGIN: f32 = 0.65;
@@ -43,7 +43,8 @@ pub(super) struct Demand<'a> {
     pub forecast: &'a Forecast,
     /// All rows that it wants are in these groups, and make up this share of them.
     pub groups: Range<usize>,
-    pub density: f32,
+    density: f32,
+    has_gaps: bool,
     /// The share of rows that pass the cut with the least radius, at the threshold of the moment. It may exceed 1.
     least_share: f32,
 }
@@ -96,7 +97,13 @@ impl<'a> Demand<'a> {
             rows += word.count_ones();
         }
         let density = rows as f32 / (groups.len() * GROUP_ROWS).max(1) as f32;
-        Self { forecast, groups, density, least_share: 1.0 }
+        let has_gaps = (rows as usize) < groups.len() * GROUP_ROWS;
+        Self { forecast, groups, density, has_gaps, least_share: 1.0 }
+    }
+
+    #[inline]
+    pub fn wants_all_of(&self, groups: &Range<usize>) -> bool {
+        !self.has_gaps && self.groups.start <= groups.start && groups.end <= self.groups.end
     }
 
     pub fn expect(&mut self, threshold: i32) {
@@ -151,7 +158,7 @@ impl<'a> Demand<'a> {
                 best = (cost, Start { depth, planes });
             }
         };
-        if self.density < 1.0 || self.least_share > 0.5 {
+        if self.has_gaps || self.least_share > 0.5 {
             (1..=all).for_each(|planes| try_start(0, planes));
         }
         for depth in (2..=2 * streamed).step_by(if shape.takes_whole_planes { 2 } else { 1 }) {
@@ -162,16 +169,14 @@ impl<'a> Demand<'a> {
     }
 }
 
-/// A plane is streamed if fetching it for each pair that needs it would cost more.
-pub(super) fn plan<'a>(
-    demands: &'a [Demand],
-    shape: Shape,
-    planes: usize,
-) -> impl Iterator<Item = Start> + 'a {
+/// How many planes are streamed, and how each request starts. A plane is streamed if fetching it for each pair that needs
+/// it would cost more.
+pub(super) fn plan(demands: &[Demand], shape: Shape, planes: usize) -> (usize, Vec<Start>) {
     let pairs = |plane: usize| demands.iter().map(|it| it.close_share(plane)).sum::<f32>();
-    let streamed =
-        (0..planes).take_while(|&it| pairs(it) * (TEST_NS + PLANE_NS + FETCH_NS) > STREAM_NS).count();
-    demands.iter().map(move |it| it.cheapest(shape, streamed, planes))
+    let worth = |pair_ns: f32| (0..planes).take_while(|&it| pairs(it) * pair_ns > STREAM_NS).count();
+    let deepest = worth(TEST_NS + PLANE_NS + FETCH_NS);
+    let starts = Vec::from_iter(demands.iter().map(|it| it.cheapest(shape, deepest, planes)));
+    (starts.iter().map(|it| it.depth.div_ceil(2)).fold(worth(FETCH_NS), usize::max), starts)
 }
 
 fn power(exponent: f32) -> f32 {

@@ -29,10 +29,11 @@ struct Scan<'a> {
     packs: Vec<PlannedPack>,
     /// The lines of a group that are fetched ahead. Those before the first pack's are fetched while a group is loaded.
     fetched: Vec<*const Line>,
+    streamed: usize,
     starts: Vec<Start>,
-    /// For each request, how many rows have passed the dense test under this plan.
-    passed: Vec<u32>,
-    /// For each group of a window and each slot, the rows that passed.
+    /// For each slot.
+    outlets: Vec<Outlet>,
+    /// For each group of a window and each slot, the wanted rows that passed.
     left: Vec<u64>,
     pairs: Pairs<'a>,
 }
@@ -42,6 +43,14 @@ struct PlannedPack {
     /// The groups in which any of its slots wants a row.
     groups: Range<usize>,
     fetched: Range<usize>,
+}
+
+/// Where the rows go that pass one slot's test. It is small, since the dense part pushes it out of the nearest cache.
+struct Outlet {
+    request: u16,
+    planes: u16,
+    /// How many rows have passed under this plan.
+    passed: u32,
 }
 
 pub(super) fn scan(
@@ -69,7 +78,7 @@ pub(super) fn scan(
     );
     let mut groups = hull(demands.iter());
     let pairs = Pairs::new(isa, planes, requests, visit);
-    let (slots, packs, fetched, starts, passed, left) = Default::default();
+    let (slots, packs, fetched, starts, outlets, left) = Default::default();
     let shape = kernel.shape();
     let mut scan = Scan {
         isa,
@@ -81,8 +90,9 @@ pub(super) fn scan(
         slots,
         packs,
         fetched,
+        streamed: 0,
         starts,
-        passed,
+        outlets,
         left,
         pairs,
     };
@@ -103,7 +113,7 @@ impl Scan<'_> {
 
     fn plan_and_run(&mut self, groups: Range<usize>) {
         self.demands.iter_mut().zip(&self.pairs.thresholds).for_each(|(it, &threshold)| it.expect(threshold));
-        self.starts = plan(&self.demands, self.shape, self.planes.len()).collect();
+        (self.streamed, self.starts) = plan(&self.demands, self.shape, self.planes.len());
         let alone = self.arrange();
         self.share_fetches();
         for first in groups.clone().step_by(WINDOW_GROUPS) {
@@ -116,7 +126,9 @@ impl Scan<'_> {
             alone.iter().for_each(|&request| self.start_alone(request, window.clone()));
         }
         self.pairs.finish();
-        for ((demand, &start), &passed) in self.demands.iter().zip(&self.starts).zip(&self.passed) {
+        let mut passed = vec![0; self.starts.len()];
+        self.outlets.iter().for_each(|it| passed[usize::from(it.request)] = it.passed);
+        for ((demand, &start), passed) in self.demands.iter().zip(&self.starts).zip(passed) {
             demand.learn(start, overlap(&demand.groups, &groups).len(), passed);
         }
     }
@@ -141,8 +153,12 @@ impl Scan<'_> {
         }
         self.kernel.arrange(&self.slots);
         self.left.resize(WINDOW_GROUPS * self.slots.len(), 0);
-        self.passed.clear();
-        self.passed.resize(self.starts.len(), 0);
+        let outlet = |it: &Slot| Outlet {
+            request: it.request as u16,
+            planes: self.starts[it.request].planes as u16,
+            passed: 0,
+        };
+        self.outlets = self.slots.iter().map(outlet).collect();
         alone
     }
 
@@ -150,7 +166,7 @@ impl Scan<'_> {
     fn share_fetches(&mut self) {
         let depth = |pack: &PlannedPack| self.slots[pack.slots.start].depth;
         self.fetched.clear();
-        self.fetched.extend(first_lines(&self.planes[..self.packs.first().map_or(0, depth).div_ceil(2)]));
+        self.fetched.extend(first_lines(&self.planes[..self.streamed]));
         let cuts: usize = self.packs.iter().map(depth).sum();
         let lines = self.fetched.len().min(cuts * self.shape.fetches_per_cut);
         let place = |cuts_before: usize| self.fetched.len() - lines + lines * cuts_before / cuts;
@@ -165,17 +181,24 @@ impl Scan<'_> {
     #[inline(never)]
     fn multiply(&mut self, window: Range<usize>) {
         let fetched_first = &self.fetched[..self.packs[0].fetched.start];
-        for slot in &mut self.slots {
+        let count = self.slots.len();
+        self.left.fill(u64::MAX);
+        for (number, slot) in self.slots.iter_mut().enumerate() {
             let PlaneRequest { query, wanted, .. } = self.requests[slot.request];
             slot.aim_at(query, self.pairs.thresholds[slot.request]);
-            wanted.get(window.end - 1).into_iter().for_each(prefetch);
+            if self.demands[slot.request].wants_all_of(&window) {
+                continue;
+            }
+            for (group, left) in window.clone().zip(self.left[number..].iter_mut().step_by(count)) {
+                *left = wanted.get(group).copied().unwrap_or(0);
+            }
+            wanted.get(window.end + WINDOW_GROUPS - 1).into_iter().for_each(prefetch);
         }
-        self.left.fill(0);
         self.kernel.begin_window();
         for (group, left) in window.zip(self.left.chunks_mut(self.slots.len())) {
             let Some(deepest) = self.packs.iter().find(|it| it.groups.contains(&group)) else { continue };
             let planes = &self.planes[..self.slots[deepest.slots.start].depth.div_ceil(2)];
-            fetch_measures(planes, group + 1);
+            fetch_measures(&self.planes[..self.streamed], group + 1);
             self.kernel.load(planes, group, Ahead::new(fetched_first, group));
             for (number, pack) in self.packs.iter().enumerate().filter(|(_, it)| it.groups.contains(&group)) {
                 let (slots, ahead) =
@@ -200,11 +223,10 @@ impl Scan<'_> {
                     },
                 );
                 for_each_bit(number, slots, |slot| {
-                    let Slot { request, depth, .. } = self.slots[slot];
-                    let wanted = self.requests[request].wanted.get(group).unwrap_or(&0);
-                    for_each_bit(group, left[slot % u64::BITS as usize] & wanted, |row| {
-                        self.passed[request] += 1;
-                        self.pairs.start(request, row, depth / 2..self.starts[request].planes);
+                    let Outlet { request, planes, passed } = &mut self.outlets[slot];
+                    for_each_bit(group, left[slot % u64::BITS as usize], |row| {
+                        *passed += 1;
+                        self.pairs.start((*request).into(), row, self.streamed..(*planes).into());
                     });
                 });
             }

@@ -127,7 +127,7 @@ fn check_dense_test(chance: &mut Chance, isa: Isa, kernel: &mut dyn Kernel) {
         thresholds.push(chance.one_of(&[bound, bound, bound + 1, bound + 1, i32::MIN, i32::MAX]));
         slot.aim_at(&query.coded, thresholds[thresholds.len() - 1]);
     }
-    let (planes, mut passing) = (rows.planes(), vec![0; slots.len()]);
+    let (planes, mut passing) = (rows.planes(), vec![u64::MAX; slots.len()]);
     kernel.arrange(&slots);
     kernel.begin_window();
     kernel.load(&planes, 1, Default::default());
@@ -267,7 +267,7 @@ fn a_plan_follows_the_threshold_the_filter_and_the_rows_that_passed() {
     let start = |wanted: u64, threshold| -> Start {
         let mut demands = Vec::from_iter((0..8).map(|_| Demand::new(&forecast, &[wanted])));
         demands.iter_mut().for_each(|it| it.expect(threshold));
-        plan(&demands, shape, PLANES).next().unwrap()
+        plan(&demands, shape, PLANES).1[0]
     };
     let usual = start(u64::MAX, 450);
     assert!(start(u64::MAX, 700).depth < usual.depth && usual.depth < start(u64::MAX, 300).depth);

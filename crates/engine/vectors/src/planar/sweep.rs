@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tideline_kernels::{Isa, PlaneRequest, Survivor};
 
+use super::bound::Scale;
 use super::{CodedQuery, PlaneBytes, Rows};
 use crate::block::has_bit;
 use crate::whole;
@@ -21,6 +22,14 @@ pub struct Request<'a> {
     /// Row `r` is wanted if bit `r % 64` of word `r / 64` is set. Missing words are 0.
     pub wanted: &'a [u64],
     pub threshold: f32,
+}
+
+/// What showing one request's survivors takes. Its threshold is kept as an integer too.
+struct Outlet {
+    place: usize,
+    scale: Scale,
+    threshold: f32,
+    integer: i32,
 }
 
 impl Rows<'_> {
@@ -95,23 +104,24 @@ impl Rows<'_> {
             PlaneRequest { query: &coded.rotated.integers, wanted, threshold }
         });
         let in_integers = Vec::from_iter(in_integers);
-        let mut thresholds =
-            Vec::from_iter(requests.iter().zip(&in_integers).map(|(a, b)| (a.1.threshold, b.threshold)));
-        isa.scan_planes(
-            &Vec::from_iter(self.planes_with(late)),
-            &in_integers,
-            &mut |Survivor { request, row, bounds }| {
-                let (threshold, integer) = &mut thresholds[request];
-                if row < self.count && self.outlier_place(row).is_none() {
-                    let (place, Request { coded, .. }) = requests[request];
-                    let next = visit(place, row as u32, coded.rotated.scale.scores(bounds));
-                    if next != *threshold {
-                        (*threshold, *integer) = (next, coded.rotated.scale.threshold(next));
-                    }
+        let outlet = |(&(place, it), integers): (&(usize, Request), &PlaneRequest)| Outlet {
+            place,
+            scale: it.coded.rotated.scale,
+            threshold: it.threshold,
+            integer: integers.threshold,
+        };
+        let mut outlets = Vec::from_iter(requests.iter().zip(&in_integers).map(outlet));
+        let mut show = |Survivor { request, row, bounds }| {
+            let Outlet { place, scale, threshold, integer } = &mut outlets[request];
+            if row < self.count && self.outlier_place(row).is_none() {
+                let next = visit(*place, row as u32, scale.scores(bounds));
+                if next != *threshold {
+                    (*threshold, *integer) = (next, scale.threshold(next));
                 }
-                *integer
-            },
-        );
+            }
+            *integer
+        };
+        isa.scan_planes(&Vec::from_iter(self.planes_with(late)), &in_integers, &mut show);
     }
 
     fn sweep_outliers(

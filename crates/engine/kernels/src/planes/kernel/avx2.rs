@@ -92,7 +92,7 @@ impl Kernel for Lone {
 
     fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
         // SAFETY: `self` proves that the processor has these instructions.
-        passing[0] = unsafe { test_lone(&self.query, pack) };
+        passing[0] &= unsafe { test_lone(&self.query, pack) };
     }
 }
 
@@ -171,7 +171,7 @@ fn test<const N: usize>(halves: [&[Words]; 2], pack: &Pack, passing: &mut [u64])
         let sums = multiply(words, slots, pack.ahead.part(half, 2));
         let measures = widened(measures, cut);
         for slot in 0..N {
-            passing[slot][half] = passing_rows(sums[slot], &slots[slot], measures);
+            passing[slot][half] &= passing_rows(sums[slot], &slots[slot], measures);
         }
     }
 }

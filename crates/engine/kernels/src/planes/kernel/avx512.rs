@@ -112,7 +112,7 @@ fn test<const N: usize>(words: &[Words], pack: &Pack, passing: &mut [u64]) {
         let [a, b, c, d] = sums[slot];
         let signs = _mm512_packs_epi16(_mm512_packs_epi32(a, b), _mm512_packs_epi32(c, d));
         let in_order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
-        passing[slot] = !_mm512_movepi8_mask(_mm512_permutexvar_epi32(in_order, signs));
+        passing[slot] &= !_mm512_movepi8_mask(_mm512_permutexvar_epi32(in_order, signs));
     }
 }
 
@@ -152,7 +152,7 @@ pub fn test_tiles(sums: &[SumTile; STRIPES], pack: &Pack, passing: &mut [u64]) {
     }
     let [low, high]: [[u32; LANES]; 2] = cast(halves);
     for (slot, rows) in passing.iter_mut().enumerate() {
-        *rows = u64::from(low[slot]) | u64::from(high[slot]) << 32;
+        *rows &= u64::from(low[slot]) | u64::from(high[slot]) << 32;
     }
 }
 

@@ -41,8 +41,8 @@ pub(super) trait Kernel {
         ahead.fetch_all();
     }
 
-    /// For each slot, sets a bit for each row of the loaded group whose rough bound reaches the slot's threshold.
-    /// It may set more only as [`super::RoughLimits::span`] allows.
+    /// For each slot, clears the bit of each row of the loaded group whose rough bound is below the slot's threshold.
+    /// It may clear fewer only as [`super::RoughLimits::span`] allows.
     fn test(&mut self, pack: &Pack, passing: &mut [u64]);
 }
 

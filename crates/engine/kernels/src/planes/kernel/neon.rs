@@ -92,6 +92,6 @@ fn test<const N: usize>(words: &[Words], pack: &Pack, passing: &mut [u64]) {
     }
     for slot in 0..N {
         let sums: [i32; GROUP_ROWS] = cast(totals[slot]);
-        passing[slot] = passing_rows(pack, slot, |row| sums[row]);
+        passing[slot] &= passing_rows(pack, slot, |row| sums[row]);
     }
 }

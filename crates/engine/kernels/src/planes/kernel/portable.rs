@@ -24,7 +24,7 @@ impl Kernel for Portable {
                 .zip(lines(plane, pack.group))
                 .for_each(|(sum, line)| *sum += product(line, &wide));
         }
-        passing[0] = passing_rows(pack, 0, |row| sums[row]);
+        passing[0] &= passing_rows(pack, 0, |row| sums[row]);
     }
 }
 

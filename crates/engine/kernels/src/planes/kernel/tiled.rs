@@ -137,7 +137,7 @@ fn add_plane<const QUERIES: usize>(unit: &mut impl TileUnit, rows: &[Line; GROUP
 
 fn test_plainly(sums: &[SumTile; STRIPES], pack: &Pack, passing: &mut [u64]) {
     for (slot, rows) in passing.iter_mut().enumerate() {
-        *rows = portable::passing_rows(pack, slot, |row| sums[row / TILE_LINES].0[row % TILE_LINES][slot]);
+        *rows &= portable::passing_rows(pack, slot, |row| sums[row / TILE_LINES].0[row % TILE_LINES][slot]);
     }
 }
 
@@ -216,7 +216,7 @@ fn run_trial(mut kernel: Tiled<impl TileUnit>, planes: &[crate::Plane], slots: &
     let mut results = Vec::new();
     kernel.arrange(slots);
     for (number, slots) in slots.chunks(PACK).enumerate() {
-        let mut passing = vec![0; slots.len()];
+        let mut passing = vec![u64::MAX; slots.len()];
         let pack = Pack { planes, group: 0, number, slots, ahead: Default::default() };
         kernel.begin_window();
         // The second test finds the sums of the first in the tiles.
