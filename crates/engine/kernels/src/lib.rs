@@ -18,6 +18,7 @@ mod query;
 mod reading;
 mod rounding;
 mod tiles;
+mod unpack;
 
 pub use matrix::Matrix;
 pub use planes::{

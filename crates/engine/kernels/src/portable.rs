@@ -1,8 +1,5 @@
 //! Plain Rust, for any processor.
 
-#[path = "unpack.rs"]
-mod unpack;
-
 use bytemuck::{cast, cast_slice};
 
 use crate::CODE_BIAS;

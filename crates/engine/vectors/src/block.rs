@@ -41,6 +41,14 @@ pub struct Request<'a> {
     pub threshold: f32,
 }
 
+/// One row of [`Block::bound_each`].
+#[derive(Clone, Copy)]
+pub struct Probe<T = f32> {
+    pub place: usize,
+    pub row: usize,
+    pub threshold: T,
+}
+
 /// Upper bounds on one request's scores for some of the documents that it wants.
 pub struct UpperBounds<'a> {
     bounds: Bounds<'a>,
@@ -117,6 +125,28 @@ impl<'a> Block<'a> {
             (Rows::Whole(rows), Some(row)) => rows.close_bounds(coded.whole(), row),
             (Rows::Planar(rows), Some(row)) => rows.close_bounds(coded.planar(), row),
             _ => [0.0; 2],
+        }
+    }
+
+    /// Like [`Self::close_bounds`] for some scattered documents, each with its own threshold, but quicker. It calls `visit`
+    /// once with each one's place among them, in no particular order, unless its score is below its threshold.
+    pub fn bound_each(
+        &self,
+        coded: &CodedQuery,
+        documents: &[(u32, f32)],
+        mut visit: impl FnMut(usize, [f32; 2]),
+    ) {
+        let mut probes = Vec::with_capacity(documents.len());
+        for (place, &(document, threshold)) in documents.iter().enumerate() {
+            match self.row_of(document).filter(|_| self.has_vector(document)) {
+                Some(row) => probes.push(Probe { place, row, threshold }),
+                None => visit(place, [0.0; 2]),
+            }
+        }
+        match self.rows {
+            Rows::None => {}
+            Rows::Whole(rows) => rows.bound_each(coded.whole(), &probes, visit),
+            Rows::Planar(rows) => rows.bound_each(coded.planar(), &probes, visit),
         }
     }
 

@@ -14,7 +14,7 @@ use crate::plan::TEXT_SLICE_FACTOR;
 
 /// Of `n` documents, the best `m` texts leave about `k * n / m` others whose vectors are good enough to need a look at
 /// their text, or fewer if the two sides agree. So the work is least if `m` is a multiple of `sqrt(k * n)`.
-const BEST_TEXTS_FACTOR: f64 = 1.0;
+const BEST_TEXTS_FACTOR: f64 = 0.5;
 
 #[derive(Clone, Copy)]
 pub struct BestText {

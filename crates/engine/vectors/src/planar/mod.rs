@@ -19,7 +19,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tideline_kernels::{GROUP_ROWS, Isa, PLANE_DIMENSIONS, Plane};
+use tideline_kernels::{GROUP_ROWS, Isa, PLANE_DIMENSIONS, Plane, prefetch};
 use tideline_model::Result;
 
 use bound::RotatedQuery;
@@ -27,6 +27,7 @@ pub use encoder::Encoder;
 pub use planes::{LatePlanes, PlaneBytes, Planes};
 pub use sweep::Request;
 
+use crate::block::Probe;
 use crate::layout::Parts;
 use crate::{Basis, whole};
 
@@ -104,6 +105,36 @@ impl<'a> Rows<'a> {
         let planes = &mut planes[..self.planes.pinned.len() + late.len()];
         planes.iter_mut().zip(self.planes_with(late)).for_each(|(room, plane)| *room = plane);
         coded.rotated.scale.scores(coded.rotated.integers.close_bounds(planes, row))
+    }
+
+    /// Takes the rows through ever more planes, and fetches those only for the rows that are left.
+    pub fn bound_each(&self, coded: &CodedQuery, probes: &[Probe], mut visit: impl FnMut(usize, [f32; 2])) {
+        let RotatedQuery { scale, integers, .. } = &*coded.rotated;
+        let mut left = Vec::with_capacity(probes.len());
+        for &Probe { place, row, threshold } in probes {
+            match self.outlier_place(row) {
+                Some(_) => visit(place, self.close_bounds(coded, row)),
+                None => left.push(Probe { place, row, threshold: scale.threshold(threshold) }),
+            }
+        }
+        let late = Vec::from_iter(self.late_in_memory());
+        let planes = Vec::from_iter(self.planes_with(&late));
+        let mut depth = 0;
+        while depth < planes.len() {
+            let (fetched, used) = (depth, &planes[..planes.len().min(2 * depth + 1)]);
+            depth = used.len();
+            for &Probe { row, .. } in &left {
+                used[fetched..].iter().for_each(|plane| prefetch(&plane.codes[row]));
+                prefetch(&used[depth - 1].measures[row]);
+            }
+            left.retain(|&Probe { place, row, threshold }| {
+                let bounds = integers.close_bounds(used, row);
+                if depth == planes.len() && bounds[1] >= threshold {
+                    visit(place, scale.scores(bounds));
+                }
+                bounds[1] >= threshold
+            });
+        }
     }
 
     #[inline]

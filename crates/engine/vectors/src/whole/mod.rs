@@ -20,6 +20,9 @@ use tideline_model::Result;
 pub use bound::CodedQuery;
 pub use sweep::{Request, UpperBounds};
 
+use crate::block::Probe;
+use tideline_kernels::prefetch_whole;
+const PREFETCHED_ROWS: usize = 2;
 use crate::layout::{Parts, is_sane, width, write_part};
 use crate::split::mean_direction;
 
@@ -63,6 +66,17 @@ impl<'a> Rows<'a> {
 
     pub fn code_query(&self, isa: Isa, query: &[f32]) -> CodedQuery {
         CodedQuery::new(isa, query, self.axis)
+    }
+
+    pub fn bound_each(&self, coded: &CodedQuery, probes: &[Probe], mut visit: impl FnMut(usize, [f32; 2])) {
+        let stride = self.codes.len() / self.measures.len().max(1);
+        for (number, probe) in probes.iter().enumerate() {
+            if let Some(later) = probes.get(number + PREFETCHED_ROWS) {
+                prefetch_whole(&self.codes[later.row * stride..][..stride]);
+                prefetch_whole(&self.measures[later.row]);
+            }
+            visit(probe.place, self.close_bounds(coded, probe.row));
+        }
     }
 
     #[inline]

@@ -99,6 +99,14 @@ fn check_block(isa: Isa, block: Block, rows: &[Row], queries: &[Vec<f32>], case:
     for ((coded, scores), uppers) in
         coded_queries.iter().zip(&scores).zip(rough_uppers(isa, block, rows.len(), &coded_queries))
     {
+        let mut shown = vec![0; scores.len()];
+        block.bound_each(coded, &Vec::from_iter((0..).zip(scores.iter().copied())), |row, [lower, upper]| {
+            shown[row] += u32::from((lower..=upper).contains(&scores[row]));
+        });
+        assert!(
+            shown.iter().all(|&times| times == 1),
+            "{case}: a row that reaches its own threshold was kept back"
+        );
         for ((row, &score), upper) in (0..).zip(scores).zip(uppers) {
             let [lower, close] = block.close_bounds(coded, row);
             assert!(lower <= score && score <= upper, "{case}: {score:e} is outside {lower:e}..{upper:e}");

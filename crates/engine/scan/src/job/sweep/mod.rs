@@ -122,15 +122,7 @@ impl<'a> SweepQuery<'a> {
         SweepOutput { shortlist, sum }
     }
 
-    /// Takes a matching document, once, with its text score and the upper bound of its vector's.
-    #[inline]
-    pub fn consider(&self, ordinal: u32, text: Score, vector_upper: f32, shortlist: &mut Shortlist) {
-        if self.job.blend(text, vector_upper).value() >= shortlist.threshold() {
-            self.list(ordinal, text, self.block.close_bounds(&self.coded, ordinal - self.base), shortlist);
-        }
-    }
-
-    /// Like [`Self::consider`], with the close bounds of its vector's score.
+    /// Takes a matching document, once, with its text score and the close bounds of its vector's.
     #[inline]
     fn list(&self, ordinal: u32, text: Score, [lower, upper]: [f32; 2], shortlist: &mut Shortlist) {
         let mut lower = self.job.blend(text, lower);

@@ -8,7 +8,7 @@
 //! vector reaches one threshold, the same for all, and a plain sweep finds the few that do. Only they have their text
 //! looked up. A document without a vector scores 0 on that side, and joins them if that is enough.
 
-use tideline_model::{Result, Score, score};
+use tideline_model::{Ranking, Result, Score, score};
 use tideline_postings::{DocSet, Scored, least_units};
 use tideline_vectors::{BLOCK_ROWS, UpperBounds};
 
@@ -29,8 +29,8 @@ pub struct SumScan<'a> {
     /// The lowest vector score that lifts an ordinary text to `threshold`, which the shortlist has had.
     vector_needed: f32,
     threshold: f32,
-    /// The other documents that the sweep has kept, each with the upper bound of its vector's score.
-    kept: Vec<(u32, f32)>,
+    /// The other documents that the sweep has kept, each with the bounds of its vector's score.
+    kept: Vec<(u32, [f32; 2])>,
 }
 
 impl<'a> SumScan<'a> {
@@ -39,8 +39,21 @@ impl<'a> SumScan<'a> {
         let passing = &query.slice.passing;
         let best = texts.within(query.slice.segment, passing.bounds());
         // A slice that is swept again lacks the documents that it has already listed.
-        for it in best.iter().filter(|it| passing.contains(it.ordinal)) {
-            query.consider(it.ordinal, score::text(it.units), f32::INFINITY, shortlist);
+        let listed = Vec::from_iter(best.iter().filter(|it| passing.contains(it.ordinal)));
+        if !listed.is_empty() {
+            let need = |it: &&BestText| {
+                (
+                    it.ordinal - query.base,
+                    vector_too_low(query.job, score::text(it.units), shortlist.threshold()),
+                )
+            };
+            query.block.bound_each(
+                &query.coded,
+                &Vec::from_iter(listed.iter().map(need)),
+                |place, bounds| {
+                    query.list(listed[place].ordinal, score::text(listed[place].units), bounds, shortlist);
+                },
+            );
         }
         let (vector_needed, threshold) = (f32::NEG_INFINITY, f32::NEG_INFINITY);
         let mut scan = Self { best, ordinary: texts.ordinary(), vector_needed, threshold, kept: Vec::new() };
@@ -62,10 +75,10 @@ impl<'a> SumScan<'a> {
     }
 
     pub fn take(&mut self, uppers: &UpperBounds, query: &SweepQuery, shortlist: &mut Shortlist) {
-        uppers.reaching(self.vector_needed, |row, upper| match query.base + row {
+        uppers.closely_reaching(self.vector_needed, |row, bounds| match query.base + row {
             ordinal if self.is_best(ordinal) => {}
-            ordinal if self.ordinary.is_none() => query.consider(ordinal, Score::ZERO, upper, shortlist),
-            ordinal => self.kept.push((ordinal, upper)),
+            ordinal if self.ordinary.is_none() => query.list(ordinal, Score::ZERO, bounds, shortlist),
+            ordinal => self.kept.push((ordinal, bounds)),
         });
         self.follow(query.job, shortlist);
     }
@@ -84,7 +97,9 @@ impl<'a> SumScan<'a> {
     }
 
     fn look_up_kept(&mut self, query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
-        let Some(highest) = self.kept.iter().map(|&(_, upper)| upper).reduce(f32::max) else { return Ok(()) };
+        let Some(highest) = self.kept.iter().map(|&(_, [_, upper])| upper).reduce(f32::max) else {
+            return Ok(());
+        };
         self.kept.sort_unstable_by_key(|&(ordinal, _)| ordinal);
         let ordinals = Vec::from_iter(self.kept.iter().map(|&(ordinal, _)| ordinal));
         let needed = units_needed(query.job, highest, shortlist);
@@ -93,8 +108,8 @@ impl<'a> SumScan<'a> {
         for Scored { ordinal, units } in
             lists.score(query.isa, query.segment.postings(), &ordinals, needed)?
         {
-            let &(_, upper) = kept.find(|it| it.0 == ordinal).expect("both ascend");
-            query.consider(ordinal, score::text(units), upper, shortlist);
+            let &(_, bounds) = kept.find(|it| it.0 == ordinal).expect("both ascend");
+            query.list(ordinal, score::text(units), bounds, shortlist);
         }
         Ok(())
     }
@@ -109,7 +124,7 @@ impl<'a> SumScan<'a> {
         let mut scorer = job.scorer(slice.segment, &lists, &documents, documents.len())?;
         while let Some((_, scored)) = scorer.next_window(units_needed(job, 0.0, shortlist)) {
             for it in scored.iter().filter(|it| !self.is_best(it.ordinal)) {
-                query.consider(it.ordinal, score::text(it.units), 0.0, shortlist);
+                query.list(it.ordinal, score::text(it.units), [0.0; 2], shortlist);
             }
         }
         Ok(())
@@ -138,6 +153,16 @@ pub fn first_cutoff(job: &Job, texts: &BestTexts) -> Option<f32> {
     };
     let mut estimates = Vec::from_iter(best[..count].iter().filter_map(estimate));
     (limit < estimates.len()).then(|| nth_highest(&mut estimates, limit))
+}
+
+/// A vector score whose sum with `text` falls short of `threshold`, and nearly the highest such, or else minus
+/// infinity. It is found by algebra and then checked, so rounding can't make it too high.
+#[inline]
+fn vector_too_low(job: &Job, text: Score, threshold: f32) -> f32 {
+    let Ranking::Sum { weights, .. } = job.query.ranking else { unreachable!("only a sum has best texts") };
+    let rest = f64::from(threshold.next_down()) - f64::from(weights.text) * f64::from(text.value());
+    let vector = ((rest / f64::from(weights.vector)) as f32).next_down();
+    if vector.is_finite() && job.blend(text, vector).value() < threshold { vector } else { f32::NEG_INFINITY }
 }
 
 /// The fewest units of text whose sum with `vector` reaches the shortlist's threshold.
