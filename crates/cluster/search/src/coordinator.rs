@@ -16,11 +16,12 @@ use tideline_protocol::{
 };
 use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection};
-use tideline_transport::{decode, encode};
+use tideline_transport::encode;
 
 use crate::Searcher;
 use crate::choice::Strategy;
 use crate::trace::Trace;
+use crate::turns::decode_answers;
 
 /// Lists of versions take at most about this many times the bytes of their message.
 const LIFETIMES_GROWTH: usize = 8;
@@ -342,7 +343,7 @@ impl<'a> Coordinator<'a> {
     }
 
     /// One answer from each of `shards`, which come with the ids to fetch from them.
-    pub async fn gather<T: DeserializeOwned>(
+    pub async fn gather<T: DeserializeOwned + Send + 'static>(
         &self,
         task: &Task,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
@@ -351,7 +352,7 @@ impl<'a> Coordinator<'a> {
     }
 
     /// Like [`Self::gather`], and returns the memory that is reserved for the answers.
-    pub async fn gather_held<T: DeserializeOwned>(
+    pub async fn gather_held<T: DeserializeOwned + Send + 'static>(
         &self,
         task: &Task,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
@@ -373,14 +374,7 @@ impl<'a> Coordinator<'a> {
             let bytes: usize = answers.values().map(|bytes| bytes.len()).sum();
             self.keep(self.room.hold(bytes * LIFETIMES_GROWTH)?);
         }
-        let garbled = |shard| {
-            Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
-                .at([shard])
-        };
-        let decoded = answers
-            .into_iter()
-            .map(|(shard, bytes)| Ok((shard, decode(&bytes).ok_or_else(|| garbled(shard))?)));
-        Ok((decoded.collect::<Result<_>>()?, held))
+        Ok((decode_answers(&self.searcher.env, answers).await?, held))
     }
 
     /// Keeps memory reserved until the search ends.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::Deserialize;
 use tideline_index::View;
 use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, Pacer, RankKey, Result, Search, ShardId, Snapshot,
@@ -69,6 +70,20 @@ impl Reservation {
     }
 }
 
+/// A shard's answer to a fetch. Its size is summed as it is decoded, while it is in that thread's cache.
+#[derive(Deserialize)]
+#[serde(from = "Vec<Option<Box<Document>>>")]
+struct Page {
+    documents: Vec<Option<Box<Document>>>,
+    bytes: usize,
+}
+
+impl From<Vec<Option<Box<Document>>>> for Page {
+    fn from(documents: Vec<Option<Box<Document>>>) -> Self {
+        Self { bytes: documents.iter().flatten().map(|document| document.total_bytes()).sum(), documents }
+    }
+}
+
 /// One text can take minutes to highlight, so this is done in short turns like any other long work.
 async fn highlighted(
     mut hits: Vec<Hit>,
@@ -94,7 +109,7 @@ impl Coordinator<'_> {
         let whole = Include { text: true, attributes: true, vector: true, highlights: false, passage: false };
         let mut documents =
             self.fetch([&id].into_iter(), whole, &mut self.searcher.content_memory.reserve()).await?;
-        Ok((self.snapshot, documents.remove(&id)))
+        Ok((self.snapshot, documents.pop().flatten().map(|document| *document)))
     }
 
     pub async fn attributes(&self, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
@@ -105,7 +120,8 @@ impl Coordinator<'_> {
                 &mut self.searcher.content_memory.reserve(),
             )
             .await?;
-        Ok((self.snapshot, documents.into_values().collect()))
+        let by_id = BTreeMap::from_iter(documents.into_iter().flatten().map(|it| (it.id.clone(), *it)));
+        Ok((self.snapshot, by_id.into_values().collect()))
     }
 
     /// The winners, with what the search includes.
@@ -115,12 +131,11 @@ impl Coordinator<'_> {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
         let mut reservation = self.searcher.content_memory.reserve();
-        let mut documents =
-            self.fetch(keys.iter().map(|key| &key.id), search.include, &mut reservation).await?;
+        let documents = self.fetch(keys.iter().map(|key| &key.id), search.include, &mut reservation).await?;
         let mut hits = Vec::with_capacity(keys.len());
-        for key in keys {
-            let document = documents.remove(&key.id).ok_or_else(|| self.vanished(&key.id))?;
-            hits.push(hit(key, Some(Box::new(document))));
+        for (key, document) in keys.into_iter().zip(documents) {
+            let document = document.ok_or_else(|| self.vanished(&key.id))?;
+            hits.push(hit(key, Some(document)));
         }
         if !search.include.highlights {
             return Ok(hits);
@@ -130,30 +145,35 @@ impl Coordinator<'_> {
         timed(Phase::Highlight, in_turns(&self.searcher.env, work)).await
     }
 
-    /// Those of the documents that exist at the snapshot.
+    /// The document of each id, if it exists at the snapshot.
     async fn fetch(
         &self,
         ids: impl Iterator<Item = &DocId>,
         include: Include,
         reservation: &mut Reservation,
-    ) -> Result<BTreeMap<DocId, Document>> {
-        let mut wanted = BTreeMap::<ShardId, Vec<DocId>>::new();
-        for id in ids {
-            wanted.entry(id.shard(self.collection.shard_count())).or_default().push(id.clone());
+    ) -> Result<Vec<Option<Box<Document>>>> {
+        let ids = Vec::from_iter(ids);
+        let mut wanted = BTreeMap::<ShardId, Vec<usize>>::new();
+        for (place, id) in ids.iter().enumerate() {
+            wanted.entry(id.shard(self.collection.shard_count())).or_default().push(place);
         }
-        let mut documents = BTreeMap::new();
+        let mut documents = vec![None; ids.len()];
         while !wanted.is_empty() {
-            let next = |ids: &Vec<DocId>| ids.iter().rev().take(IDS_A_SHARD_AND_ROUND).cloned().collect();
-            let parts: Vec<_> = wanted.iter().map(|(&shard, ids)| (shard, next(ids))).collect();
-            let pages =
-                self.gather::<Vec<Option<Document>>>(&Task::Fetch(include), parts.into_iter()).await?;
-            for (shard, page) in pages {
-                let ids = wanted.entry(shard).or_default();
-                ids.truncate(ids.len().saturating_sub(page.len()));
-                reservation.grow(page.iter().flatten().map(Document::total_bytes).sum())?;
-                documents.extend(page.into_iter().flatten().map(|document| (document.id.clone(), document)));
+            let next = |places: &Vec<usize>| {
+                places.iter().rev().take(IDS_A_SHARD_AND_ROUND).map(|&place| ids[place].clone()).collect()
+            };
+            let parts: Vec<_> = wanted.iter().map(|(&shard, places)| (shard, next(places))).collect();
+            for (shard, page) in self.gather::<Page>(&Task::Fetch(include), parts.into_iter()).await? {
+                reservation.grow(page.bytes)?;
+                let places = wanted.entry(shard).or_default();
+                for (document, place) in page.documents.into_iter().zip(std::iter::from_fn(|| places.pop())) {
+                    if document.as_ref().is_some_and(|document| document.id != *ids[place]) {
+                        return Err(self.vanished(ids[place]));
+                    }
+                    documents[place] = document;
+                }
             }
-            wanted.retain(|_, ids| !ids.is_empty());
+            wanted.retain(|_, places| !places.is_empty());
         }
         Ok(documents)
     }
@@ -180,7 +200,7 @@ pub(crate) fn page(
             text: if include.text || include.highlights { document.text } else { String::new() },
             vector: document.vector.filter(|_| include.vector),
             attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
-            passages: Vec::new(),
+            passages: if include.vector { document.passages } else { Vec::new() },
         });
         size += document.as_ref().map_or(1, Document::total_bytes);
         page.push(document);

@@ -34,7 +34,7 @@ impl Coordinator<'_> {
     }
 
     /// The answer to a [`Task::Groups`] or [`Task::BestPassages`] for each id, and their memory.
-    pub async fn ask_about_hits<T: DeserializeOwned>(
+    pub async fn ask_about_hits<T: DeserializeOwned + Send + 'static>(
         &self,
         task: &Task,
         ids: &[DocId],

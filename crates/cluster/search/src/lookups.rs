@@ -91,7 +91,11 @@ impl Searcher {
 
 impl Coordinator<'_> {
     /// For a task that is answered with one item for each of a part's ids. They come in the order of `ids`.
-    pub async fn ask_about<T: DeserializeOwned>(&self, task: &Task, ids: &[DocId]) -> Result<Vec<T>> {
+    pub async fn ask_about<T: DeserializeOwned + Send + 'static>(
+        &self,
+        task: &Task,
+        ids: &[DocId],
+    ) -> Result<Vec<T>> {
         let mut items = Vec::with_capacity(ids.len());
         for ids in ids.chunks(IDS_A_ROUND) {
             let shards: Vec<ShardId> = ids.iter().map(|id| id.shard(self.collection.shard_count())).collect();
