@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{Answer, Digest, PatchByFilter, Report, ReportResult, Schema, Search, Snapshot, Write};
+use tideline_model::{
+    Answer, Digest, PatchByFilter, Query, Ranking, Report, ReportResult, Schema, Search, Snapshot, Write,
+};
 use tideline_reference::History;
 
 use crate::Summary;
@@ -49,7 +51,11 @@ impl Record {
     pub fn summary(&self) -> Summary {
         let writes = self.writes.len() as u64;
         let served = self.searches.len() as u64;
-        Summary { writes, served, refused: self.refused, ..Summary::default() }
+        let with_text = || self.searches.iter().filter(|served| served.answer.statistics.is_some());
+        let rescans = with_text().map(|served| served.answer.profile.rescans as usize).sum();
+        let is_sum = |served: &&Served| matches!(served.search.query, Query::Ranked(Ranking::Sum { .. }));
+        let unguessed = with_text().filter(is_sum).count();
+        Summary { writes, served, rescans, unguessed, refused: self.refused, ..Summary::default() }
     }
 
     pub fn check(&self) -> Result<(), String> {

@@ -49,6 +49,10 @@ pub struct Summary {
     pub faults: u64,
     pub writes: u64,
     pub served: u64,
+    /// Of the served searches with text: how many shards scanned again after a guess or an early start, and how many
+    /// searches were of a kind that never guesses its statistics.
+    pub rescans: usize,
+    pub unguessed: usize,
     pub refused: u64,
     /// A digest of every packet's delivery and its time. Two runs of one seed must agree on it.
     pub trace: Digest,

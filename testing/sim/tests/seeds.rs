@@ -9,6 +9,12 @@ fn every_promise_holds_on_300_seeds() {
 }
 
 #[test]
+fn the_seeds_take_keyword_searches_through_one_round_and_through_two() {
+    let runs: Vec<_> = (0..20).into_par_iter().map(|seed| run(seed, Scenario::Ordinary).unwrap()).collect();
+    assert!(runs.iter().any(|summary| summary.rescans > 0 && summary.unguessed > 0));
+}
+
+#[test]
 fn nodes_that_run_out_of_things_keep_every_promise_and_recover() {
     let failures: Vec<String> =
         (0..150).into_par_iter().filter_map(|seed| run(seed, Scenario::Shortages).err()).collect();
