@@ -53,16 +53,14 @@ impl Searcher {
     fn refuse(&self, peer: NodeId, start: &[u8], error: Error) {
         let me = self.network.me();
         let (origin, to, head) = match Head::read(start) {
-            Some(head) => (Origin { node: peer, route: Route::Direct }, me, Some(head)),
+            Some(head) => (Origin::direct(peer), me, Some(head)),
             None => {
-                let Some((Frame::Relayed { from, to }, rest)) = decode_first(start) else { return };
-                (Origin { node: from, route: Route::Via(peer) }, to, Head::read(rest))
+                let Some((Frame::Relayed { from, to, .. }, rest)) = decode_first(start) else { return };
+                (Origin { node: from, route: Route::Via(peer), epoch_ms: 0 }, to, Head::read(rest))
             }
         };
         match head {
-            Some(Head::Order(attempt)) => {
-                origin.reply(&*self.network, &Frame::RequestRefused(attempt, error))
-            }
+            Some(Head::Order(attempt)) => origin.reply(&self.epochs, &Frame::RequestRefused(attempt, error)),
             Some(Head::Replies(round)) if to == me => self.rounds.no_room(round, error),
             Some(Head::Replies(round)) => self.network.send(to, encode(&Frame::RoundRefused(round, error))),
             Some(Head::Multicast(round)) => {
@@ -97,6 +95,14 @@ mod tests {
             let bytes = encode(&frame);
             assert_eq!(Head::read(&bytes[..bytes.len() - 4]), Some(head));
         }
-        assert_eq!(Head::read(&encode(&Frame::Relayed { from: NodeId(1), to: NodeId(2) })), None);
+        assert_eq!(
+            Head::read(&encode(&Frame::Relayed {
+                from: NodeId(1),
+                to: NodeId(2),
+                epoch_ms: 0,
+                is_last: false
+            })),
+            None
+        );
     }
 }

@@ -12,6 +12,8 @@ mod choice;
 mod collapse;
 mod coordinator;
 mod counters;
+mod crowding;
+mod epochs;
 mod fetch;
 mod guessing;
 mod health;
@@ -49,7 +51,7 @@ use tideline_model::{
     Answer, DocId, Document, Error, ErrorCode, Grant, NodeId, Report, ReportResult, Result, Search, ShardId,
     Snapshot,
 };
-use tideline_protocol::{Frame, TallySizes, name_shards};
+use tideline_protocol::{Frame, Order, TallySizes, name_shards};
 use tideline_replication::Replication;
 use tideline_runtime::Env;
 use tideline_scan::Engine;
@@ -62,6 +64,7 @@ use coordinator::Coordinator;
 pub use coordinator::Salvage;
 pub use counters::Counters;
 use counters::Totals;
+use epochs::Epochs;
 pub use last_versions::LastVersions;
 pub use lookups::Arrival;
 pub use past::Lifetimes;
@@ -99,6 +102,9 @@ pub struct Settings {
     /// A text ranking guesses its statistics if it has no more than this many winners for each node that is asked.
     /// Looking up and scoring more of them again would cost more than the round that it saves.
     pub guessed_hits_a_node: usize,
+    /// In a cluster with relays whose searches overlap, a request waits at most this long for others to share
+    /// its packets, and its reply as long again.
+    pub longest_epoch: Duration,
     // Gains: a check that no answer depends on a cutoff. Off because cutoffs save CPU and most reads of
     // vectors. Turn it on only to test or measure that. See journal/early-cutoffs.md.
     /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
@@ -122,6 +128,7 @@ impl Default for Settings {
             reporting_work: Duration::from_millis(2),
             nodes_per_backup: 20,
             guessed_hits_a_node: 128,
+            longest_epoch: Duration::from_millis(20),
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
             report_bytes: 128 << 20,
@@ -193,6 +200,7 @@ pub struct Searcher {
     pub admission: Arc<Admission>,
     content_memory: fetch::ContentMemory,
     rounds: Arc<Rounds>,
+    epochs: Arc<Epochs>,
     relay: Relay,
     worker: Arc<Worker>,
     totals: Totals,
@@ -210,6 +218,7 @@ impl Searcher {
         engine: Engine,
         settings: Settings,
     ) -> Arc<Self> {
+        let epochs = Epochs::start(network.clone());
         Arc::new(Self {
             content_memory: fetch::ContentMemory::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
@@ -219,10 +228,12 @@ impl Searcher {
                 network.clone(),
                 log.clone(),
                 settings.nodes_per_backup,
+                settings.longest_epoch,
             )),
-            relay: Relay::new(network.clone()),
-            worker: Worker::start(env.clone(), network.clone(), log.clone(), replication, engine, &settings),
+            relay: Relay::new(epochs.clone()),
+            worker: Worker::start(env.clone(), epochs.clone(), log.clone(), replication, engine, &settings),
             env,
+            epochs,
             network,
             log,
             totals: Totals::default(),
@@ -390,24 +401,31 @@ impl Searcher {
     }
 
     pub fn frame(&self, peer: NodeId, encoded: Bytes) {
-        let direct = Origin { node: peer, route: Route::Direct };
+        let direct = Origin::direct(peer);
         let (bytes, length) = (&encoded[..], encoded.len());
         // The transport has reserved the frames of other nodes.
         let own_bytes = if peer == self.network.me() { length } else { 0 };
         let Some(copy) = self.reserve_or_refuse(peer, bytes, own_bytes) else { return };
         let (origin, frame) = match decode(bytes) {
-            Some(Frame::Relayed { from, to }) if from == peer && to != self.network.me() => {
-                return self.relay.pass(to, bytes);
+            Some(Frame::Relayed { from, to, epoch_ms, is_last })
+                if from == peer && to != self.network.me() =>
+            {
+                return self.relay.pass(from, to, bytes, epoch_ms, is_last);
             }
-            Some(Frame::Relayed { from, to }) if to == self.network.me() => {
+            Some(Frame::Relayed { from, to, epoch_ms, .. }) if to == self.network.me() => {
                 let frame = decode_first::<Frame>(bytes).and_then(|(_, rest)| decode(rest));
-                (Origin { node: from, route: Route::Via(peer) }, frame)
+                (Origin { node: from, route: Route::Via(peer), epoch_ms }, frame)
             }
             other => (direct, other),
         };
         drop((encoded, copy));
         match frame {
-            Some(Frame::Order(attempt, order)) => self.worker.handle_order(origin, attempt, order),
+            Some(Frame::Order(attempt, order)) => {
+                if matches!(order, Order::Ask(_)) && origin.node != self.network.me() {
+                    self.rounds.note_request();
+                }
+                self.worker.handle_order(origin, attempt, order)
+            }
             Some(Frame::Reply(attempt, reply)) => self.rounds.deliver(origin.node, attempt, reply, length),
             Some(Frame::Batch(attempt, batch)) => {
                 self.rounds.deliver_batch(origin.node, attempt, batch, length)

@@ -3,12 +3,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::FutureExt;
 use tideline_model::{Error, ErrorCode, Filter, NodeId, Query, Ranking, Result, Search, ShardQuery, Version};
 use tideline_protocol::{Ranker, RankingGoal, Round, ShardTarget, Task, TermRepeats};
 use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection, ShardState};
+use tokio::time::Instant;
 
 use crate::Searcher;
 use crate::choice::Strategy;
@@ -19,6 +21,10 @@ use crate::trace::Trace;
 const MOST_GUESSED_TERMS: usize = 32;
 /// A filter with more values than this is slow to validate and to apply.
 const QUICK_FILTER_BYTES: usize = 16 << 10;
+/// If more than one shard in this many must scan again, that takes nearly as long as asking all, and the early
+/// scan was a waste. That happens when writes are many or the log is slow, so the node then begins none for a while.
+const SHARDS_PER_RESCAN: u32 = 16;
+const PAUSE_AFTER_MANY_RESCANS: Duration = Duration::from_secs(5);
 
 impl<'a> Coordinator<'a> {
     /// Like [`Self::begin`], and meanwhile ranks the search if it can be done in one round. This returns nothing,
@@ -30,7 +36,8 @@ impl<'a> Coordinator<'a> {
         search: &Search,
     ) -> Result<Self> {
         let known = searcher.log.cluster_state();
-        let Some(hasty) = may_begin_early(search)
+        let would_pay = !trace.tolerates_slow_nodes && trace.began >= *searcher.rounds.early_from.lock();
+        let Some(hasty) = (would_pay && may_begin_early(search))
             .then(|| Self::in_cluster_state(searcher, trace, &known, name, None).ok())
             .flatten()
             .filter(|hasty| known.nodes().nth(hasty.collection.replicas as usize).is_some())
@@ -69,6 +76,9 @@ impl<'a> Coordinator<'a> {
             Ok(now)
         };
         let ranked = self.scan(ranker, Strategy::FewNodes, confirmation).await;
+        if self.trace.profile().rescans * SHARDS_PER_RESCAN > self.collection.shard_count() {
+            *self.searcher.rounds.early_from.lock() = Instant::now() + PAUSE_AFTER_MANY_RESCANS;
+        }
         is_confirmed.load(Relaxed).then_some(EarlyRanking { query, ranked })
     }
 
@@ -111,6 +121,7 @@ fn may_begin_early(search: &Search) -> bool {
     matches!(search.query, Query::Ranked(Ranking::Text(_)))
         && search.snapshot.is_none()
         && search.after.is_none()
+        && search.collapse.is_none()
         && search.facets.is_empty()
         && search.filter.as_ref().is_none_or(|it| is_quick(it) && it.value_bytes() <= QUICK_FILTER_BYTES)
 }

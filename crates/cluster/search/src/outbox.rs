@@ -34,9 +34,9 @@ impl Outbox {
         route == Route::Direct && self.network.is_moving_backlog(node)
     }
 
-    /// Each relay gets one frame for all like orders.
-    pub fn send(&self, orders: impl IntoIterator<Item = (Route, NodeId, AttemptId, Order)>) {
-        let mut multicasts = BTreeMap::new();
+    /// Each relay gets one frame for all like orders. It may hold requests back for `epoch_ms`.
+    pub fn send(&self, orders: impl IntoIterator<Item = (Route, NodeId, AttemptId, Order)>, epoch_ms: u8) {
+        let mut multicasts = BTreeMap::<NodeId, Vec<Multicast>>::new();
         for (route, node, attempt, order) in orders {
             match route {
                 Route::Direct => self.network.send(node, encode(&Frame::Order(attempt, order))),
@@ -46,9 +46,13 @@ impl Outbox {
             }
         }
         for (relay, multicasts) in multicasts {
-            multicasts
-                .into_iter()
-                .for_each(|multicast| self.network.send(relay, encode(&Frame::Multicast(multicast))));
+            let is_hub = self.log.router().grid().hubs().contains(&relay);
+            for mut multicast in multicasts {
+                if is_hub && matches!(multicast.order, Order::Ask(_)) {
+                    multicast.epoch_ms = epoch_ms;
+                }
+                self.network.send(relay, encode(&Frame::Multicast(multicast)));
+            }
         }
     }
 }

@@ -1,5 +1,5 @@
-//! Passes frames on between coordinators and the nodes that they ask. A relay keeps nothing of a
-//! search, so one that fails only loses frames. `routes` chooses it.
+//! Passes frames on between coordinators and the nodes that they ask. No search depends on
+//! what a relay keeps, so one that fails only loses frames. `routes` chooses it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_model::NodeId;
-use tideline_protocol::{Frame, Multicast};
-use tideline_transport::{Network, encode};
+use tideline_protocol::{Frame, Multicast, Order, Reply};
+use tideline_transport::encode;
 use tokio::time::Instant;
 
+use crate::epochs::Epochs;
 use crate::routes::Route;
 
 /// A coordinator that still waits for anything has renewed its leases well within this time.
@@ -22,50 +23,78 @@ const USER_MEMORY: Duration = Duration::from_secs(5);
 pub(crate) struct Origin {
     pub node: NodeId,
     pub route: Route,
+    /// How long the replies may wait for others.
+    pub epoch_ms: u8,
 }
 
 pub(crate) struct Relay {
-    network: Arc<dyn Network>,
+    epochs: Arc<Epochs>,
     /// When each coordinator last sent orders through this node.
     users: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Origin {
-    pub fn reply(self, network: &dyn Network, frame: &Frame) {
-        match self.route {
-            Route::Direct => network.send(self.node, encode(frame)),
-            Route::Via(relay) => network.send(relay, relayed(network.me(), self.node, frame)),
-        }
+    pub fn direct(node: NodeId) -> Self {
+        Self { node, route: Route::Direct, epoch_ms: 0 }
+    }
+
+    /// Sends a frame without delay.
+    pub fn reply(self, epochs: &Epochs, frame: &Frame) {
+        Self { epoch_ms: 0, ..self }.reply_within_epoch(epochs, frame);
+    }
+
+    pub fn reply_within_epoch(self, epochs: &Epochs, frame: &Frame) {
+        let Route::Via(relay) = self.route else { return epochs.send(self.node, encode(frame)) };
+        let (epoch_ms, is_last) = match frame {
+            Frame::Batch(..) | Frame::Reply(_, Reply::Ended(..) | Reply::Answer(..)) => (self.epoch_ms, true),
+            Frame::Reply(_, Reply::Spent(_) | Reply::Hits(..)) => (self.epoch_ms, false),
+            // A report or a refusal starts an exchange of its own, which the round would then wait for.
+            _ => (0, false),
+        };
+        let is_last = is_last && epoch_ms > 0;
+        let header = Frame::Relayed { from: epochs.me(), to: self.node, epoch_ms, is_last };
+        epochs.reply(relay, encode_both(&header, frame), duration(epoch_ms));
     }
 }
 
 impl Relay {
-    pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, users: Mutex::default() }
+    pub fn new(epochs: Arc<Epochs>) -> Self {
+        Self { epochs, users: Mutex::default() }
     }
 
     pub fn multicast(&self, coordinator: NodeId, multicast: Multicast) {
         self.users.lock().insert(coordinator, Instant::now());
-        for (node, attempt, order) in multicast.into_orders() {
-            self.network.send(node, relayed(coordinator, node, &Frame::Order(attempt, order)));
-        }
+        let epoch_ms = multicast.epoch_ms;
+        let frames = multicast.into_orders().map(|(to, attempt, order)| {
+            if order == Order::Cancel {
+                self.epochs.give_up(to, Some(coordinator));
+            }
+            let header = Frame::Relayed { from: coordinator, to, epoch_ms, is_last: false };
+            (to, encode_both(&header, &Frame::Order(attempt, order)))
+        });
+        self.epochs.pass_orders(coordinator, frames, duration(epoch_ms));
     }
 
     /// Forwards a frame. It is copied, since it would otherwise keep its whole batch in memory while it waits.
-    pub fn pass(&self, to: NodeId, frame: &[u8]) {
-        self.network.send(to, Bytes::copy_from_slice(frame));
+    pub fn pass(&self, from: NodeId, to: NodeId, frame: &[u8], epoch_ms: u8, is_last: bool) {
+        self.epochs.pass_reply(from, to, Bytes::copy_from_slice(frame), duration(epoch_ms), is_last);
     }
 
     /// Tells the coordinators that use this relay that `peer` is unreachable, so that they don't wait for it.
     pub fn link_lost(&self, peer: NodeId) {
+        self.epochs.give_up(peer, None);
         let mut users = self.users.lock();
         users.retain(|&user, used_at| user != peer && used_at.elapsed() < USER_MEMORY);
         let to_tell = Vec::from_iter(users.keys().copied());
         drop(users);
-        to_tell.into_iter().for_each(|user| self.network.send(user, encode(&Frame::Unreachable(peer))));
+        to_tell.into_iter().for_each(|user| self.epochs.send(user, encode(&Frame::Unreachable(peer))));
     }
 }
 
-fn relayed(from: NodeId, to: NodeId, frame: &Frame) -> Bytes {
-    [encode(&Frame::Relayed { from, to }), encode(frame)].concat().into()
+fn duration(epoch_ms: u8) -> Duration {
+    Duration::from_millis(epoch_ms.into())
+}
+
+fn encode_both(header: &Frame, frame: &Frame) -> Bytes {
+    [encode(header), encode(frame)].concat().into()
 }

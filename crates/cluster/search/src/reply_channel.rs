@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use tideline_model::{Advisor, RankKey, Score};
 use tideline_protocol::{AttemptId, Frame, NodeScan, Reply, ReplyBatch};
 use tideline_scheduler::{Phase, RequestContext};
-use tideline_transport::Network;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::epochs::Epochs;
 use crate::relay::Origin;
+use crate::routes::Route;
 
 /// A scan that was too short to report still waits for the last cutoff if it has this many vectors to read.
 const READS_WORTH_A_WAIT: usize = 8;
@@ -23,7 +24,7 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(20);
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) struct ReplyChannel {
-    network: Arc<dyn Network>,
+    epochs: Arc<Epochs>,
     pub coordinator: Origin,
     pub attempt: AttemptId,
     pub scan: Mutex<NodeScan>,
@@ -45,9 +46,9 @@ pub(crate) struct ScanAdvisor {
 }
 
 impl ReplyChannel {
-    pub fn new(network: Arc<dyn Network>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
+    pub fn new(epochs: Arc<Epochs>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
         Self {
-            network,
+            epochs,
             coordinator,
             attempt,
             scan: Mutex::new(scan),
@@ -75,14 +76,16 @@ impl ReplyChannel {
 
     /// Sends the replies in as few frames as `page` allows. See [`ReplyBatch::pack`].
     pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
+        let pack =
+            if self.coordinator.route == Route::Direct { ReplyBatch::pack } else { ReplyBatch::pack_all };
         // Each is dropped once it is sent, since a coordinator on this node makes its own copy.
-        ReplyBatch::pack(self.attempt, replies, page).into_iter().for_each(|frame| self.send_frame(&frame));
+        pack(self.attempt, replies, page).into_iter().for_each(|frame| self.send_frame(&frame));
     }
 
     fn send_frame(&self, frame: &Frame) {
         // A cancelled scan may have stopped short, so nothing that it found may leave the node.
         if !self.is_cancelled() {
-            self.coordinator.reply(&*self.network, frame);
+            self.coordinator.reply_within_epoch(&self.epochs, frame);
         }
     }
 }

@@ -23,6 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use crate::accounting::{client_of, explain_round};
 use crate::backups::Backups;
 use crate::choice::{Holders, Strategy};
+use crate::crowding::Crowding;
 use crate::health::Peers;
 use crate::outbox::Outbox;
 use crate::retry_budget::RetryBudget;
@@ -78,8 +79,11 @@ pub(crate) struct Rounds {
     outbox: Outbox,
     log: Arc<Log>,
     peers: Peers,
+    /// No scan begins early before this time.
+    pub early_from: Mutex<Instant>,
     budget: RetryBudget,
     nodes_per_backup: usize,
+    crowding: Mutex<Crowding>,
     inboxes: Mutex<BTreeMap<RoundId, Inbox>>,
 }
 
@@ -95,6 +99,8 @@ struct Running<'a, R: Round> {
     began: Instant,
     /// When it came to know its snapshot. Any time before that counts as a wait for the log.
     confirmed_at: Instant,
+    /// How long its first requests may have waited, or `None` if it asked too few nodes for that to be considered.
+    epoch_ms: Option<u8>,
     /// The times of the attempt that ended last.
     last_spent: Spent,
     /// `None` if this round sends no backup requests, or has already decided about them.
@@ -114,7 +120,13 @@ struct Path {
 
 impl Rounds {
     /// `boot_id` tells this start of the node from all others.
-    pub fn new(boot_id: u64, network: Arc<dyn Network>, log: Arc<Log>, nodes_per_backup: usize) -> Self {
+    pub fn new(
+        boot_id: u64,
+        network: Arc<dyn Network>,
+        log: Arc<Log>,
+        nodes_per_backup: usize,
+        longest_epoch: Duration,
+    ) -> Self {
         Self {
             boot_id,
             begun: AtomicU64::new(0),
@@ -122,8 +134,10 @@ impl Rounds {
             outbox: Outbox::new(network, log.clone()),
             log,
             peers: Peers::default(),
+            early_from: Mutex::new(Instant::now()),
             budget: RetryBudget::default(),
             nodes_per_backup,
+            crowding: Mutex::new(Crowding::new(longest_epoch, Instant::now())),
             inboxes: Mutex::default(),
         }
     }
@@ -151,7 +165,8 @@ impl Rounds {
 
     fn avoid_relays_that_are_down(&self) {
         let is_down = |&relay: &NodeId| self.peers.is_silent(relay) || !self.log.seems_alive(relay);
-        let down = self.log.router().grid().neighbours().filter(is_down).collect();
+        let grid = self.log.router().grid();
+        let down = grid.neighbours().chain(grid.hubs().iter().copied()).filter(is_down).collect();
         self.outbox.routes().set_relays_down(down);
     }
 
@@ -187,7 +202,29 @@ impl Rounds {
             probes.push((routes.route_to(node), node, nobodys, Order::Probe));
         }
         drop(routes);
-        self.outbox.send(probes);
+        self.outbox.send(probes, 0);
+    }
+
+    /// Counts a request from another coordinator.
+    pub fn note_request(&self) {
+        self.crowding.lock().note_request(Instant::now());
+    }
+
+    /// The epoch for a new round that asks so many nodes. A round with no more nodes than there are hubs gets none,
+    /// since its few packets are not worth a wait.
+    fn choose_epoch(&self, nodes: usize) -> Option<u8> {
+        if !(1..nodes).contains(&self.log.router().grid().hubs().len()) {
+            return None;
+        }
+        self.note_request();
+        let now = Instant::now();
+        let epoch_ms = self.crowding.lock().epoch_ms(now);
+        if epoch_ms > 0 {
+            let trial = AttemptId { round: self.new_id(), number: 0 };
+            let hubs = self.outbox.routes().hubs_to_probe(trial.round, now);
+            self.outbox.send(hubs.into_iter().map(|hub| (Route::Direct, hub, trial, Order::Probe)), 0);
+        }
+        Some(epoch_ms)
     }
 
     /// Returns the round's output, and the memory that was reserved for it as the replies came.
@@ -225,6 +262,7 @@ impl Rounds {
             context: RequestContext::current(),
             began: Instant::now(),
             confirmed_at: Instant::now(),
+            epoch_ms: None,
             last_spent: Spent::default(),
             backups: Backups::for_round(strategy, trace.tolerates_slow_nodes),
             has_backed_up_lone_node: false,
@@ -385,7 +423,10 @@ impl<R: Round> Running<'_, R> {
     }
 
     fn consider_backups(&mut self) {
+        // Each hub has its own beat, so until then the last nodes may only be waiting for theirs.
+        let epochs = Duration::from_millis(2 * u64::from(self.epoch_ms.unwrap_or(0)));
         if self.stragglers.awaits_few(self.rounds.nodes_per_backup)
+            && self.began.elapsed() >= epochs
             && self.backups.take().is_some_and(|backups| backups.would_pay(self.began.elapsed()))
         {
             self.round.dispatch().send_backups();
@@ -458,13 +499,23 @@ impl<R: Round> Running<'_, R> {
             Order::Ask(ask) => Some((*node, ask.shard_requests.len() as i32)),
             _ => None,
         }));
-        let routes = outbox.routes();
+        // Only the first requests wait. Later ones are few, and the round is already late.
+        let mut epoch_ms = 0;
+        if self.paths.is_empty() {
+            self.epoch_ms = self.rounds.choose_epoch(orders.len());
+            epoch_ms = self.epoch_ms.unwrap_or(0);
+        }
+        let mut routes = outbox.routes();
         let client = client_of(&self.context);
         for (node, _, order) in &mut orders {
             match order {
                 Order::Ask(ask) => {
                     ask.client = client;
-                    self.paths.push(Path { node: *node, route: Some(routes.route_to(*node)) });
+                    let route = match epoch_ms {
+                        0 => routes.route_to(*node),
+                        _ => routes.shared_route_to(*node, self.began),
+                    };
+                    self.paths.push(Path { node: *node, route: Some(route) });
                 }
                 Order::Cutoff(_) | Order::LastCutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
@@ -473,8 +524,10 @@ impl<R: Round> Running<'_, R> {
         drop(routes);
         // An attempt whose route has broken is left to its lease.
         let route_of = |attempt: AttemptId| self.paths.get(attempt.number as usize)?.route;
-        outbox
-            .send(orders.into_iter().filter_map(|(node, id, order)| Some((route_of(id)?, node, id, order))));
+        outbox.send(
+            orders.into_iter().filter_map(|(node, id, order)| Some((route_of(id)?, node, id, order))),
+            epoch_ms,
+        );
     }
 
     /// Stops using relays behind which all nodes were late. Otherwise those nodes would lose their shards.
@@ -501,6 +554,9 @@ impl<R: Round> Drop for Running<'_, R> {
         dispatch.cancel();
         self.flush();
         self.leave_late_relays();
+        if self.epoch_ms.is_some() {
+            self.rounds.crowding.lock().note_round(self.began.elapsed());
+        }
         self.round.add_costs_to(&mut self.trace.profile());
     }
 }

@@ -1,5 +1,5 @@
 //! The route from a coordinator to each node, on the log's [`Grid`]. After a failure it takes the other
-//! corner, and then goes direct.
+//! corner, and then goes direct. Requests that may wait for an epoch go through the node's hub instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +19,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Once this many nodes behind a relay have failed within this time, the fault is taken to be the relay's.
 const FAILURES_TO_AVOID_RELAY: usize = 3;
 const FAILURES_WITHIN: Duration = Duration::from_millis(250);
+/// A hub is probed again if it has been unused for this long, since its stream may have closed.
+const HUB_STAYS_READY: Duration = Duration::from_secs(10);
+/// A probe may have to open a connection. All coordinators begin to use the hubs at once, and so take turns.
+const HUBS_PROBED_A_ROUND: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Route {
@@ -31,6 +35,16 @@ pub(crate) struct Routes {
     grid: Arc<Grid>,
     detours: BTreeMap<NodeId, Detour>,
     relays_down: Vec<NodeId>,
+    hubs: BTreeMap<NodeId, Hub>,
+}
+
+/// A hub is used only after it has answered a probe promptly. So no search waits for a connection to it, or
+/// has to find out whether it works again.
+#[derive(Clone, Copy)]
+enum Hub {
+    Probed(RoundId, Instant),
+    Failed(Instant),
+    Used(Instant),
 }
 
 struct Detour {
@@ -54,6 +68,36 @@ impl Routes {
         let detour = self.detours.get(&node).map(|detour| detour.route);
         let is_open = |route: &Route| self.routes_to(node).any(|open| open == *route);
         detour.filter(is_open).unwrap_or_else(|| self.usual_route_to(node))
+    }
+
+    /// The route for a request that may wait for an epoch. A node that has failed lately keeps to its detour.
+    pub fn shared_route_to(&mut self, node: NodeId, now: Instant) -> Route {
+        let hub = self.grid.hub_of(node).filter(|hub| !self.relays_down.contains(hub));
+        match hub.and_then(|hub| Some((hub, self.hubs.get_mut(&hub)?))) {
+            Some((hub, Hub::Used(at)))
+                if now < *at + HUB_STAYS_READY && !self.detours.contains_key(&node) =>
+            {
+                *at = now;
+                Route::Via(hub)
+            }
+            _ => self.route_to(node),
+        }
+    }
+
+    /// A few of the hubs that are not in use, which are to get probes named `round`.
+    pub fn hubs_to_probe(&mut self, round: RoundId, now: Instant) -> Vec<NodeId> {
+        let is_due = |hub: &NodeId| match self.hubs.get(hub) {
+            _ if self.relays_down.contains(hub) => false,
+            Some(&(Hub::Probed(_, at) | Hub::Failed(at))) => now >= at + TRIAL_INTERVAL,
+            Some(&Hub::Used(at)) => now >= at + HUB_STAYS_READY,
+            None => true,
+        };
+        let hubs = self.grid.hubs();
+        let (before, after) = hubs.split_at(round.boot_id as usize % hubs.len().max(1));
+        let due =
+            Vec::from_iter(after.iter().chain(before).copied().filter(is_due).take(HUBS_PROBED_A_ROUND));
+        self.hubs.extend(due.iter().map(|&hub| (hub, Hub::Probed(round, now))));
+        due
     }
 
     /// Otherwise a node that was merely late would be sent round by the other corner, even if the
@@ -113,6 +157,10 @@ impl Routes {
     }
 
     pub fn probe_answered(&mut self, node: NodeId, round: RoundId, now: Instant) {
+        if matches!(self.hubs.get(&node), Some(&Hub::Probed(named, at)) if named == round && now <= at + TRIAL_LIMIT)
+        {
+            self.hubs.insert(node, Hub::Used(now));
+        }
         if self
             .detours
             .get(&node)
@@ -148,6 +196,9 @@ impl Routes {
     }
 
     fn avoid(&mut self, route: Route, may_go_direct: bool, now: Instant) {
+        if let Route::Via(relay) = route {
+            self.hubs.entry(relay).and_modify(|hub| *hub = Hub::Failed(now));
+        }
         let behind = self.grid.nodes().iter().copied().filter(|&node| self.route_to(node) == route);
         for node in behind.collect::<Vec<_>>() {
             self.reroute(node, route, may_go_direct, now);

@@ -25,13 +25,14 @@ use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::{Phase, RequestContext, charged, timed};
 use tideline_state::ShardRef;
-use tideline_transport::{Network, decode, encode};
+use tideline_transport::{decode, encode};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::accounting::{context_for, spent_by};
+use crate::epochs::Epochs;
 use crate::relay::Origin;
 use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
@@ -51,7 +52,7 @@ const HIT_BYTES: usize = 128;
 
 pub(crate) struct Worker {
     env: Env,
-    network: Arc<dyn Network>,
+    epochs: Arc<Epochs>,
     log: Arc<Log>,
     replication: Arc<Replication>,
     engine: Engine,
@@ -91,7 +92,7 @@ struct Member {
 impl Worker {
     pub fn start(
         env: Env,
-        network: Arc<dyn Network>,
+        epochs: Arc<Epochs>,
         log: Arc<Log>,
         replication: Arc<Replication>,
         engine: Engine,
@@ -100,7 +101,7 @@ impl Worker {
         let worker = Arc::new(Self {
             shelves: Shelves::new(env.clone()),
             env,
-            network,
+            epochs,
             log,
             replication,
             engine,
@@ -137,7 +138,7 @@ impl Worker {
         };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
         let replies = self.task_table.lock().handle_order(from.node, attempt, order, start);
-        replies.into_iter().for_each(|reply| from.reply(&*self.network, &Frame::Reply(attempt, reply)));
+        replies.into_iter().for_each(|reply| from.reply(&self.epochs, &Frame::Reply(attempt, reply)));
     }
 
     async fn expire_leases(self: Arc<Self>) {
@@ -163,7 +164,7 @@ impl Worker {
         self.has_work.notify_one();
         let k = if let Ok((Task::Scan(query) | Task::ScanWhole(query), _)) = &task { query.limit } else { 0 };
         let scan = NodeScan::new(attempt, &ask, k);
-        let channel = Arc::new(ReplyChannel::new(self.network.clone(), coordinator, attempt, scan));
+        let channel = Arc::new(ReplyChannel::new(self.epochs.clone(), coordinator, attempt, scan));
         let worker = self.clone();
         let task_channel = channel.clone();
         let began = Instant::now();
@@ -303,7 +304,7 @@ impl LeafTask {
     /// connection of its own to the coordinator.
     async fn catch_up(&self) {
         let needs = self.ask.shard_requests.iter().map(|part| part.needs).max().unwrap_or_default();
-        if let Origin { node, route: Route::Via(relay) } = self.channel.coordinator {
+        if let Origin { node, route: Route::Via(relay), .. } = self.channel.coordinator {
             self.worker.log.pull_through(relay, node, needs).await;
         }
     }
@@ -597,7 +598,10 @@ impl Drop for LeafTask {
         if !channel.is_cancelled() {
             worker.task_table.lock().finish(channel.coordinator.node, channel.attempt);
         }
-        worker.running.fetch_sub(ask.shard_requests.len(), Ordering::Relaxed);
+        let shards = ask.shard_requests.len();
+        if worker.running.fetch_sub(shards, Ordering::Relaxed) == shards && channel.coordinator.epoch_ms > 0 {
+            worker.epochs.fall_idle();
+        }
     }
 }
 

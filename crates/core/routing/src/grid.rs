@@ -40,6 +40,17 @@ impl Grid {
         others.filter(|&node| self.relays_to(node).next().is_none())
     }
 
+    /// The *hubs*: one relay for each column, which all nodes agree on. A hub's links to its column can carry the
+    /// searches of the whole cluster, where another relay's carry only those of its row. They are the last
+    /// whole row, since the voters are usually in the first.
+    pub fn hubs(&self) -> &[NodeId] {
+        self.nodes.chunks_exact(self.width.max(1)).next_back().unwrap_or_default()
+    }
+
+    pub fn hub_of(&self, node: NodeId) -> Option<NodeId> {
+        self.nodes.binary_search(&node).ok().map(|index| self.hubs()[index % self.width])
+    }
+
     /// The relays through which `node` can be reached: first the one in this node's row, and then the one in
     /// its column. A neighbour needs none.
     pub fn relays_to(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {

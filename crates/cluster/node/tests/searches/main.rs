@@ -5,6 +5,7 @@ mod calls;
 mod cluster;
 mod conditions;
 mod draining;
+mod epochs;
 mod failover;
 mod large_frames;
 mod limits;

@@ -48,6 +48,8 @@ async fn plain_search(cluster: &mut Cluster) -> Search {
 }
 
 async fn keep_the_log_from_the_follower(cluster: &Cluster) {
+    // An earlier search's rescans may have paused early starts.
+    tokio::time::sleep(Duration::from_secs(5)).await;
     cluster.decide_calls(|call| match (call.from, call.to, call.service) {
         (FOLLOWER_ID, _, Service::Log) | (_, FOLLOWER_ID, _) => Delivery::IsLost,
         _ => Delivery::Arrives,
@@ -173,4 +175,19 @@ async fn a_replica_hears_of_its_own_writes_without_asking_the_log() {
         tokio::time::sleep(Duration::from_millis(50)).await;
         assert!(cluster.nodes[FOLLOWER].log.cluster_state().position() >= *cluster.snapshots.last().unwrap());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_does_not_begin_early_right_after_one_that_did_so_in_vain() {
+    let (mut cluster, asks) = start(2).await;
+    let began_early = || asks.lock().drain(..).any(|ask| ask.is_early);
+    for _ in 0..300 {
+        let search = Search::top(5, text_search(&mut cluster).query);
+        let rescans = cluster.check(FOLLOWER, &search).await.profile.rescans;
+        if began_early() && rescans > 0 {
+            cluster.check(FOLLOWER, &search).await;
+            return assert!(!began_early());
+        }
+    }
+    panic!("no search needed a second scan");
 }

@@ -46,6 +46,11 @@ impl ReplyBatch {
         if replies.len() < LEAST_BATCHED {
             return replies.into_iter().map(|reply| Frame::Reply(attempt, reply)).collect();
         }
+        Self::pack_all(attempt, replies, page)
+    }
+
+    /// Like [`Self::pack`], however few the replies are. That pays if a relay has to handle each frame too.
+    pub fn pack_all(attempt: AttemptId, replies: Vec<Reply>, page: usize) -> Vec<Frame> {
         let mut frames = Vec::new();
         let mut size = 0;
         for reply in replies {

@@ -22,6 +22,12 @@ pub enum Frame {
     Relayed {
         from: NodeId,
         to: NodeId,
+        /// That of the attempt's [`Multicast`], if the frame may wait.
+        #[serde(default, skip_serializing_if = "multicast::is_zero")]
+        epoch_ms: u8,
+        /// The relay need not wait for more from this node.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_last: bool,
     },
     /// Sent to a relay, which passes each of the orders on to its node.
     #[serde(rename = "Spread")]

@@ -14,6 +14,13 @@ pub struct Multicast {
     pub order: Order,
     /// Each node, the number of its attempt, and its shards.
     recipients: Vec<(NodeId, u32, Vec<ShardRequest>)>,
+    /// For how many milliseconds the orders may wait to share their packets with others, and then the replies.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub epoch_ms: u8,
+}
+
+pub(super) fn is_zero(number: &u8) -> bool {
+    *number == 0
 }
 
 impl Multicast {
@@ -27,12 +34,17 @@ impl Multicast {
         let recipient = (node, attempt.number, shard_requests);
         match multicasts.last_mut().filter(|last| last.round == attempt.round && last.order == order) {
             Some(last) => last.recipients.push(recipient),
-            None => multicasts.push(Multicast { round: attempt.round, order, recipients: vec![recipient] }),
+            None => multicasts.push(Multicast {
+                round: attempt.round,
+                order,
+                recipients: vec![recipient],
+                epoch_ms: 0,
+            }),
         }
     }
 
     pub fn into_orders(self) -> impl Iterator<Item = (NodeId, AttemptId, Order)> {
-        let Self { round, order, recipients } = self;
+        let Self { round, order, recipients, .. } = self;
         recipients.into_iter().map(move |(node, number, shard_requests)| {
             let order = match order.clone() {
                 Order::Ask(ask) => Order::Ask(NodeRequest { shard_requests, ..ask }),
