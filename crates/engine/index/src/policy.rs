@@ -36,7 +36,10 @@ impl Size {
 pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
     let tier = |is_history: bool| {
         let alike = segments.iter().enumerate().filter(|(_, size)| size.is_history() == is_history);
-        crowded_tier(alike, settings.fan_in, settings.smallest_tier_bytes, settings.max_segment_bytes)
+        let is_of_a_load =
+            |bytes: u64| !is_history && bytes * settings.load_fan_in as u64 >= settings.max_segment_bytes;
+        let fan_in = |bytes| if is_of_a_load(bytes) { settings.load_fan_in } else { settings.fan_in };
+        crowded_tier(alike, settings.fan_in, fan_in, settings.smallest_tier_bytes, settings.max_segment_bytes)
     };
     let stale = || segments.iter().position(|&size| is_stale(size, settings)).map(|place| vec![place]);
     let pair = || small_pair(segments, settings, settings.max_segment_bytes / PAIRED_FILE_SHARE);
@@ -44,7 +47,7 @@ pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usiz
 }
 
 /// The files that a bulk load left over, to be merged once it has ended. While it runs, files wait
-/// for `fan_in` of their size, so it leaves up to seven in each tier, and each costs every search
+/// until they fill one of the largest size, so it can leave dozens, and each costs every search
 /// some look-ups. The largest input is at most twice all the others together, which bounds how often
 /// a byte can be merged again.
 pub(crate) fn leftovers_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
@@ -63,14 +66,16 @@ pub(crate) fn leftovers_to_merge(segments: &[Size], settings: &Settings) -> Vec<
 pub(crate) fn recent_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
     let fan_in = settings.fan_in.min(MAX_MEMORY_FAN_IN);
     let max_bytes = settings.max_memory_merge_bytes;
-    let tier = || crowded_tier(segments.iter().enumerate(), fan_in, settings.smallest_tier_bytes, max_bytes);
+    let tier = || {
+        crowded_tier(segments.iter().enumerate(), fan_in, |_| fan_in, settings.smallest_tier_bytes, max_bytes)
+    };
     small_pair(segments, settings, max_bytes / PAIRED_MEMORY_SHARE).or_else(tier).unwrap_or_default()
 }
 
 fn small_pair(segments: &[Size], settings: &Settings, below_bytes: u64) -> Option<Vec<usize>> {
     let small =
         segments.iter().enumerate().filter(|(_, size)| size.bytes < below_bytes && !size.is_history());
-    crowded_tier(small, 2, settings.smallest_tier_bytes, 4 * below_bytes)
+    crowded_tier(small, 2, |_| 2, settings.smallest_tier_bytes, 4 * below_bytes)
 }
 
 /// Divides the segments that a checkpoint saves into consecutive batches that each fit in one file.
@@ -95,24 +100,26 @@ fn is_stale(size: Size, settings: &Settings) -> bool {
     is_much && size.dead >= settings.min_dead_versions && !size.is_history()
 }
 
-/// Groups segments into tiers, each `fan_in` times as large as the one below. Returns the segments
-/// to merge from the lowest tier that has `fan_in` of them, or has more than fit in one segment.
+/// Groups segments into tiers, each `ratio` times as large as the one below. Returns the segments
+/// to merge from the lowest tier that has as many as `fan_in` gives for its smallest,
+/// or has more than fit in one segment.
 /// Segments above half of `max_bytes` are left alone, so any two always fit.
 fn crowded_tier<'a>(
     segments: impl Iterator<Item = (usize, &'a Size)>,
-    fan_in: usize,
+    ratio: usize,
+    fan_in: impl Fn(u64) -> usize,
     smallest_bytes: u64,
     max_bytes: u64,
 ) -> Option<Vec<usize>> {
     let mut tiers = BTreeMap::<Option<u32>, Vec<(u64, usize)>>::new();
     for (place, size) in segments.filter(|(_, size)| size.bytes <= max_bytes / 2) {
-        let tier = (size.bytes / smallest_bytes).checked_ilog(fan_in as u64);
+        let tier = (size.bytes / smallest_bytes).checked_ilog(ratio as u64);
         tiers.entry(tier).or_default().push((size.bytes, place));
     }
     tiers.into_values().find_map(|mut tier| {
         tier.sort_unstable();
         let count = fitting(tier.iter().map(|&(bytes, _)| bytes), max_bytes);
-        (count >= fan_in || count < tier.len())
+        (count >= fan_in(tier[0].0) || count < tier.len())
             .then(|| tier[..count].iter().map(|&(_, place)| place).collect())
     })
 }
@@ -147,9 +154,9 @@ mod tests {
     }
 
     #[test]
-    fn a_load_of_a_full_shard_is_merged_twice() {
+    fn a_load_of_a_full_shard_is_merged_once() {
         let (merges, segments) = grow(80 << 20, 320);
-        assert!(merges <= 2.0 && segments <= 14.0, "{merges} merges, {segments} segments");
+        assert!(merges <= 1.0 && segments <= 19.0, "{merges} merges, {segments} segments");
     }
 
     #[test]

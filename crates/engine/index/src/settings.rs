@@ -7,6 +7,8 @@ use tideline_container::Format;
 pub struct Settings {
     /// How many files of about the same size are merged into one.
     pub fan_in: usize,
+    /// The same for the files of a bulk load. It is so high that one merge makes a file of the largest size.
+    pub load_fan_in: usize,
     /// Segments below this size all count as equally small.
     pub smallest_tier_bytes: u64,
     /// The most input that one merge may have. It is limited because a merge builds its postings
@@ -41,6 +43,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             fan_in: 8,
+            load_fan_in: 32,
             smallest_tier_bytes: 64 << 10,
             max_segment_bytes: 2 << 30,
             max_memory_merge_bytes: 4 << 20,
@@ -61,6 +64,7 @@ impl Settings {
     pub fn small() -> Self {
         Self {
             fan_in: 3,
+            load_fan_in: 3,
             smallest_tier_bytes: 1 << 10,
             max_segment_bytes: 32 << 10,
             max_memory_merge_bytes: 8 << 10,

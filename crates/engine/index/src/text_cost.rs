@@ -33,7 +33,10 @@ pub(crate) fn memory_for_tokens(changes: &[Change], copies: usize) -> usize {
         return 0;
     }
     let mut census = Census::new(bytes);
-    texts().for_each(|(name, text)| for_each_token(text, |token, _| census.add(name, token)));
+    for (name, text) in texts() {
+        let index = census.hasher.hash_one(name);
+        for_each_token(text, |token, _| census.add(index, token));
+    }
     let Census { tokens, terms, term_bytes, .. } = census;
     let for_terms = BYTES_PER_TERM * terms.saturating_sub(ORDINARY_TERMS) + COPIES_OF_A_TERM * term_bytes;
     let to_index = COPIES_OF_TEXT * bytes + BYTES_PER_TOKEN * tokens + for_terms;
@@ -66,13 +69,14 @@ impl Census {
         Self { seen, hasher: RandomState::default(), tokens: 0, terms: 0, term_bytes: 0 }
     }
 
-    fn add(&mut self, index_name: &str, token: &str) {
-        let bit = self.hasher.hash_one((index_name, token)) as usize & (self.seen.len() * 64 - 1);
+    /// `index` is the hash of the name of the token's index.
+    #[inline]
+    fn add(&mut self, index: u64, token: &str) {
+        let bit = (index ^ self.hasher.hash_one(token.as_bytes())) as usize & (self.seen.len() * 64 - 1);
         self.tokens += 1;
-        if self.seen[bit / 64] >> (bit % 64) & 1 == 0 {
-            self.seen[bit / 64] |= 1 << (bit % 64);
-            self.terms += 1;
-            self.term_bytes += token.len();
-        }
+        let is_new = (!self.seen[bit / 64] >> (bit % 64) & 1) as usize;
+        self.seen[bit / 64] |= 1 << (bit % 64);
+        self.terms += is_new;
+        self.term_bytes += is_new * token.len();
     }
 }

@@ -4,14 +4,17 @@
 use foldhash::HashMap;
 use tideline_model::TokenRule;
 
-use crate::dictionary::term_key;
 use crate::list::UnpackedPostings;
 use crate::postings::{Layout, Writer, append_attribute};
 use crate::runs::Runs;
 
-/// The most tokens and distinct terms that are sorted at once. Each of the two then takes about 8 MiB.
-const BATCH_TOKENS: usize = 1 << 19;
-const BATCH_TERMS: usize = 1 << 16;
+/// The most tokens and distinct terms that are sorted at once. Each of the two then takes about 12 MiB.
+const BATCH_TOKENS: usize = 1 << 20;
+const BATCH_TERMS: usize = 3 << 16;
+/// Text whose words are mostly distinct gets smaller batches, since little of it fills one.
+const BATCH_DISTINCT_TERMS: usize = 1 << 16;
+/// A term of up to so many bytes is its own key.
+const SHORT_BYTES: usize = 16;
 
 /// Builds the index of some texts. Each text's ordinal is its position among them. Pass `""` for a
 /// document without text.
@@ -43,9 +46,10 @@ fn append_index<'a>(
     for text in texts {
         let mut length = 0usize;
         rule.for_each_token(text, |token, _| {
-            if tokens.stream.len() >= batch_tokens || tokens.numbers.len() >= BATCH_TERMS {
-                has_many_terms |=
-                    tokens.numbers.len() >= BATCH_TERMS && tokens.stream.len() < 2 * BATCH_TERMS;
+            let are_distinct =
+                tokens.terms() >= BATCH_DISTINCT_TERMS && tokens.stream.len() < 2 * tokens.terms();
+            if tokens.stream.len() >= batch_tokens || tokens.terms() >= BATCH_TERMS || are_distinct {
+                has_many_terms |= are_distinct;
                 tokens.drain_into(&mut runs);
             }
             tokens.add(token);
@@ -84,19 +88,55 @@ struct Place {
 
 #[derive(Default)]
 struct Tokens {
-    numbers: HashMap<Box<str>, u32>,
+    /// The number of each term. Nearly all are short, and then need no allocation and no second cache miss.
+    short: HashMap<[u64; 2], u32>,
+    long: HashMap<Box<str>, u32>,
     /// The term number of every token of the batch.
     stream: Vec<u32>,
 }
 
+/// A term's first [`SHORT_BYTES`], as numbers that sort as the terms do. Padding with zeros is safe because no
+/// token contains a zero byte.
+#[inline]
+fn head_of(term: &[u8]) -> [u64; 2] {
+    match term.split_first_chunk() {
+        Some((first, rest)) => [u64::from_be_bytes(*first), word_of(rest)],
+        None => [word_of(term), 0],
+    }
+}
+
+/// The first eight bytes, padded with zeros. Reads that overlap spare a loop of unpredictable length.
+#[inline]
+fn word_of(bytes: &[u8]) -> u64 {
+    let bytes = &bytes[..bytes.len().min(8)];
+    let at = |place: usize| u64::from(bytes[place]) << (56 - 8 * place);
+    match bytes.first_chunk().zip(bytes.last_chunk()) {
+        Some((first, last)) => {
+            let [first, last] = [first, last].map(|&four| u64::from(u32::from_be_bytes(four)));
+            first << 32 | last << (64 - 8 * bytes.len())
+        }
+        None if bytes.is_empty() => 0,
+        None => at(0) | at(bytes.len() / 2) | at(bytes.len() - 1),
+    }
+}
+
 impl Tokens {
     #[inline]
+    fn terms(&self) -> usize {
+        self.short.len() + self.long.len()
+    }
+
+    #[inline]
     fn add(&mut self, token: &str) {
-        let number = self.numbers.get(token).copied().unwrap_or_else(|| {
-            let number = self.numbers.len() as u32;
-            self.numbers.insert(token.into(), number);
-            number
-        });
+        let next = self.terms() as u32;
+        let number = match token.len() <= SHORT_BYTES {
+            true => *self.short.entry(head_of(token.as_bytes())).or_insert(next),
+            false => self
+                .long
+                .get(token)
+                .copied()
+                .unwrap_or_else(|| *self.long.entry(token.into()).or_insert(next)),
+        };
         self.stream.push(number);
     }
 
@@ -116,25 +156,36 @@ impl Tokens {
             runs.add(term, places.iter().map(|place| place.position));
         });
         runs.end_run(self.stream.len());
-        self.numbers.clear();
+        self.short.clear();
+        self.long.clear();
         self.stream.clear();
     }
 
     /// Visits the terms in ascending order, each with the places where it occurs.
     fn for_each_term(&self, lengths: &[u32], mut visit: impl FnMut(&[u8], &[Place])) {
         let (places, starts) = self.places_by_term(lengths);
-        let terms = self.numbers.iter().map(|(term, &number)| (term_key(term.as_bytes()), term, number));
-        let mut terms: Vec<_> = terms.collect();
-        terms.sort_unstable_by_key(|term| term.0);
-        for (_, term, number) in terms {
-            visit(term.as_bytes(), &places[starts[number as usize]..starts[number as usize + 1]]);
+        let places_of =
+            |number: u32| &places[starts[number as usize] as usize..starts[number as usize + 1] as usize];
+        let mut short = Vec::from_iter(self.short.iter().map(|(&[high, low], &number)| (high, low, number)));
+        short.sort_unstable_by_key(|&(high, low, _)| u128::from(high) << 64 | u128::from(low));
+        let mut long =
+            Vec::from_iter(self.long.iter().map(|(term, &number)| (head_of(term.as_bytes()), term, number)));
+        long.sort_unstable();
+        let mut long = long.into_iter().peekable();
+        for (high, low, number) in short {
+            while let Some((_, term, number)) = long.next_if(|term| term.0 < [high, low]) {
+                visit(term.as_bytes(), places_of(number));
+            }
+            let term = u128::from(high) << 64 | u128::from(low);
+            visit(&term.to_be_bytes()[..SHORT_BYTES - term.trailing_zeros() as usize / 8], places_of(number));
         }
+        long.for_each(|(_, term, number)| visit(term.as_bytes(), places_of(number)));
     }
 
     /// Returns `(places, starts)`, such that term `n` occurs at `places[starts[n]..starts[n + 1]]`,
     /// in ascending order.
-    fn places_by_term(&self, lengths: &[u32]) -> (Vec<Place>, Vec<usize>) {
-        let mut starts = vec![0; self.numbers.len() + 1];
+    fn places_by_term(&self, lengths: &[u32]) -> (Vec<Place>, Vec<u32>) {
+        let mut starts = vec![0u32; self.terms() + 1];
         self.stream.iter().for_each(|&number| starts[number as usize + 1] += 1);
         (1..starts.len()).for_each(|number| starts[number] += starts[number - 1]);
 
@@ -143,7 +194,7 @@ impl Tokens {
         let mut stream = self.stream.iter();
         for (ordinal, &length) in (0..).zip(lengths) {
             for (position, &number) in (0..length).zip(&mut stream) {
-                places[free[number as usize]] = Place { ordinal, position };
+                places[free[number as usize] as usize] = Place { ordinal, position };
                 free[number as usize] += 1;
             }
         }

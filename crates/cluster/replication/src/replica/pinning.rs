@@ -1,0 +1,91 @@
+//! Lends a node's spare memory to its replicas, and takes it back when anything else needs it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tideline_model::ErrorCode;
+use tokio::time::{Instant, sleep};
+
+use super::Replica;
+use crate::Replication;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// While over half of the memory is in use, a column is freed if no search has used it for this long.
+const IDLE_COLUMN_AGE: Duration = Duration::from_secs(60);
+/// A smaller replica has no planes, so a node with thousands of them needn't look at each.
+const LEAST_STORED_BYTES: u64 = 1 << 20;
+/// Planes are pinned until this many twentieths of the limit are in use. The page cache needs much of the rest.
+const PINNED_TWENTIETHS: u64 = 8;
+
+/// The replicas that may have pinned planes.
+#[derive(Default)]
+struct Borrowers(Mutex<Vec<std::sync::Weak<Replica>>>);
+
+impl Replication {
+    pub(crate) async fn keep_pinning(self: Arc<Self>) {
+        let (memory, borrowers) = (&self.env.memory, Arc::<Borrowers>::default());
+        let reclaimed = borrowers.clone();
+        memory.on_shortage(move || reclaimed.take_back());
+        let mut released_at = Instant::now();
+        loop {
+            sleep(INTERVAL).await;
+            if !memory.is_half_full() {
+                for replica in self.replicas() {
+                    self.pin_wanted(replica, &borrowers).await;
+                }
+            } else if !borrowers.take_back() && released_at.elapsed() >= IDLE_COLUMN_AGE {
+                released_at = Instant::now();
+                for replica in self.replicas() {
+                    replica.index().inspect(|index| index.release_unused());
+                    replica.update_memory();
+                }
+            }
+        }
+    }
+
+    async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) {
+        let Some(index) = replica.serving_index().filter(|it| it.stored_bytes() >= LEAST_STORED_BYTES) else { return };
+        // Searches may have read columns since the last time.
+        replica.update_memory();
+        let memory = self.env.memory.clone();
+        let pin = move || {
+            let mut charge = memory.charge(0);
+            let pinned = index.pin_wanted(|bytes| {
+                let fits = memory.used_bytes() + bytes <= memory.limit_bytes() / 20 * PINNED_TWENTIETHS;
+                charge.resize(charge.bytes() + if fits { bytes } else { 0 });
+                fits
+            });
+            (pinned, charge)
+        };
+        let (pinned, charge) = self.env.blocking(pin).await;
+        if charge.bytes() > 0 {
+            borrowers.add(&replica);
+            replica.update_memory();
+        }
+        if let Err(error) = pinned {
+            if error.code == ErrorCode::CorruptData {
+                replica.suspect();
+            }
+            self.env.failures.report("scrub", &error.within(replica.shard_ref));
+        }
+    }
+}
+
+impl Borrowers {
+    fn add(&self, replica: &Arc<Replica>) {
+        let mut all = self.0.lock();
+        all.retain(|other| other.strong_count() > 0 && other.as_ptr() != Arc::as_ptr(replica));
+        all.push(Arc::downgrade(replica));
+    }
+
+    /// Unpins all planes, and returns whether there may have been any.
+    fn take_back(&self) -> bool {
+        let all = std::mem::take(&mut *self.0.lock());
+        for replica in all.iter().filter_map(std::sync::Weak::upgrade) {
+            replica.index().inspect(|index| index.unpin());
+            replica.update_memory();
+        }
+        !all.is_empty()
+    }
+}

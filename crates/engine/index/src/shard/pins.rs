@@ -1,0 +1,39 @@
+//! Spends spare memory on the sections that searches have missed, and takes it back.
+//!
+//! Only the late planes of codes are worth pinning. A pass streams them, and would otherwise copy and check each
+//! page or read f32 rows in their place. Everything else is read in small pieces, for which the page cache is as
+//! good as the heap.
+
+use tideline_model::Result;
+
+use crate::ShardStore;
+
+impl ShardStore {
+    /// Pins the planes that searches have wanted since the last call, for as long as `reserve` grants their
+    /// size. A plane is of use only together with the earlier ones, and rules out more rows than any later one.
+    /// So each segment gets its next plane before any gets another.
+    pub fn pin_wanted(&self, mut reserve: impl FnMut(u64) -> bool) -> Result<()> {
+        let segments = self.state().segments;
+        let live = segments.iter().filter(|segment| !segment.removals.is_history());
+        let mut wanted = Vec::from_iter(live.flat_map(|segment| segment.take_wanted_planes()));
+        wanted.sort_by_key(|(plane, _)| *plane);
+        for (_, sections) in wanted {
+            if !reserve(sections.iter().map(|section| section.len() as u64).sum()) {
+                break;
+            }
+            sections.iter().try_for_each(|section| section.pin().map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// Frees what [`Self::pin_wanted`] has pinned.
+    pub fn unpin(&self) {
+        self.state().segments.iter().for_each(|segment| segment.unpin_planes());
+    }
+
+    /// Frees the columns and the old segments that nothing has used since the last call.
+    pub fn release_unused(&self) {
+        self.state().segments.iter().for_each(|segment| segment.release_idle_columns());
+        self.release_idle_history();
+    }
+}
