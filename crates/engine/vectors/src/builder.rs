@@ -1,9 +1,11 @@
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 
+use polyval::Polyval;
+use polyval::universal_hash::UniversalHash;
 use tideline_kernels::Isa;
-use tideline_model::Digest;
 
 use crate::block::Rows;
 use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, WHOLE_MAGIC, write_part};
@@ -21,12 +23,24 @@ pub struct Builder {
     documents: Vec<u16>,
     /// The block's first document with each vector. A collision would give a document another's score,
     /// so the hash is a cryptographic one.
-    seen: BTreeMap<Digest, u16>,
+    seen: BTreeMap<Option<u128>, u16>,
 }
 
 enum Encoder {
     Whole(whole::Encoder),
     Planar(planar::Encoder),
+}
+
+/// Equal for equal vectors. POLYVAL is a universal hash and its key is secret, so whatever two different vectors
+/// of one length are, they get the same fingerprint with a chance below 2^-117.
+fn fingerprint(vector: &[f32]) -> u128 {
+    static KEYED: LazyLock<Polyval> = LazyLock::new(|| {
+        let key: [u8; 16] = bytemuck::cast([0, 1].map(|half| RandomState::new().hash_one(half)));
+        Polyval::new(&key.into())
+    });
+    let mut hash = KEYED.clone();
+    hash.update_padded(bytemuck::cast_slice(vector));
+    u128::from_le_bytes(hash.finalize().into())
 }
 
 impl Builder {
@@ -62,8 +76,7 @@ impl Builder {
     fn add(&mut self, vector: Option<&[f32]>, coded: Option<(planar::Rows, usize)>, out: &mut Vec<u8>) {
         let document = self.firsts.len();
         self.presence.resize(document / 64 + 1, 0);
-        let digest = Digest::of(bytemuck::cast_slice(vector.unwrap_or_default()));
-        self.firsts.push(*self.seen.entry(digest).or_insert(document as u16));
+        self.firsts.push(*self.seen.entry(vector.map(fingerprint)).or_insert(document as u16));
         if let Some(vector) = vector {
             self.presence[document / 64] |= 1 << (document % 64);
             self.documents.push(document as u16);

@@ -306,11 +306,11 @@ async fn a_large_patch_by_id_gets_through_beside_purges_of_other_documents() {
     assert!(outcomes.contains(&Err(ErrorCode::NotFound)), "{outcomes:?}");
 }
 
-/// The notes are so long that reading them again takes more than the memory that searches always get.
+/// The first notes are so long that reading them again takes more than the memory that searches always get.
 #[tokio::test(start_paused = true)]
 async fn a_search_reserves_the_memory_to_replay_old_patches() {
     let (cluster, node) = node_with_mail().await;
-    let note = |number: usize| format!("{number} ").repeat(8_000);
+    let note = |number: usize| format!("{number} ").repeat(if number <= 100 { 128_000 } else { 8_000 });
     let mut snapshots = Vec::new();
     for number in 0..600 {
         snapshots.push(write(&node, ANYONE, [set("a", "note", &note(number))]).await.unwrap());
