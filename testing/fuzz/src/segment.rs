@@ -105,7 +105,12 @@ fn edit(section: &mut Vec<u8>, kind: u8, offset: usize, bytes: &[u8]) {
 
 fn import(file: &[u8], directory: Option<Digest>) -> Result<ShardStore> {
     let disk = Arc::new(MemoryDisk::default());
-    let files = vec![SegmentFile { digest: Digest::of(file), length: file.len() as u64, directory }];
+    let files = vec![SegmentFile {
+        digest: Digest::of(file),
+        length: file.len() as u64,
+        directory,
+        has_only_vectors: false,
+    }];
     let mut import = CheckpointImport::begin(
         disk.clone(),
         "shard",

@@ -172,7 +172,12 @@ impl Replication {
     /// Returns once the noted write is on this node's disk. A replica that has missed the part is made to fetch it.
     async fn await_part(&self, shard: ShardRef, note: &Note) -> Result<()> {
         let (number, replica) = (note.write.number, self.replica(shard));
-        let is_saved = || replica.as_ref().and_then(|it| it.index()).is_some_and(|it| it.durable() >= number);
+        let is_saved = || {
+            replica
+                .as_ref()
+                .and_then(|it| it.index())
+                .is_some_and(|it| it.is_verified() && it.durable() >= number)
+        };
         let is_trimmed =
             || self.log.cluster_state().shard(shard).is_some_and(|it| it.trimmed.number >= number);
         let is_here = || self.has_intact(note.part) || is_saved() || is_trimmed();

@@ -73,6 +73,7 @@ impl Replication {
         tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_trimming_purges());
         tokio::spawn(self.clone().keep_scrubbing());
+        tokio::spawn(self.clone().keep_pinning());
         tokio::spawn(self.clone().adopt_lowered_limit());
         self.keep_replica_table(incarnation, on_disk).await;
     }
@@ -127,6 +128,8 @@ impl Replication {
             // Under the new version the replicas have their sizes to report.
             self.progressed.notify_one();
         }
+        // Their files may now be rewritten in the new format.
+        self.replicas().iter().for_each(|replica| replica.grown.notify_one());
     }
 
     /// Starts a replica for each shard that is placed on this node or was left on its disk, and updates each
@@ -196,7 +199,8 @@ impl Replication {
             sleep(self.settings.maintenance_interval).await;
             let cluster_state = self.log.cluster_state();
             let node = self.me();
-            let progress = self.replicas().into_iter().filter_map(|each| each.progress());
+            let is_verified = |each: &Arc<Replica>| each.index().is_some_and(|index| index.is_verified());
+            let progress = self.replicas().into_iter().filter(is_verified).filter_map(|each| each.progress());
             let mut news = Vec::from_iter(progress.filter_map(|it| cluster_state.news_in(node, it)));
             self.hold_back_unrecorded(start, &mut news).await;
             let (awaited, others): (Vec<_>, Vec<_>) = news.into_iter().partition(|progress| {
@@ -317,7 +321,7 @@ impl Replication {
         let saved_purge = |shard_ref| {
             let last_purge = cluster_state.shard(shard_ref)?.last_purge;
             let index = self.replica(shard_ref)?.serving_index()?;
-            (index.durable() >= last_purge).then_some((shard_ref, last_purge))
+            (index.is_verified() && index.durable() >= last_purge).then_some((shard_ref, last_purge))
         };
         let saved: BTreeMap<_, _> = shards.into_iter().filter_map(saved_purge).collect();
         if !saved.is_empty() {

@@ -47,6 +47,16 @@ pub struct Memory {
     /// How much more memory the process used than was charged, when it was last measured.
     uncharged_bytes: Arc<AtomicU64>,
     process: Arc<OnceLock<Process>>,
+    reclaim: Arc<OnceLock<Reclaim>>,
+}
+
+/// See [`Memory::on_shortage`].
+struct Reclaim(Box<dyn Fn() -> bool + Send + Sync>);
+
+impl std::fmt::Debug for Reclaim {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("Reclaim")
+    }
 }
 
 /// The process that a real node has to itself.
@@ -75,6 +85,7 @@ impl Memory {
             limit_bytes,
             uncharged_bytes: Arc::default(),
             process: Arc::default(),
+            reclaim: Arc::default(),
         }
     }
 
@@ -134,9 +145,22 @@ impl Memory {
         Some(self.charge(bytes).with_share(share))
     }
 
+    /// Registers who frees memory that is merely lent to caches. It is called before any reservation is refused,
+    /// must give up its charges at once, and returns whether it had any.
+    pub fn on_shortage(&self, reclaim: impl Fn() -> bool + Send + Sync + 'static) {
+        _ = self.reclaim.set(Reclaim(Box::new(reclaim)));
+    }
+
+    fn reclaim(&self) -> bool {
+        self.reclaim.get().is_some_and(|reclaim| reclaim.0())
+    }
+
     fn borrow(&self, bytes: u64, purpose: Purpose, ceiling_bytes: u64) -> Option<Charge> {
-        let chargeable_bytes = ceiling_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
-        let charge = self.charged.charge_within(bytes, chargeable_bytes)?;
+        let try_now = || {
+            self.charged
+                .charge_within(bytes, ceiling_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed)))
+        };
+        let charge = try_now().or_else(|| self.reclaim().then(try_now)?)?;
         Some(charge.with_share(self.reserved[purpose as usize].charge(bytes)))
     }
 
@@ -211,6 +235,7 @@ impl Memory {
         let excess =
             || anonymous_bytes(&process.statm).filter(|used| used + bytes > self.limit_bytes() / 20 * 19);
         let excess_after_releasing = |_| {
+            self.reclaim();
             (process.release_free_pages)();
             excess()
         };
@@ -334,6 +359,17 @@ fn control_group_limit(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lent_memory_is_taken_back_only_when_a_reservation_needs_it() {
+        let memory = Memory::new(100 * MIB);
+        let lent = Mutex::new(Some(memory.charge(40 * MIB)));
+        memory.on_shortage(move || lent.lock().take().is_some());
+        drop(memory.reserve(30 * MIB, Purpose::Growth).unwrap());
+        assert_eq!(memory.used_bytes(), 40 * MIB);
+        let _held = memory.reserve(70 * MIB, Purpose::Growth).unwrap();
+        assert!(memory.used_bytes() == 70 * MIB && memory.reserve(10 * MIB, Purpose::Growth).is_err());
+    }
 
     #[test]
     fn growth_stops_before_upkeep_and_what_was_measured_counts() {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! manifest           "TLMF", version (u32), a stored `FileListing`, CRC-32 of all that; little-endian
-//! <digest>.segment   named by the BLAKE3 hash of its bytes
+//! <digest>.segment   a segment or a file of its vectors, named by the BLAKE3 hash of its bytes
 //! <count>.draft      a segment that is being written
 //! <digest>.part      a segment that is being copied from a peer
 //! ```
@@ -49,6 +49,9 @@ pub struct SegmentFile {
     /// format 2 has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub directory: Option<Digest>,
+    /// Whether the file holds only f32 vectors, for a segment that names it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_only_vectors: bool,
 }
 
 impl SegmentFile {
@@ -68,6 +71,11 @@ impl Stored for FileListing {
 impl FileListing {
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.length).sum()
+    }
+
+    /// The files that are segments themselves.
+    pub fn segments(&self) -> impl Iterator<Item = &SegmentFile> {
+        self.files.iter().filter(|file| !file.has_only_vectors)
     }
 
     fn encode(&self) -> Vec<u8> {

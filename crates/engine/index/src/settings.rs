@@ -17,6 +17,8 @@ pub struct Settings {
     /// The most input for a merge in memory, which bounds how long
     /// [`ShardStore::apply`](crate::ShardStore::apply) can take.
     pub max_memory_merge_bytes: u64,
+    /// A checkpoint or merge that writes at least this much of f32 vectors gives them a file of their own.
+    pub min_vector_file_bytes: usize,
     /// A segment with fewer dead versions than this is never rewritten just to remove them.
     pub min_dead_versions: u32,
     /// Patches are replayed, and hash chains computed, in batches that take about this much memory.
@@ -47,6 +49,7 @@ impl Default for Settings {
             smallest_tier_bytes: 64 << 10,
             max_segment_bytes: 2 << 30,
             max_memory_merge_bytes: 4 << 20,
+            min_vector_file_bytes: 16 << 20,
             min_dead_versions: 256,
             shelf_piece_bytes: 16 << 20,
             recent_patches: 256,
@@ -68,6 +71,7 @@ impl Settings {
             smallest_tier_bytes: 1 << 10,
             max_segment_bytes: 32 << 10,
             max_memory_merge_bytes: 8 << 10,
+            min_vector_file_bytes: 512,
             min_dead_versions: 2,
             shelf_piece_bytes: 200,
             recent_patches: 0,

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
-use std::mem::take;
 use std::hash::{BuildHasher, RandomState};
+use std::mem::take;
 use std::sync::{Arc, LazyLock};
 
 use polyval::Polyval;

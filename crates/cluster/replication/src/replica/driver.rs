@@ -52,6 +52,8 @@ pub(super) struct ReplicaDriver {
     pub refused_bytes: Option<[u64; 2]>,
     /// The write that the kept files were last searched for, and whether no peer had it. They never change.
     pub searched_kept: Option<(Snapshot, bool)>,
+    /// Whether the files have been open before, so that they are opened again only for a reason to doubt them.
+    has_opened: bool,
 }
 
 /// Whether the files must be checked against their checksums when they are opened.
@@ -76,10 +78,12 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
         recheck_at: None,
         refused_bytes: None,
         searched_kept: None,
+        has_opened: false,
     };
     let maintenance = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
         tokio::spawn(node.clone().keep_merging(replica.clone())),
+        tokio::spawn(node.clone().keep_verifying(replica.clone())),
     ];
     driver.follow().await;
     maintenance.iter().for_each(|task| task.abort());
@@ -193,7 +197,7 @@ impl ReplicaDriver {
         }
     }
 
-    /// Opens the index if it isn't open yet, after checking every byte of its files. Returns `None` if they
+    /// Opens the index if it isn't open yet. Returns `None` if its files
     /// are damaged, and fails with `memory_full` if they don't fit in a lowered limit.
     pub(super) async fn open(&mut self, goal: &Goal, files: Files) -> Result<Option<Arc<Index>>> {
         let was_damaged = self.replica.state.borrow().is_damaged;
@@ -226,20 +230,28 @@ impl ReplicaDriver {
         let schema = (*goal.schema).clone();
         let settings = self.node.index_settings();
         let refused_bytes = self.refused_bytes;
+        let (may_postpone, step_bytes) =
+            (!self.has_opened && !was_damaged, self.node.verified_bytes_per_step());
         let open = move || {
             let reserve = room.map(|room| move |bytes| room.reserve(bytes));
             // The files are not read again until there is room for what was refused the last time.
             reserve.as_ref().zip(refused_bytes).map_or(Ok(()), |(reserve, bytes)| reserve(bytes))?;
-            if files == Files::Unchecked {
+            let is_postponed = files == Files::Unchecked
+                && may_postpone
+                && Index::listing_of(disk.clone(), &folder)?.bytes() > step_bytes;
+            if files == Files::Unchecked && !is_postponed {
                 Index::check_files(disk.clone(), &folder)?;
             }
             let index =
                 Index::open_within(disk, &folder, schema, settings, reserve.as_ref().map(|it| it as _))?;
+            if is_postponed {
+                index.postpone_check();
+            }
             Ok::<_, Error>(Arc::new(index))
         };
         match self.node.run_limited(&self.node.work_limits.checking, 0, open).await {
             Ok(index) => {
-                self.recheck_at = None;
+                (self.recheck_at, self.has_opened) = (None, true);
                 self.replica
                     .state
                     .send_modify(|state| (state.index, state.is_damaged) = (Some(index), false));

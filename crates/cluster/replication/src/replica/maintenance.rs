@@ -3,6 +3,9 @@
 //!
 //! A node may hold tens of thousands of replicas, so an idle one runs no timer.
 
+mod pinning;
+mod verifying;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

@@ -270,3 +270,27 @@ async fn a_shard_that_all_replicas_have_lost_takes_no_writes_and_acknowledges_no
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.try_write(sample(1), None).await.unwrap_err().code, ErrorCode::CorruptData);
 }
+
+/// A start doesn't read the first byte of a file, and here no search or scrub does either.
+#[tokio::test(start_paused = true)]
+async fn a_large_replica_is_hashed_behind_its_start_and_reports_nothing_if_it_is_damaged() {
+    let never = Duration::from_secs(1 << 20);
+    let cluster =
+        with_checkpoints(Settings { scrub_interval: never, chunk_bytes: 128, ..Settings::small() }, 3).await;
+    let disk = cluster.kill(1);
+    let files = disk.files().into_iter().filter(|(path, _)| path.starts_with(&folder(&cluster, 0)));
+    let (path, length) = files.max_by_key(|&(_, length)| length).unwrap();
+    assert!(length > 8 * 128, "a smaller replica is hashed before it opens");
+    disk.flip_bit(&path, 0);
+    cluster.hold(1, [2, 3], Copy);
+    cluster.start(1, disk);
+    sleep(Duration::from_secs(10)).await;
+    let reported =
+        || cluster.collection("cases").shards[0].holder(tideline_model::NodeId(1)).unwrap().durable;
+    assert_eq!((refusal(&cluster, 1).await, reported()), (ErrorCode::ShardRejoining, None));
+    cluster.release(1, [2, 3], Copy);
+    cluster.check().await;
+    cluster.start(1, cluster.kill(1));
+    cluster.check().await;
+    until("the sound copy has been hashed", || reported().is_some()).await;
+}

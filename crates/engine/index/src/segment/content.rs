@@ -9,17 +9,15 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use tideline_container::Cursor;
 use tideline_model::{Date, Document, Error, Result, Value};
-use tideline_vectors::RowMap;
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::Segment;
-use super::rows::VECTORS;
+use super::vector_files::RowLocator;
 
 const ZSTD_LEVEL: i32 = 1;
 /// The limit on a text's length, which is twice the largest write. It is checked because the buffer
@@ -39,27 +37,28 @@ thread_local! {
 
 /// Reads the f32 vectors of a segment's upserts, best in ascending order. It may wait for the disk.
 pub(crate) struct VectorReader<'a> {
-    cursor: Cursor<'a>,
-    row_map: Arc<RowMap>,
+    locator: RowLocator<'a>,
+    /// A cursor for each store that has been read.
+    cursors: BTreeMap<usize, Cursor<'a>>,
     row_bytes: usize,
 }
 
 impl Segment {
     pub fn vector_reader(&self) -> Result<VectorReader<'_>> {
-        let cursor = Cursor::new(self.sections.get(VECTORS));
-        Ok(VectorReader { cursor, row_map: self.row_map()?, row_bytes: self.rows.vector_bytes() })
+        Ok(VectorReader {
+            locator: self.row_locator()?,
+            cursors: BTreeMap::new(),
+            row_bytes: self.rows.vector_bytes(),
+        })
     }
 }
 
 impl VectorReader<'_> {
     /// All of a document's rows, end to end.
     pub fn bytes(&mut self, ordinal: u32) -> Result<&[u8]> {
-        match self.row_map.rows_of(ordinal) {
-            rows if rows.is_empty() => Ok(&[]),
-            rows => {
-                self.cursor.read(rows.start as usize * self.row_bytes..rows.end as usize * self.row_bytes)
-            }
-        }
+        let Some((store, rows)) = self.locator.locate(ordinal)? else { return Ok(&[]) };
+        let cursor = self.cursors.entry(store).or_insert_with(|| Cursor::new(self.locator.section(store)));
+        cursor.read(rows.start * self.row_bytes..rows.end * self.row_bytes)
     }
 
     pub fn read_floats(&mut self, ordinal: u32, out: &mut Vec<f32>) -> Result<()> {

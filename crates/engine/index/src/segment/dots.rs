@@ -1,6 +1,7 @@
 //! Computes exact dot products with scattered f32 vectors. The pass that scores a vector also
 //! verifies its checksum, so each is read only once.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
@@ -13,7 +14,8 @@ use tideline_runtime::{FileRange, read_many_here};
 
 use super::Segment;
 use super::content::out_of_range;
-use super::rows::{VECTORS, malformed};
+use super::rows::malformed;
+use super::vector_files::RowLocator;
 
 /// The first and last bytes of this many rows are prefetched together, so that the CPU walks their
 /// page tables in parallel.
@@ -26,6 +28,8 @@ const ROWS_AHEAD: usize = 2;
 
 struct Row<'a> {
     bytes: &'a [u8],
+    /// The section that the row must be verified against, unless it is in memory.
+    stored: Option<&'a StoredSection>,
     /// The row's index in its section.
     number: usize,
     /// The index of its document among the ordinals that were asked for.
@@ -35,39 +39,72 @@ struct Row<'a> {
 /// The dot products of a query with some documents, of which those whose vectors are not cached are yet to be read.
 pub struct Dots {
     best: Vec<Option<f64>>,
-    stored: Option<StoredSection>,
     /// Runs of rows, each with the index of its document among the ordinals that were asked for.
-    unread: VecDeque<(Range<usize>, usize)>,
+    unread: VecDeque<(StoredSection, Range<usize>, usize)>,
+}
+
+/// Where the rows of one of a segment's stores are.
+#[derive(Clone)]
+struct Store {
+    pinned: Bytes,
+    stored: Option<StoredSection>,
+    row_bytes: usize,
+}
+
+impl Store {
+    /// Some rows, if they need no disk read. They are yet to be verified.
+    #[inline]
+    fn at_hand(&self, rows: Range<usize>, place: usize) -> Option<impl Iterator<Item = Row<'_>>> {
+        let (stored, span) =
+            (self.stored.as_ref(), || rows.start * self.row_bytes..rows.end * self.row_bytes);
+        stored.inspect(|stored| prefetch(&stored.checksums()[rows.start]));
+        let bytes = self.pinned.get(span()).or_else(|| stored?.cached(span()))?;
+        Some(rows_in(bytes, stored, self.row_bytes, rows, place))
+    }
 }
 
 impl Segment {
-    /// Begins to find the largest dot product of `query` with a vector of each of `ordinals`. It never waits.
-    pub fn begin_dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Dots> {
-        let (mut best, mut unread) = (vec![None; ordinals.len()], VecDeque::new());
-        let Some(section) = self.sections.get(VECTORS) else {
-            return Ok(Dots { best, stored: None, unread });
-        };
-        let (row_map, row_bytes) = (self.row_map()?, self.rows.vector_bytes());
-        let (stored, pinned) = (section.stored()?, section.pinned().unwrap_or_default());
+    /// Looks a store up when its first row is wanted. `known` has a cell for each.
+    #[inline]
+    fn store<'a>(
+        &self,
+        known: &'a [OnceCell<Store>],
+        locator: &RowLocator,
+        number: usize,
+    ) -> Result<&'a Store> {
+        if let Some(store) = known[number].get() {
+            return Ok(store);
+        }
+        let (section, row_bytes) = (locator.section(number).ok_or_else(malformed)?, self.rows.vector_bytes());
+        let stored = section.stored()?;
         if stored.as_ref().is_some_and(|stored| stored.page_bytes() != row_bytes) {
             return Err(self.with_location(malformed()));
         }
-        let (mut at_hand, run_rows) = (Vec::with_capacity(ordinals.len()), RUN_BYTES.div_ceil(row_bytes));
-        for (place, &ordinal) in ordinals.iter().enumerate() {
-            let all = row_map.rows_of(ordinal);
-            let mut rows = all.start as usize..all.start as usize;
-            while rows.end < all.end as usize {
-                rows = rows.end..(rows.end + run_rows).min(all.end as usize);
-                stored.iter().for_each(|stored| prefetch(&stored.checksums()[rows.start]));
-                let span = || rows.start * row_bytes..rows.end * row_bytes;
-                match pinned.get(span()).or_else(|| stored.as_ref()?.cached(span())) {
-                    Some(bytes) => at_hand.extend(rows_in(bytes, row_bytes, rows.clone(), place)),
-                    None => unread.push_back((rows.clone(), place)),
+        let pinned = if stored.is_some() { Bytes::new() } else { section.read_all()? };
+        Ok(known[number].get_or_init(|| Store { pinned, stored, row_bytes }))
+    }
+
+    /// Begins to find the largest dot product of `query` with a vector of each of `ordinals`. It never waits.
+    pub fn begin_dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Dots> {
+        let (mut best, mut unread) = (vec![None; ordinals.len()], VecDeque::new());
+        let mut locator = self.row_locator()?;
+        let stores = vec![OnceCell::new(); locator.stores()];
+        let mut at_hand = Vec::with_capacity(ordinals.len());
+        let run_rows = RUN_BYTES.div_ceil(self.rows.vector_bytes().max(1));
+        for (place, (store, all)) in locator.locate_all(ordinals)? {
+            let (store, mut rows) = (self.store(&stores, &locator, store)?, all.start..all.start);
+            while rows.end < all.end {
+                rows = rows.end..(rows.end + run_rows).min(all.end);
+                match store.at_hand(rows.clone(), place) {
+                    Some(rows) => at_hand.extend(rows),
+                    None => {
+                        unread.push_back((store.stored.clone().ok_or_else(malformed)?, rows.clone(), place))
+                    }
                 }
             }
         }
-        score(&at_hand, stored.as_ref(), isa, query, &mut best)?;
-        Ok(Dots { best, stored, unread })
+        score(&at_hand, isa, query, &mut best)?;
+        Ok(Dots { best, unread })
     }
 
     /// Like [`Self::begin_dots`], but it waits for the disk on this thread.
@@ -82,25 +119,18 @@ impl Segment {
 
     /// See [`crate::SegmentView::visit_cached_vectors`].
     pub fn visit_cached_vectors(&self, isa: Isa, ordinals: &[u32], mut visit: impl FnMut(u32, &[f32])) {
-        let Some(section) = self.sections.get(VECTORS) else { return };
-        let (Ok(row_map), Ok(stored)) = (self.row_map(), section.stored()) else { return };
-        let (pinned, row_bytes) = (section.pinned().unwrap_or_default(), self.rows.vector_bytes());
-        let row_of = |(place, &ordinal)| {
-            let number = Some(row_map.rows_of(ordinal)).filter(|rows| rows.len() == 1)?.start as usize;
-            let span = || number * row_bytes..(number + 1) * row_bytes;
-            Some(Row {
-                bytes: pinned.get(span()).or_else(|| stored.as_ref()?.cached(span()))?,
-                number,
-                place,
-            })
-        };
-        let rows = Vec::from_iter(ordinals.iter().enumerate().filter_map(row_of));
+        let Ok(mut locator) = self.row_locator() else { return };
+        let (stores, row_bytes) = (vec![OnceCell::new(); locator.stores()], self.rows.vector_bytes());
+        let located = locator.locate_all(ordinals).unwrap_or_default();
+        let single = located.into_iter().filter(|(_, (_, rows))| rows.len() == 1);
+        let row_of =
+            |(place, (store, rows))| self.store(&stores, &locator, store).ok()?.at_hand(rows, place)?.next();
+        let rows = Vec::from_iter(single.filter_map(row_of));
         let mut copy = vec![0.0; row_bytes / size_of::<f32>()];
         for (next, row) in (ROWS_AHEAD..).zip(&rows) {
             rows.get(next).into_iter().for_each(|next| prefetch_whole(next.bytes));
             let (checksum, largest) = isa.copy_row(row.bytes, &mut copy);
-            let is_intact =
-                stored.as_ref().is_none_or(|it| it.checksums().get(row.number) == Some(&checksum));
+            let is_intact = row.stored.is_none_or(|it| it.checksums().get(row.number) == Some(&checksum));
             if is_intact && Document::can_score(&[largest]) {
                 visit(ordinals[row.place], &copy);
             }
@@ -115,22 +145,22 @@ impl Dots {
 
     /// What is yet to be read.
     pub fn reads(&self) -> impl Iterator<Item = FileRange> {
-        self.stored.iter().flat_map(|stored| {
-            let span = |rows: &Range<usize>| rows.start * stored.page_bytes()..rows.end * stored.page_bytes();
-            self.unread.iter().map(move |(rows, _)| (stored.file().clone(), stored.in_file(span(rows))))
+        self.unread.iter().map(|(stored, rows, _)| {
+            (
+                stored.file().clone(),
+                stored.in_file(rows.start * stored.page_bytes()..rows.end * stored.page_bytes()),
+            )
         })
     }
 
     /// Verifies and scores the outcome of the first of [`Self::reads`].
     pub fn add(&mut self, isa: Isa, query: &[f32], read: io::Result<Bytes>) -> Result<()> {
-        let (stored, (rows, place)) =
-            self.stored.as_ref().zip(self.unread.pop_front()).expect("a read was due");
+        let (stored, rows, place) = self.unread.pop_front().expect("a read was due");
         let row_bytes = stored.page_bytes();
         let bytes =
             read.map_err(|it| stored.failed_read(rows.start * row_bytes..rows.end * row_bytes, it))?;
         score(
-            &Vec::from_iter(rows_in(&bytes, row_bytes, rows, place)),
-            Some(stored),
+            &Vec::from_iter(rows_in(&bytes, Some(&stored), row_bytes, rows, place)),
             isa,
             query,
             &mut self.best,
@@ -145,24 +175,24 @@ impl Dots {
 }
 
 #[inline]
-fn rows_in(
-    bytes: &[u8],
+fn rows_in<'a>(
+    bytes: &'a [u8],
+    stored: Option<&'a StoredSection>,
     row_bytes: usize,
     rows: Range<usize>,
     place: usize,
-) -> impl Iterator<Item = Row<'_>> {
+) -> impl Iterator<Item = Row<'a>> {
     let first = rows.start;
-    rows.map(move |number| Row { bytes: &bytes[(number - first) * row_bytes..][..row_bytes], number, place })
+    rows.map(move |number| Row {
+        bytes: &bytes[(number - first) * row_bytes..][..row_bytes],
+        stored,
+        number,
+        place,
+    })
 }
 
-/// Raises each row's entry of `dots` to its product. If the rows are those of `stored`, it verifies them.
-fn score(
-    rows: &[Row],
-    stored: Option<&StoredSection>,
-    isa: Isa,
-    query: &[f32],
-    dots: &mut [Option<f64>],
-) -> Result<()> {
+/// Raises each row's entry of `dots` to its product, and verifies the row.
+fn score(rows: &[Row], isa: Isa, query: &[f32], dots: &mut [Option<f64>]) -> Result<()> {
     // The kernel takes a fixed number of rows, so the last group is padded with copies of the
     // last row.
     let group = |first: usize| std::array::from_fn(|i| rows[(first + i).min(rows.len() - 1)].bytes);
@@ -173,7 +203,7 @@ fn score(
             }
         }
         for (row, reading) in some.iter().zip(isa.read_rows(query, group(first), group(first + READ_ROWS))) {
-            if let Some(stored) = stored.filter(|it| it.checksums()[row.number] != reading.checksum) {
+            if let Some(stored) = row.stored.filter(|it| it.checksums()[row.number] != reading.checksum) {
                 return Err(stored.mismatch(row.number));
             }
             Document::can_score(&[reading.largest]).then_some(()).ok_or_else(out_of_range)?;

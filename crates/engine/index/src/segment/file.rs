@@ -1,49 +1,54 @@
 //! Completes and opens a segment's file. `tideline-container` has its layout, and `rows` lists most of its sections.
 
-use tideline_container::{Format, Sections, unreadable};
+use tideline_container::Format;
 use tideline_model::{Error, Result};
-use tideline_runtime::{Disk, OpenFile};
 
-use super::rows::{RowList, Rows};
+use super::rows::{RowList, Rows, VECTOR_FILES};
 use super::sink::{FileSink, Sink};
-use super::{Segment, format_1};
+use super::vector_files::{VectorFile, VectorFiles};
+use super::{SavedFile, Segment, format_1};
 use crate::folder::{Folder, SegmentFile};
-
-/// A segment's file. It stays readable even after it has been deleted.
-#[derive(Clone)]
-pub(crate) struct SavedFile {
-    pub listed: SegmentFile,
-    pub content: OpenFile,
-}
-
-impl SavedFile {
-    /// Opens a file and reads its directory.
-    pub(super) fn open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<(Self, Sections)> {
-        let content = disk.open(path).map_err(unreadable(path))?;
-        if content.length() != listed.length {
-            return Err(Error::corrupt(format!("{} bytes, expected {}", content.length(), listed.length)));
-        }
-        let sections = Sections::open(&content, &format!("segment {:?}", listed.digest), listed.directory)?;
-        Ok((Self { listed, content }, sections))
-    }
-}
 
 impl Segment {
     /// Adds the rows to a file that has its content. It then opens the file as a restart would, so that what
     /// is served is known to be what was stored.
-    pub fn save(folder: &Folder, rows: RowList, mut sink: FileSink) -> Result<Self> {
+    pub fn save(
+        folder: &Folder,
+        rows: RowList,
+        vector_files: &[VectorFile],
+        mut sink: FileSink,
+    ) -> Result<Self> {
+        if !vector_files.is_empty() {
+            let listed = Vec::from_iter(vector_files.iter().map(|store| store.file.listed));
+            sink.section(VECTOR_FILES, &tideline_codec::encode(&listed))?;
+        }
         match sink.format() {
             Format::One => format_1::write_rows(&rows, &mut sink)?,
             Format::Two => rows.write_all(&mut sink)?,
         }
         drop(rows);
         let path = sink.path;
-        Self::open(folder, path, sink.close()?, false)
+        Self::open_with(folder, path, sink.close()?, vector_files, false)
     }
 
     /// Opens a file. If it may have live documents, this reads their ids and removals. The postings and codes
     /// stay on disk until [`Self::make_resident`].
-    pub fn open(folder: &Folder, path: &str, listed: SegmentFile, is_untrusted: bool) -> Result<Self> {
+    pub fn open(folder: &Folder, path: &str, listed: SegmentFile) -> Result<Self> {
+        Self::open_with(folder, path, listed, &[], true)
+    }
+
+    /// The segment's vector files, and then its own.
+    pub fn files(&self) -> impl Iterator<Item = &SavedFile> {
+        self.vector_files.files().chain(&self.file)
+    }
+
+    fn open_with(
+        folder: &Folder,
+        path: &str,
+        listed: SegmentFile,
+        at_hand: &[VectorFile],
+        is_untrusted: bool,
+    ) -> Result<Self> {
         let open = || {
             let (file, mut sections) = SavedFile::open(&*folder.disk, path, listed)?;
             let mut has_basis_of_unknown_sample = false;
@@ -51,8 +56,12 @@ impl Segment {
                 sections = format_1::convert(folder, &sections, is_untrusted)?;
                 has_basis_of_unknown_sample = format_1::has_basis_of_unknown_sample(&sections)?;
             }
-            let new = Self::new(Rows::read(&sections)?, sections, listed.length, Some(file));
-            let segment = Self { has_basis_of_unknown_sample, is_untrusted: is_untrusted.into(), ..new };
+            let rows = Rows::read(&sections)?;
+            let vector_files = VectorFiles::open(folder, &sections, rows.vector_bytes(), at_hand)?;
+            let bytes = listed.length + vector_files.files().map(|it| it.listed.length).sum::<u64>();
+            let new = Self::new(rows, sections, bytes, Some(file));
+            let segment =
+                Self { vector_files, has_basis_of_unknown_sample, is_untrusted: is_untrusted.into(), ..new };
             if !segment.removals.is_complete() {
                 segment.removals.extend(&*segment.upserts()?, segment.removals.read_stored()?);
             }

@@ -41,8 +41,7 @@ impl Segment {
             Some(self.removals.heap_bytes()),
         ];
         let columns = resident.columns.values().filter_map(|cached| Some(cached.peek()?.heap_bytes()));
-        let sections =
-            self.sections.iter().map(|(_, section)| BYTES_PER_SECTION + section.heap_bytes() as u64);
+        let sections = self.all_sections().map(|section| BYTES_PER_SECTION + section.heap_bytes() as u64);
         let clusters = self.clusters.get().into_iter().flatten().map(Clusters::heap_bytes);
         let read_whole = if self.file.is_some() && self.bytes <= SMALL_FILE_BYTES { self.bytes } else { 0 };
         let others = parts.into_iter().flatten().chain(columns).sum::<usize>() as u64;

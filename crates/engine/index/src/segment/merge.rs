@@ -11,13 +11,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Scope, ScopedJoinHandle};
 
 use itertools::Itertools;
+use tideline_container::Format;
 use tideline_model::{Error, ErrorCode, Result, Schema, Snapshot};
 use tideline_postings::{DROPPED, Layout};
 use tideline_runtime::give_way;
 
 use super::column::Column;
 use super::rows::{ByWrite, CHAINS, Kind, PARTS, PatchRows, RECORDS, RowList, Rows, VECTORS};
-use super::sink::{MemorySink, SMALL_PAGE_BYTES, Sink};
+use super::sink::{FileSink, MemorySink, SMALL_PAGE_BYTES, Sink};
+use super::vector_files::VectorPlan;
 use super::{FittedBasis, POSTINGS, Segment, Source, Tombstone, Vectors, codes};
 
 /// The plan for one new segment: which changes of its inputs it takes, and in what order.
@@ -32,6 +34,7 @@ pub(crate) struct Merge<'a> {
     erased: BTreeMap<Source, Tombstone>,
     basis: Option<FittedBasis>,
     removals_through: Snapshot,
+    pub vector_plan: VectorPlan,
     closed: &'a AtomicBool,
 }
 
@@ -47,8 +50,18 @@ impl<'a> Merge<'a> {
         sources.sort_by_key(|source| kind(source) as u8);
         let documents = sources.partition_point(|source| kind(source) == Kind::Upsert);
         sort_upserts(&mut sources[..documents], inputs, schema.cluster_by.as_deref())?;
-        let (erased, removals_through) = Default::default();
-        Ok(Self { schema, inputs, sources, documents, erased, basis: None, removals_through, closed })
+        let (erased, removals_through, vector_plan) = Default::default();
+        Ok(Self {
+            schema,
+            inputs,
+            sources,
+            documents,
+            erased,
+            basis: None,
+            removals_through,
+            vector_plan,
+            closed,
+        })
     }
 
     /// Makes the new segment record which of its upserts the writes up to `through` have removed. Those writes
@@ -75,6 +88,11 @@ impl<'a> Merge<'a> {
         Vectors::new(self.inputs, self.upserts().iter().copied())
     }
 
+    /// Makes the merge adopt the vector files that it can. Call it after [`Self::erasing`].
+    pub fn adopting(self, format: Format) -> Result<Self> {
+        Ok(Self { vector_plan: VectorPlan::new(self.inputs, self.upserts(), format)?, ..self })
+    }
+
     /// Makes the merge rotate the vectors by this basis before it compresses them.
     pub fn rotating(self, basis: Option<FittedBasis>) -> Self {
         Self { basis, ..self }
@@ -92,10 +110,22 @@ impl<'a> Merge<'a> {
 
     /// Writes the content, and returns the rows that complete the segment.
     pub fn write(&self, sink: &mut impl Sink) -> Result<RowList> {
+        self.write_with_vectors_in(None, sink)
+    }
+
+    /// Like [`Self::write`], but the vectors that it copies go to `vector_sink` if there is one.
+    pub fn write_with_vectors_in(
+        &self,
+        vector_sink: Option<&mut FileSink>,
+        sink: &mut impl Sink,
+    ) -> Result<RowList> {
         std::thread::scope(|scope| {
             let rotating = self.rotate_in_parallel(scope);
             let mut rows = RowList::new(self.schema.dimensions);
-            self.copy_vectors(sink, &mut rows)?;
+            match vector_sink {
+                Some(apart) => self.copy_vectors(apart, &mut rows)?,
+                None => self.copy_vectors(sink, &mut rows)?,
+            }
             self.copy_records(sink, &mut rows)?;
             self.write_postings(sink)?;
             match rotating {
@@ -207,14 +237,25 @@ impl<'a> Merge<'a> {
     fn copy_vectors(&self, sink: &mut impl Sink, rows: &mut RowList) -> Result<()> {
         let mut readers =
             self.inputs.iter().map(|input| input.vector_reader()).collect::<Result<Vec<_>>>()?;
-        self.schema
-            .dimensions
-            .inspect(|&dimensions| sink.set_page_bytes(dimensions as usize * size_of::<f32>()));
+        let mut locators = self.inputs.iter().map(|input| input.row_locator()).collect::<Result<Vec<_>>>()?;
+        let (row_bytes, mut copied_rows) =
+            (self.schema.dimensions.unwrap_or(1) as usize * size_of::<f32>(), 0);
+        sink.set_page_bytes(row_bytes);
         for source in self.paced_upserts() {
             let Source { input, ordinal } = source?;
+            let (store, old) = locators[input].locate(ordinal)?.unwrap_or_default();
+            let adopted = self.vector_plan.adopted_place(input, store, old.start);
+            if !self.vector_plan.adopted.is_empty() {
+                rows.vector_places.push(adopted.unwrap_or(copied_rows) as u32);
+            }
+            if adopted.is_some() {
+                rows.vectors.push_length(old.len() * row_bytes);
+                continue;
+            }
             let bytes = readers[input].bytes(ordinal)?;
             rows.vectors.push(bytes, sink.format());
             sink.write(bytes)?;
+            copied_rows += old.len();
         }
         sink.end_section(VECTORS)
     }

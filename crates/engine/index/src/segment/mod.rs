@@ -21,8 +21,10 @@ mod pieces;
 pub(crate) mod removals;
 mod resident;
 mod rows;
+mod saved_file;
 mod sink;
 mod spill;
+mod vector_files;
 mod vectors;
 
 use std::ops::Range;
@@ -38,7 +40,8 @@ use self::cached::Cached;
 use self::patched::PatchLog;
 use self::removals::Removals;
 use self::resident::Resident;
-use self::rows::{RECORDS, REMOVALS, RowList, RowReader, VECTORS};
+use self::rows::{RECORDS, REMOVALS, RowList, RowReader};
+use self::vector_files::VectorFiles;
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
@@ -46,17 +49,20 @@ pub(crate) use clusters::Clusters;
 pub(crate) use codes::intern;
 pub(crate) use column::{Column, keys_of, places_within};
 pub use dots::Dots;
-pub(crate) use file::SavedFile;
 pub(crate) use members::MembershipBits;
 pub(crate) use memory::BYTES_PER_ROW;
 pub(crate) use merge::{Merge, check_open, moved_removals};
 pub(crate) use resident::Readers;
 pub(crate) use rows::{CHAINS, HashedId, Kind, PARTS, Rows, Tombstone, Upserts};
+pub(crate) use saved_file::SavedFile;
 pub(crate) use sink::{FileSink, MemorySink};
+pub(crate) use vector_files::VectorFile;
 pub(crate) use vectors::{FittedBasis, Vectors, version_hash};
 
 /// The section with the inverted index. `tideline-postings` has its layout.
 const POSTINGS: &str = "postings";
+/// About how much a row takes in the sections, not counting its id.
+const STORED_BYTES_PER_ROW: u64 = 38;
 /// A lower bound on the disk space that one token of ordinary text takes.
 const LEAST_TOKEN_BYTES: u64 = 2;
 
@@ -71,7 +77,8 @@ pub(crate) struct Segment {
     patch_log: Mutex<Arc<PatchLog>>,
     /// The segment's file. It is `None` until a checkpoint has saved the segment.
     pub file: Option<SavedFile>,
-    /// The size of the file, or an estimate of it for a segment in memory.
+    vector_files: VectorFiles,
+    /// The size of the files, or an estimate of it for a segment in memory.
     pub bytes: u64,
     /// The size that the merge policy uses. It equals `bytes` unless the text is very repetitive.
     /// Such text takes almost no space, but a merge still has to unpack every token.
@@ -99,6 +106,7 @@ impl Segment {
             removals: Removals::new(&rows, sections.get(REMOVALS).cloned().unwrap_or_default()),
             patch_log: Mutex::default(),
             file,
+            vector_files: VectorFiles::default(),
             bytes,
             merge_bytes: bytes.max(LEAST_TOKEN_BYTES.saturating_mul(rows.tokens)),
             clusters: OnceLock::new(),
@@ -118,7 +126,8 @@ impl Segment {
         let rows = list.write_tables(&mut sink).expect("memory takes any bytes");
         let columns = list.columns.values().map(|column| column.heap_bytes());
         let bytes: usize = sink.sections.iter().map(|(_, section)| section.len()).chain(columns).sum();
-        let bytes = bytes as u64 + BYTES_PER_ROW / 2 * u64::from(rows.changes());
+        // A checkpoint lists the rows, so they count with the size that they have in a list.
+        let bytes = bytes as u64 + (BYTES_PER_ROW - STORED_BYTES_PER_ROW) * u64::from(rows.changes());
         let mut segment = Self::new(rows, sink.sections, bytes, None);
         segment.resident.columns =
             list.columns.into_iter().map(|(name, column)| (name, column.into())).collect();
@@ -133,7 +142,7 @@ impl Segment {
     }
 
     pub fn vector_count(&self) -> usize {
-        (self.sections.bytes(VECTORS) as usize).checked_div(self.rows.vector_bytes()).unwrap_or(0)
+        (self.all_vector_bytes() as usize).checked_div(self.rows.vector_bytes()).unwrap_or(0)
     }
 
     pub fn patch_log(&self) -> Arc<PatchLog> {
@@ -217,13 +226,13 @@ impl Segment {
 
     /// Adds to `reads` what [`Self::read_document`] would have to wait for. Returns the size of all that it reads.
     pub fn name_reads(&self, ordinal: u32, with_vectors: bool, reads: &mut Vec<FileRange>) -> Result<usize> {
-        let rows = if with_vectors { self.row_map()?.rows_of(ordinal) } else { 0..0 };
-        let vectors =
-            rows.start as usize * self.rows.vector_bytes()..rows.end as usize * self.rows.vector_bytes();
+        let (mut locator, row_bytes) = (self.row_locator()?, self.rows.vector_bytes());
+        let (store, rows) = if with_vectors { locator.locate(ordinal)? } else { None }.unwrap_or_default();
+        let vectors = rows.start * row_bytes..rows.end * row_bytes;
         let record = self.row_reader().record_span(ordinal)?;
         let bytes = vectors.len() + record.len();
-        for (name, range) in [(VECTORS, vectors), (RECORDS[0], record)] {
-            if let Some(section) = self.sections.get(name).filter(|_| !range.is_empty()) {
+        for (section, range) in [(locator.section(store), vectors), (self.sections.get(RECORDS[0]), record)] {
+            if let Some(section) = section.filter(|_| !range.is_empty()) {
                 reads.extend(section.stored()?.and_then(|stored| stored.uncached(&range)));
             }
         }

@@ -2,9 +2,10 @@
 //!
 //! | part | while the segment has live documents | afterwards |
 //! |---|---|---|
-//! | the table of upserts, the postings' dictionary, the codes, the row map | always | while old snapshots use them |
-//! | the checksums of vectors, records and postings | always | likewise |
-//! | a column | from its first use, until memory is short | likewise |
+//! | the table of upserts, the postings' dictionary, the first planes of codes, the row map | always | while old snapshots use them |
+//! | where vectors and records are, and the checksums of those and of the postings | always | likewise |
+//! | a column | from its first use, until it is idle and memory is short | likewise |
+//! | the late planes | once searches have missed them, while the node has room | never |
 //! | everything else | never | never |
 //!
 //! A segment without a file keeps everything.
@@ -13,14 +14,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tideline_container::Sections;
+use tideline_container::{Section, Sections};
 use tideline_model::{Error, Result};
 use tideline_postings::Postings;
 use tideline_vectors::{Basis, Codes, RowMap};
 
 use super::cached::Cached;
 use super::column::Column;
-use super::rows::{COLUMN, RECORDS, ROW_MAP, Upserts, VECTORS, malformed};
+use super::rows::{COLUMN, RECORDS, ROW_MAP, Upserts, VECTOR_PLACES, VECTORS, malformed};
 use super::{POSTINGS, Segment, codes};
 
 #[derive(Default)]
@@ -65,7 +66,7 @@ impl Segment {
         self.resident.row_map.get_or_load(|| {
             let map = RowMap::read(&self.sections.read(ROW_MAP)?, self.rows.documents())?;
             let fits = u64::from(map.rows()).checked_mul(self.rows.vector_bytes() as u64)
-                == Some(self.sections.bytes(VECTORS));
+                == Some(self.all_vector_bytes());
             if fits { Ok(map) } else { Err(self.with_location(malformed())) }
         })
     }
@@ -84,10 +85,11 @@ impl Segment {
         let codes = codes::read(self, is_untrusted)?;
         // With these in memory, a search can name the bytes that it needs without reading anything first.
         self.row_map()?;
-        for name in [VECTORS, RECORDS[0]] {
-            self.sections.get(name).map(|section| section.stored()).transpose()?;
-        }
-        self.sections.get(RECORDS[1]).map(|ends| ends.pin()).transpose()?;
+        let named = |names: [&'static str; 2]| names.into_iter().filter_map(|name| self.sections.get(name));
+        named([VECTORS, RECORDS[0]])
+            .chain(self.vector_files.sections())
+            .try_for_each(|it| it.stored().map(drop))?;
+        named([VECTOR_PLACES, RECORDS[1]]).try_for_each(|it| it.pin().map(drop))?;
         self.is_untrusted.store(false, Relaxed);
         Ok(Readers { postings, codes })
     }
@@ -141,6 +143,15 @@ impl Segment {
             .ok_or_else(|| self.with_location(Error::corrupt(format!("the column of {name:?} is malformed"))))
     }
 
+    pub(super) fn all_sections(&self) -> impl Iterator<Item = &Section> {
+        self.sections.iter().map(|(_, section)| section).chain(self.vector_files.sections())
+    }
+
+    /// Frees a file's columns that nothing has used since the last call.
+    pub fn release_idle_columns(&self) {
+        self.resident.columns.values().filter(|_| self.file.is_some()).for_each(Cached::release_if_idle);
+    }
+
     /// Frees all that can be read again, if only old snapshots can need it.
     pub fn release_if_history(&self) {
         if self.file.is_some() && self.removals.is_history() {
@@ -149,7 +160,7 @@ impl Segment {
             upserts.release();
             row_map.release();
             columns.values().for_each(Cached::release);
-            self.sections.iter().for_each(|(_, section)| section.release());
+            self.all_sections().for_each(Section::release);
             self.removals.release();
         }
     }

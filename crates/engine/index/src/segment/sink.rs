@@ -112,6 +112,7 @@ impl<'a> FileSink<'a> {
             digest: Digest(self.whole.finalize().into()),
             length: self.whole.count(),
             directory,
+            has_only_vectors: false,
         })
     }
 }

@@ -17,42 +17,46 @@ use super::rows::{IntegerCursor, VECTOR_FILES, VECTOR_PLACES, VECTORS, decode, m
 use super::{SavedFile, Segment, Source};
 use crate::folder::{Folder, SEGMENT, SegmentFile};
 
-/// One section of f32 rows, in a vector file or in the segment itself.
+/// A vector file, and its section of f32 rows.
 #[derive(Clone)]
-pub(crate) struct VectorStore {
+pub(crate) struct VectorFile {
     pub section: Section,
-    /// It is `None` for the segment's own section.
-    pub file: Option<SavedFile>,
+    pub file: SavedFile,
 }
 
-/// All stores of one segment. A row's *place* is its index among their rows, taken end to end.
+/// The vector files of one segment. Its *stores* are its own section of vectors and then these. A row's *place*
+/// is its index among the rows of all stores, taken end to end.
 #[derive(Default)]
 pub(crate) struct VectorFiles {
-    files: Vec<VectorStore>,
+    files: Vec<VectorFile>,
     /// The place of each file's first row. The rows of the segment's own section precede those.
     starts: Vec<usize>,
 }
 
-impl VectorStore {
+impl VectorFile {
     pub fn open(folder: &Folder, path: &str, listed: SegmentFile) -> Result<Self> {
-        let (file, sections) = SavedFile::open(&*folder.disk, path, listed).map_err(|error| error.within(path))?;
-        Ok(Self { section: sections.require(VECTORS)?.clone(), file: Some(file) })
-    }
-
-    pub fn listed(&self) -> Option<SegmentFile> {
-        Some(self.file.as_ref()?.listed)
+        let (file, sections) =
+            SavedFile::open(&*folder.disk, path, listed).map_err(|error| error.within(path))?;
+        Ok(Self { section: sections.require(VECTORS)?.clone(), file })
     }
 }
 
 impl VectorFiles {
     /// Opens the files that a segment names, except those that are `at_hand`.
-    pub fn open(folder: &Folder, sections: &Sections, row_bytes: usize, at_hand: &[VectorStore]) -> Result<Self> {
+    pub fn open(
+        folder: &Folder,
+        sections: &Sections,
+        row_bytes: usize,
+        at_hand: &[VectorFile],
+    ) -> Result<Self> {
         let Some(list) = sections.get(VECTOR_FILES) else { return Ok(Self::default()) };
         let (mut all, mut bytes) = (Self::default(), sections.bytes(VECTORS) as usize);
         for listed in decode::<Vec<SegmentFile>>(&list.read_all()?)? {
-            let open = || VectorStore::open(folder, &folder.path_of(&listed.name(SEGMENT)), listed);
-            let store = at_hand.iter().find(|it| it.listed() == Some(listed)).cloned().map_or_else(open, Ok)?;
-            all.starts.push(bytes.checked_div(row_bytes).filter(|_| listed.has_only_vectors).ok_or_else(malformed)?);
+            let open = || VectorFile::open(folder, &folder.path_of(&listed.name(SEGMENT)), listed);
+            let store = at_hand.iter().find(|it| it.file.listed == listed).cloned().map_or_else(open, Ok)?;
+            all.starts.push(
+                bytes.checked_div(row_bytes).filter(|_| listed.has_only_vectors).ok_or_else(malformed)?,
+            );
             bytes += store.section.len();
             all.files.push(store);
         }
@@ -60,13 +64,16 @@ impl VectorFiles {
     }
 
     pub fn files(&self) -> impl Iterator<Item = &SavedFile> {
-        self.files.iter().flat_map(|store| &store.file)
+        self.files.iter().map(|store| &store.file)
     }
 
     pub fn sections(&self) -> impl Iterator<Item = &Section> {
         self.files.iter().map(|store| &store.section)
     }
 }
+
+/// The store that has a document's rows, and their indexes in it.
+pub(crate) type Location = (usize, Range<usize>);
 
 /// Finds the rows of a segment's documents.
 pub(crate) struct RowLocator<'a> {
@@ -85,7 +92,8 @@ impl Segment {
 
     /// The size of all of the segment's f32 vectors.
     pub fn all_vector_bytes(&self) -> u64 {
-        self.sections.bytes(VECTORS) + self.vector_files.sections().map(|section| section.len() as u64).sum::<u64>()
+        self.sections.bytes(VECTORS)
+            + self.vector_files.sections().map(|section| section.len() as u64).sum::<u64>()
     }
 }
 
@@ -100,14 +108,25 @@ impl<'a> RowLocator<'a> {
         store.checked_sub(1).map_or(self.own, |file| Some(&self.segment.vector_files.files[file].section))
     }
 
-    /// The store that has a document's rows, and their indexes in it. It is `None` if the document has none.
+    /// The location of each of these documents that has rows, after its index among them. Nothing comes between
+    /// the look-ups, so their cache misses overlap.
+    pub fn locate_all(&mut self, ordinals: &[u32]) -> Result<Vec<(usize, Location)>> {
+        let mut all = Vec::with_capacity(ordinals.len());
+        for (index, &ordinal) in ordinals.iter().enumerate() {
+            all.extend(self.locate(ordinal)?.map(|location| (index, location)));
+        }
+        Ok(all)
+    }
+
+    /// It is `None` if the document has no rows.
     #[inline]
-    pub fn locate(&mut self, ordinal: u32) -> Result<Option<(usize, Range<usize>)>> {
+    pub fn locate(&mut self, ordinal: u32) -> Result<Option<Location>> {
         let (rows, row_bytes) = (self.row_map.rows_of(ordinal), self.segment.rows.vector_bytes());
         if rows.is_empty() || row_bytes == 0 {
             return Ok(None);
         }
-        let place = if self.places.is_absent() { rows.start } else { self.places.get(ordinal)? as u32 } as usize;
+        let place =
+            if self.places.is_absent() { rows.start } else { self.places.get(ordinal)? as u32 } as usize;
         let starts = &self.segment.vector_files.starts;
         let store = starts.partition_point(|&start| start <= place);
         let first = place - store.checked_sub(1).map_or(0, |file| starts[file]);
@@ -121,7 +140,7 @@ impl<'a> RowLocator<'a> {
 /// Which vectors a merge copies, and which files it adopts. The copied rows get the first places.
 #[derive(Default)]
 pub(crate) struct VectorPlan {
-    pub adopted: Vec<VectorStore>,
+    pub adopted: Vec<VectorFile>,
     /// For each input and each of its stores, how many adopted rows precede it, if it is adopted.
     offsets: Vec<Vec<Option<usize>>>,
     pub copied_rows: usize,
@@ -140,7 +159,8 @@ impl VectorPlan {
         for (input, kept_rows) in inputs.iter().zip(kept_rows) {
             let mut offsets = vec![None];
             for (store, &rows) in input.vector_files.files.iter().zip(&kept_rows[1..]) {
-                let is_whole = format == Format::Two && rows * input.rows.vector_bytes() == store.section.len();
+                let is_whole =
+                    format == Format::Two && rows * input.rows.vector_bytes() == store.section.len();
                 offsets.push(is_whole.then_some(adopted_rows));
                 plan.adopted.extend(is_whole.then(|| store.clone()));
                 adopted_rows += if is_whole { rows } else { 0 };

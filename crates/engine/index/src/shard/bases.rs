@@ -285,7 +285,7 @@ mod tests {
         // This is how version 0.3.0 wrote a file.
         let mut sink = FileSink::create(&disk, &path, Format::One).unwrap();
         let rows = merge.write_with_prefix_codes(&mut sink).unwrap();
-        let old = Segment::save(&shard.folder, rows, sink).unwrap();
+        let old = Segment::save(&shard.folder, rows, &[], sink).unwrap();
         assert!(old.has_basis_of_unknown_sample);
         let listed = old.file.as_ref().unwrap().listed;
         shard

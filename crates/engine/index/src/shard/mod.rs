@@ -5,6 +5,7 @@ mod bases;
 mod erase;
 mod memory;
 mod open;
+mod pins;
 mod rewrite;
 mod scrub;
 
@@ -12,6 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use tideline_container::Format;
 use tideline_model::{CollectionUid, Result, Schema, Snapshot};
@@ -23,7 +25,7 @@ use self::open::{Reserve, load};
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
 use crate::past_patches::PastPatches;
-use crate::segment::{Segment, build_run, check_open, removals};
+use crate::segment::{SavedFile, Segment, build_run, check_open, removals};
 use crate::view::Searchable;
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
 
@@ -44,6 +46,8 @@ pub struct ShardStore {
     pub(crate) erased_through: AtomicU64,
     /// The number up to which the current pass of the erasure goes. None is under way unless it is higher.
     pub(crate) erasing_through: AtomicU64,
+    /// See [`Self::is_verified`].
+    awaits_scrub: AtomicBool,
     pub(crate) scrubbing: Mutex<ScrubProgress>,
     /// Everything that writes to the folder holds this for reading, so that `close` can wait for
     /// all of it.
@@ -92,9 +96,13 @@ impl State {
         self.earlier.get_or_insert_with(|| (snapshot, Arc::default())).1.clone()
     }
 
+    /// Two segments may have equal vector files, which are then one.
+    fn files(&self) -> impl Iterator<Item = &SavedFile> {
+        self.segments.iter().flat_map(|segment| segment.files()).unique_by(|file| file.listed.digest)
+    }
+
     pub fn listing(&self, uid: Option<CollectionUid>) -> FileListing {
-        let files = self.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.listed));
-        FileListing { durable: self.durable, files: files.collect(), uid }
+        FileListing { durable: self.durable, files: self.files().map(|file| file.listed).collect(), uid }
     }
 }
 
@@ -131,6 +139,7 @@ impl ShardStore {
             ),
             erased_through: AtomicU64::new(0),
             erasing_through: AtomicU64::new(0),
+            awaits_scrub: AtomicBool::new(false),
             scrubbing: Mutex::default(),
             writing: RwLock::default(),
             checkpointing: Mutex::default(),
@@ -152,9 +161,8 @@ impl ShardStore {
         Self::check_files(disk.clone(), folder)?;
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
-        let open =
-            |&file: &SegmentFile| Segment::open(&folder, &folder.path_of(&file.name(SEGMENT)), file, true);
-        let dimensions = listing.files.last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
+        let open = |&file: &SegmentFile| Segment::open(&folder, &folder.path_of(&file.name(SEGMENT)), file);
+        let dimensions = listing.segments().last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
         let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
         let segments = load(&folder, &listing, &schema, &settings, None)?;
         Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default(), Arc::default()))
@@ -290,8 +298,7 @@ impl ShardStore {
     /// node can copy it.
     pub fn export(&self) -> CheckpointExport {
         let state = self.state();
-        let contents =
-            state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.content.clone()));
+        let contents = state.files().map(|file| file.content.clone());
         CheckpointExport { listing: state.listing(self.uid()), contents: contents.collect() }
     }
 

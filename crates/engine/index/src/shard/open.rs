@@ -32,16 +32,19 @@ pub(super) fn load(
         if let Some(reserve) = reserve {
             reserve([held_bytes.load(Relaxed), Segment::memory_to_open(&*folder.disk, &path, listed)?])?;
         }
-        let segment = Segment::open(folder, &path, listed, true)?;
+        let segment = Segment::open(folder, &path, listed)?;
         if segment.rows.dimensions != schema.dimensions
             || segment.rows.last_number.max(segment.rows.removals_through) > listing.durable
         {
             return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
         }
+        if !segment.files().all(|file| listing.files.contains(&file.listed)) {
+            return Err(Error::corrupt("the manifest lacks a file of vectors").within(path));
+        }
         held_bytes.fetch_add(segment.heap_bytes(), Relaxed);
         Ok(Arc::new(segment))
     };
-    let segments: Arc<[_]> = in_parallel(&listing.files, threads, open)?.into();
+    let segments: Arc<[_]> = in_parallel(&Vec::from_iter(listing.segments().copied()), threads, open)?.into();
     log_later_removals(&segments, threads)?;
     past_patches::fill_logs(&segments, listing.durable, settings)?;
     let reserve_more = |bytes| match reserve {

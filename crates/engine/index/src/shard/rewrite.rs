@@ -11,11 +11,11 @@ use tideline_container::Format;
 use tideline_model::{ErrorCode, Result, Snapshot};
 use tideline_postings::DocSet;
 
-use crate::folder::PART;
+use crate::folder::{PART, SegmentFile};
 use crate::policy::{self, Size};
 use crate::segment::{
-    BYTES_PER_ROW, FileSink, FittedBasis, MemorySink, Merge, Segment, Source, Vectors, check_open,
-    moved_removals,
+    BYTES_PER_ROW, FileSink, FittedBasis, MemorySink, Merge, Segment, Source, VectorFile, Vectors,
+    check_open, moved_removals,
 };
 use crate::shard::State;
 use crate::{RewriteCost, Settings, ShardStore, purge};
@@ -39,6 +39,8 @@ struct RewriteGuard<'a> {
     shard: &'a ShardStore,
     segments: Vec<Arc<Segment>>,
     drafts: Vec<String>,
+    /// The drafts that are complete.
+    arrivals: Vec<(String, SegmentFile)>,
 }
 
 impl ShardStore {
@@ -252,7 +254,7 @@ impl ShardStore {
             free.map(|segment| (segment, size(segment, saved, &self.settings))).unzip();
         let segments: Vec<_> = choose(&sizes).into_iter().map(|place| free[place].clone()).collect();
         claimed.extend_from_slice(&segments);
-        RewriteGuard { shard: self, segments, drafts: Vec::new() }
+        RewriteGuard { shard: self, segments, drafts: Vec::new(), arrivals: Vec::new() }
     }
 
     /// Reserves one file. The result is empty if a merge is using the file or has replaced it.
@@ -261,7 +263,7 @@ impl ShardStore {
         let is_free = !is_among(segment, &claimed) && is_among(segment, &self.state().segments);
         let segments = Vec::from_iter(is_free.then(|| segment.clone()));
         claimed.extend_from_slice(&segments);
-        RewriteGuard { shard: self, segments, drafts: Vec::new() }
+        RewriteGuard { shard: self, segments, drafts: Vec::new(), arrivals: Vec::new() }
     }
 
     /// Replaces the inputs by the outputs, after carrying over the last removals and patches. The
@@ -308,14 +310,11 @@ impl RewriteGuard<'_> {
         choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<Output> {
         let shard = self.shard;
-        let path = shard.folder.reserve_draft();
-        self.drafts.push(path.clone());
         let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed)?.erasing(purged)?;
         let basis = choose_basis(shard, &merge.vectors()?)?;
-        let merge = merge.rotating(basis).recording_removals(saved);
-        let mut sink = FileSink::create(&*shard.folder.disk, &path, shard.format())?;
-        let rows = merge.write(&mut sink)?;
-        let mut output = Output::new(Segment::save(&shard.folder, rows, sink)?, inputs, &merge);
+        let format = shard.format();
+        let merge = merge.rotating(basis).recording_removals(saved).adopting(format)?;
+        let mut output = Output::new(self.save(&merge, format)?, inputs, &merge);
         purge::once_unexplained(&shard.state().segments, &output.segment)?;
         output.carry_logs(shard.applied())?;
         output
@@ -336,12 +335,33 @@ impl RewriteGuard<'_> {
         Ok(output)
     }
 
+    /// Writes a segment's file, and one for the vectors that it copies if those are many.
+    fn save(&mut self, merge: &Merge, format: Format) -> Result<Segment> {
+        let ShardStore { folder, schema, settings, .. } = self.shard;
+        let copied_bytes =
+            merge.vector_plan.copied_rows * schema.dimensions.unwrap_or(0) as usize * size_of::<f32>();
+        let are_apart = format == Format::Two && copied_bytes >= settings.min_vector_file_bytes;
+        let (path, vector_path) = (folder.reserve_draft(), are_apart.then(|| folder.reserve_draft()));
+        self.drafts.extend([path.clone()].into_iter().chain(vector_path.clone()));
+        let create = |path| FileSink::create(&*folder.disk, path, format);
+        let (mut sink, mut vector_sink) = (create(&path)?, vector_path.as_deref().map(create).transpose()?);
+        let rows = merge.write_with_vectors_in(vector_sink.as_mut(), &mut sink)?;
+        let mut vector_files = merge.vector_plan.adopted.clone();
+        if let Some(apart @ FileSink { path, .. }) = vector_sink {
+            let listed = SegmentFile { has_only_vectors: true, ..apart.close()? };
+            vector_files.insert(0, VectorFile::open(folder, path, listed)?);
+            self.arrivals.push((path.to_owned(), listed));
+        }
+        let segment = Segment::save(folder, rows, &vector_files, sink)?;
+        self.arrivals.extend(segment.file.as_ref().map(|file| (path.clone(), file.listed)));
+        Ok(segment)
+    }
+
     fn commit(mut self, outputs: Vec<Output>, durable: Snapshot) -> Result<()> {
         let shard = self.shard;
         let _committing = shard.committing.lock();
         let listing = shard.state().rewritten(&self.segments, &outputs, durable).listing(shard.uid());
-        let files = outputs.iter().filter_map(|output| Some(output.segment.file.as_ref()?.listed));
-        shard.folder.commit(&listing, &self.drafts.iter().cloned().zip(files).collect::<Vec<_>>())?;
+        shard.folder.commit(&listing, &self.arrivals)?;
         shard.folder.release_drafts(&std::mem::take(&mut self.drafts));
         let _changing = shard.changing.lock();
         shard.swap(&self.segments, outputs, durable);

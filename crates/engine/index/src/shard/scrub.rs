@@ -1,6 +1,7 @@
 //! The scrub, which reads files back a little at a time, to find damage before a search does.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tideline_model::{Digest, Error, Result};
 use tideline_runtime::Disk;
@@ -19,8 +20,7 @@ pub(crate) struct ScrubProgress {
 }
 
 impl ShardStore {
-    /// Checks every byte of the checkpoint in `folder`. This must come before [`Self::open`], which maps the
-    /// files: touching a mapped block that the device can't read kills the process.
+    /// Checks every byte of the checkpoint in `folder`.
     pub fn check_files(disk: Arc<dyn Disk>, folder: &str) -> Result<()> {
         let folder = Folder::new(disk, folder);
         let check = |file: SegmentFile| {
@@ -29,13 +29,25 @@ impl ShardStore {
         folder.listing()?.files.into_iter().try_for_each(check)
     }
 
+    /// Notes that the shard was opened without [`Self::check_files`].
+    pub fn postpone_check(&self) {
+        self.awaits_scrub.store(true, Relaxed);
+    }
+
+    /// It is false from [`Self::postpone_check`] until the scrub has completed a pass.
+    pub fn is_verified(&self) -> bool {
+        !self.awaits_scrub.load(Relaxed)
+    }
+
     /// Checks up to `max_bytes` more of the shard's files. Returns true if that completed a pass
     /// over all of them, in which case the next call starts a new pass.
     pub fn scrub(&self, max_bytes: u64) -> Result<bool> {
         let outcome = self.scrub_on(max_bytes);
         // Once the shard is closed, an import may change its folder, and that must not be reported
         // as damage.
-        check_open(&self.closed).and(outcome)
+        check_open(&self.closed)
+            .and(outcome)
+            .inspect(|is_complete| _ = self.awaits_scrub.fetch_and(!is_complete, Relaxed))
     }
 
     fn scrub_on(&self, max_bytes: u64) -> Result<bool> {

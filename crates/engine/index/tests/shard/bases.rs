@@ -227,3 +227,26 @@ fn damage_to_a_basis_is_found() {
         assert_eq!(open(&disk, 1000).err().map(|error| error.code), Some(ErrorCode::CorruptData));
     }
 }
+
+#[test]
+fn late_planes_are_pinned_once_they_are_missed_and_only_while_there_is_room() {
+    let (shard, corpus) = (open(&MemoryDisk::default(), 1000).unwrap(), corpus(1, Shape::Embedding));
+    save_files(&shard, &corpus, 0..1);
+    let view = shard.view(shard.applied());
+    let block = view.segments().unwrap()[0].codes().unwrap().block(0);
+    let query = corpus.document(1 << 20).vector.unwrap();
+    let search = || {
+        let coded = block.code_query(tideline_kernels::Isa::best(), &query, &Default::default());
+        let request = tideline_vectors::Request { coded: &coded, wanted: block.presence(), threshold: -1.0 };
+        block.sweep(tideline_kernels::Isa::best(), &[request], |_, _| -1.0);
+    };
+    let heap_after_pinning = |has_room| shard.pin_wanted(|_| has_room).map(|()| shard.heap_bytes()).unwrap();
+    let least = shard.heap_bytes();
+    assert_eq!(heap_after_pinning(true), least, "no search has missed a plane");
+    search();
+    let least = heap_after_pinning(false);
+    search();
+    assert!(heap_after_pinning(true) >= least + 64 * FILE_DOCUMENTS);
+    shard.unpin();
+    assert_eq!(shard.heap_bytes(), least);
+}

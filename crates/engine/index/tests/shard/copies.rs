@@ -103,6 +103,7 @@ fn a_large_file_is_checked_in_steps_that_miss_no_byte() {
         digest: Digest(blake3::hash(&content).into()),
         length: content.len() as u64,
         directory: None,
+        has_only_vectors: false,
     };
     for damaged in [None, Some(9), Some(content.len() / 2), Some(content.len() - 1)] {
         let listing = FileListing { files: vec![file], ..FileListing::default() };

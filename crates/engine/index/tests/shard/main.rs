@@ -16,4 +16,5 @@ mod retagging;
 mod review;
 mod room;
 mod snapshots;
+mod vector_files;
 mod world;

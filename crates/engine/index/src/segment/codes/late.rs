@@ -6,6 +6,8 @@ use tideline_container::{Section, Sections};
 use tideline_model::Result;
 use tideline_vectors::{LatePlanes, PlaneBytes, Planes};
 
+use crate::segment::Segment;
+
 /// About what the disk reads for an f32 row that a late plane would have ruled out.
 const BYTES_PER_MISSED_ROW: usize = 4096;
 
@@ -41,5 +43,25 @@ impl LatePlanes for PlaneSections {
 
     fn note_missed(&self, plane: usize, rows: usize) {
         self.0[plane].iter().for_each(|section| section.note_wanted(rows * BYTES_PER_MISSED_ROW));
+    }
+}
+
+impl Segment {
+    fn planes(&self) -> impl Iterator<Item = [Section; 2]> {
+        (0..).map(section_names).map_while(|[codes, measures]| {
+            Some([self.sections.get(&codes)?.clone(), self.sections.get(&measures)?.clone()])
+        })
+    }
+
+    /// The number and the sections of each plane that is not pinned, and that has been missed since the last call.
+    pub fn take_wanted_planes(&self) -> impl Iterator<Item = (usize, [Section; 2])> {
+        self.planes()
+            .enumerate()
+            .filter(|(_, [codes, measures])| codes.take_wanted_bytes() > 0 && measures.pinned().is_none())
+    }
+
+    /// Frees the late planes. The first ones belong to the codes, and stay.
+    pub fn unpin_planes(&self) {
+        self.planes().flatten().for_each(|section| section.unpin());
     }
 }

@@ -76,7 +76,7 @@ impl Integers {
 }
 
 /// An array that is read on demand.
-pub(super) struct IntegerCursor<'a> {
+pub(crate) struct IntegerCursor<'a> {
     bytes: Cursor<'a>,
     width: usize,
 }

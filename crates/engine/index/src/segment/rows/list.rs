@@ -59,6 +59,9 @@ pub(crate) struct RowList {
     pub removals: Vec<(Snapshot, u32)>,
     #[serde(skip)]
     pub removals_through: Snapshot,
+    /// See [`super::VECTOR_PLACES`].
+    #[serde(skip)]
+    pub vector_places: Vec<u32>,
 }
 
 /// Where each document's bytes end in the section of vectors or of records. Format 1 also has their CRC-32s.
@@ -70,8 +73,13 @@ pub(crate) struct Blobs {
 
 impl Blobs {
     pub fn push(&mut self, bytes: &[u8], format: Format) {
-        self.ends.push(self.ends.last().unwrap_or(&0) + bytes.len());
+        self.push_length(bytes.len());
         self.checksums.extend((format == Format::One).then(|| crc32fast::hash(bytes)));
+    }
+
+    /// Format 2 needs no more than this.
+    pub fn push_length(&mut self, bytes: usize) {
+        self.ends.push(self.ends.last().unwrap_or(&0) + bytes);
     }
 
     pub fn lengths(&self) -> impl Iterator<Item = usize> + Clone {

@@ -32,6 +32,7 @@ use tideline_container::Sections;
 use tideline_model::{Digest, Error, Result, Snapshot};
 
 pub(crate) use id_filter::HashedId;
+pub(crate) use integers::IntegerCursor;
 pub(crate) use list::{ByWrite, RowList, Tombstone};
 pub(crate) use patch_rows::PatchRows;
 pub(crate) use reader::RowReader;
@@ -44,6 +45,10 @@ const LENGTHS: &str = "lengths";
 /// The f32 vectors, with a page for each, and the `RowMap` that says whose they are.
 pub(crate) const VECTORS: &str = "vectors";
 pub(crate) const ROW_MAP: &str = "row_map";
+/// The list of the segment's vector files, in the tagged encoding. Then the place of each upsert's first row,
+/// unless the rows are in the order of the upserts. See `vector_files`.
+pub(crate) const VECTOR_FILES: &str = "vector_files";
+pub(crate) const VECTOR_PLACES: &str = "vector_places";
 /// Each upsert's record, and where it ends.
 pub(crate) const RECORDS: [&str; 2] = ["records", "record_ends"];
 /// The [`Tombstone`] of each erased upsert and then of each erased patch, in the tagged encoding, and where it ends.
@@ -216,7 +221,7 @@ impl Rows {
     }
 }
 
-fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub(crate) fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     tideline_codec::decode(bytes).map_err(|error| Error::corrupt(error.to_string()))
 }
 

@@ -6,7 +6,7 @@ use tideline_vectors::RowMap;
 use super::integers::{pack, pack_ends};
 use super::{
     CHAINS, COLUMN, EDITS, FITTED_ON, Kind, LENGTHS, PARTS, PATCH_EDITS, PATCH_SALTS, RECORDS, REMOVALS,
-    ROW_MAP, RowList, Rows, SUMMARY, TOMBSTONES, id_filter,
+    ROW_MAP, RowList, Rows, SUMMARY, TOMBSTONES, VECTOR_PLACES, id_filter,
 };
 use crate::segment::sink::{SMALL_PAGE_BYTES, Sink};
 
@@ -81,6 +81,7 @@ impl RowList {
 
     fn write_about_upserts(&self, sink: &mut impl Sink) -> Result<()> {
         put(sink, LENGTHS, [pack(self.lengths.iter().map(|&length| length.into()))])?;
+        put(sink, VECTOR_PLACES, [pack(self.vector_places.iter().map(|&place| place.into()))])?;
         put(sink, RECORDS[1], [pack_ends(self.records.lengths())])?;
         if let Some(dimensions) = self.dimensions {
             let counts = self.vectors.lengths().map(|bytes| (bytes / size_of::<f32>()) as u32 / dimensions);

@@ -9,26 +9,29 @@ use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
-use crate::{ReplicaPhase, Replication};
+use crate::Replication;
 
 /// One step reads this many of [`crate::Settings::chunk_bytes`].
 const CHUNKS_PER_STEP: u64 = 8;
 
 impl Replication {
-    pub(super) async fn keep_verifying(self: Arc<Self>, replica: Arc<Replica>) {
+    /// How much one step reads. A replica that is no larger than this is simply hashed before it opens.
+    pub(crate) fn verified_bytes_per_step(&self) -> u64 {
+        CHUNKS_PER_STEP * self.settings.chunk_bytes
+    }
+
+    pub(crate) async fn keep_verifying(self: Arc<Self>, replica: Arc<Replica>) {
         let mut states = replica.state.subscribe();
-        while states.wait_for(|state| state.is_unverified && state.phase == ReplicaPhase::Serving).await.is_ok() {
-            let Some(index) = replica.serving_index() else { continue };
-            let (began, bytes, read) = (Instant::now(), CHUNKS_PER_STEP * self.settings.chunk_bytes, index.clone());
-            match self.env.blocking(move || read.scrub(bytes)).await {
+        loop {
+            let Some(index) = replica.serving_index().filter(|index| !index.is_verified()) else {
+                let _ = states.changed().await;
+                continue;
+            };
+            let (began, bytes) = (Instant::now(), self.verified_bytes_per_step());
+            match self.env.blocking(move || index.scrub(bytes)).await {
                 // Searches get at least half of the disk's time.
                 Ok(false) => sleep(began.elapsed()).await,
-                Ok(true) => {
-                    replica.state.send_modify(|state| {
-                        state.is_unverified &= !state.index.as_ref().is_some_and(|open| Arc::ptr_eq(open, &index));
-                    });
-                    self.progressed.notify_one();
-                }
+                Ok(true) => self.progressed.notify_one(),
                 Err(error) => self.recover_from(&replica, "scrub", error).await,
             }
         }

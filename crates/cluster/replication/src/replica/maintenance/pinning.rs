@@ -1,10 +1,9 @@
 //! Lends a node's spare memory to its replicas, and takes it back when anything else needs it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_model::ErrorCode;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
@@ -20,7 +19,7 @@ const PINNED_TWENTIETHS: u64 = 8;
 
 /// The replicas that may have pinned planes.
 #[derive(Default)]
-struct Borrowers(Mutex<Vec<std::sync::Weak<Replica>>>);
+struct Borrowers(Mutex<Vec<Weak<Replica>>>);
 
 impl Replication {
     pub(crate) async fn keep_pinning(self: Arc<Self>) {
@@ -45,7 +44,9 @@ impl Replication {
     }
 
     async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) {
-        let Some(index) = replica.serving_index().filter(|it| it.stored_bytes() >= LEAST_STORED_BYTES) else { return };
+        let Some(index) = replica.serving_index().filter(|it| it.stored_bytes() >= LEAST_STORED_BYTES) else {
+            return;
+        };
         // Searches may have read columns since the last time.
         replica.update_memory();
         let memory = self.env.memory.clone();
@@ -63,11 +64,9 @@ impl Replication {
             borrowers.add(&replica);
             replica.update_memory();
         }
+        drop(charge);
         if let Err(error) = pinned {
-            if error.code == ErrorCode::CorruptData {
-                replica.suspect();
-            }
-            self.env.failures.report("scrub", &error.within(replica.shard_ref));
+            self.recover_from(&replica, "scrub", error).await;
         }
     }
 }
@@ -82,7 +81,7 @@ impl Borrowers {
     /// Unpins all planes, and returns whether there may have been any.
     fn take_back(&self) -> bool {
         let all = std::mem::take(&mut *self.0.lock());
-        for replica in all.iter().filter_map(std::sync::Weak::upgrade) {
+        for replica in all.iter().filter_map(Weak::upgrade) {
             replica.index().inspect(|index| index.unpin());
             replica.update_memory();
         }
