@@ -1,5 +1,6 @@
 """A move from a node with much memory to one with little."""
 
+import random
 import re
 from pathlib import Path
 
@@ -10,9 +11,8 @@ from support import eventually
 LIMIT_MIB = 128
 
 
-# It is not strict, since on a slow machine a checkpoint may take the write out of the queue first.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue: see the README")
-def test_a_move_just_after_a_large_write_keeps_a_small_node_within_its_limit(own_cluster):
+@pytest.mark.parametrize("is_repetitive", [True, False])
+def test_a_move_just_after_a_large_write_keeps_a_small_node_within_its_limit(own_cluster, is_repetitive):
     http, url = own_cluster.http, own_cluster.urls[0]
 
     def holder():
@@ -34,6 +34,10 @@ def test_a_move_just_after_a_large_write_keeps_a_small_node_within_its_limit(own
     documents = [
         {"id": f"d{number}", "text": f"z{number}" + " lorem ipsum" * 450} for number in range(10_000)
     ]
+    if not is_repetitive:
+        # Its index is about as large as the write, and so doesn't fit in the small node either.
+        dice, words = random.Random(1), [f"w{number:04}" for number in range(5000)]
+        documents = [{"id": it["id"], "text": " ".join(dice.choices(words, k=900))} for it in documents]
     http.post(f"{url}/v1/collections/cases/write", json={"upsert": documents}).raise_for_status()
     http.put(f"{url}/v1/cluster/nodes/{source}/drain").raise_for_status()
     eventually("the move", lambda: holder() != source or max(map(peak_mib, small)) > LIMIT_MIB)

@@ -220,10 +220,39 @@ pub struct HistoryBody {
     /// The page is complete up to this snapshot. Pass it as `after` to get the next page.
     #[schema(value_type = u64)]
     pub through: Snapshot,
+    /// If this is present, the page holds only a piece of the next write after `through`, up to this id. Pass it
+    /// as `after_id` to get the next piece.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub through_id: Option<DocId>,
     /// The numbers of earlier writes whose content was erased by the purges on this page. Any copy
     /// of those writes is out of date.
     #[schema(value_type = Vec<u64>)]
     pub purged: Vec<Snapshot>,
+}
+
+impl HistoryBody {
+    /// With this value in the header `Prefer`, a client says that it can put the pieces of a write together.
+    pub const IN_PIECES: &str = "pieces";
+
+    /// Adds the page that follows this one, which must end in the middle of a write.
+    pub fn add_piece(&mut self, next: Self) {
+        for piece in next.writes {
+            let Some(write) = self.writes.last_mut().filter(|write| write.number == piece.number) else {
+                self.writes.push(piece);
+                continue;
+            };
+            let ArchivedWrite { number: _, upsert, delete, purge, erased, patch, erased_patch } = piece;
+            write.upsert.extend(upsert);
+            write.delete.extend(delete);
+            write.purge.extend(purge);
+            write.erased.extend(erased);
+            write.patch.extend(patch);
+            write.erased_patch.extend(erased_patch);
+        }
+        self.purged.extend(next.purged);
+        (self.through, self.through_id) = (next.through, next.through_id);
+    }
 }
 
 /// One page of the idempotency keys that a collection's writes of the last day had.

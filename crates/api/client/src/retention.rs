@@ -71,9 +71,18 @@ impl Client {
         read(self.request(Method::POST, &path).json(body)).await
     }
 
+    /// One page of whole writes. A large write is read in pieces, so that no node has to hold it.
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {
-        let request = self.request(Method::GET, &["v1", "collections", collection, "history"]);
-        read(request.query(&[("after", after), ("through", through)])).await
+        let request = |after, through| {
+            let request = self.request(Method::GET, &["v1", "collections", collection, "history"]);
+            request.header("Prefer", HistoryBody::IN_PIECES).query(&[("after", after), ("through", through)])
+        };
+        let mut page: HistoryBody = read(request(after, through)).await?;
+        while let Some(id) = &page.through_id {
+            let next = request(page.through, Snapshot(page.through.0 + 1)).query(&[("after_id", id)]);
+            page.add_piece(read(next).await?);
+        }
+        Ok(page)
     }
 
     pub async fn idempotency_keys(&self, collection: &str, after: Option<&str>) -> Result<IdempotencyKeys> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_model::{Error, ErrorCode, NodeId, Result, Version};
 use tideline_state::Incarnation;
 use tideline_transport::{decode_first, encode};
 use tokio::sync::oneshot;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::Replication;
 use crate::messages::{Notes, Request, Store};
 use crate::parts::Note;
+use crate::settings::LARGEST_PIECE_BYTES;
 
 /// A call that fails before its time is up is made once more, after this long.
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(20);
@@ -138,9 +139,17 @@ impl Replication {
         }
         let bytes = errands.iter().map(E::bytes).sum();
         let _permits = E::MAY_BE_REFUSED.then(|| self.sending.try_acquire(node, bytes)).transpose()?;
+        let no_reply = || Error::new(ErrorCode::ShardUnavailable, "no reply");
+        // A much smaller node could pass its limit just by receiving what it is going to refuse.
+        if E::MAY_BE_REFUSED
+            && bytes > LARGEST_PIECE_BYTES
+            && self.log.cluster_state().version() >= Version::V5
+        {
+            let room = self.ask_among::<Result<()>>(node, Request::Announce(bytes), bytes, all_bytes);
+            room.await.ok_or_else(no_reply)??;
+        }
         let news = || self.log.news_for(node, MAX_NEWS_BYTES / calls);
         let reply = self.call_among(node, E::request(errands, news), bytes, all_bytes).await;
-        let no_reply = || Error::new(ErrorCode::ShardUnavailable, "no reply");
         let (outcomes, rest) = reply.as_deref().and_then(decode_first).ok_or_else(no_reply)?;
         decode_first(rest).into_iter().for_each(|(position, _)| self.log.hear_of_position(node, position));
         Ok(outcomes)

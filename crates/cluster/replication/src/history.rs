@@ -6,65 +6,109 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use serde::de::DeserializeOwned;
 use tideline_index::View;
-use tideline_model::{Change, Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Write};
+use tideline_model::{
+    Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Version, Write,
+};
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_state::{ShardRef, ShardState};
 use tokio::sync::SemaphorePermit;
 
 use crate::messages::{HistoryRange, Request};
-use crate::space::reserve_to_read;
 use crate::{Replication, Settings};
 
 const MAX_SHARDS_AT_ONCE: u64 = 16;
-/// A shard answers with at least one whole write, however large. So one is asked at a time for each
+/// A shard answers with at least one whole document, however large. So one is asked at a time for each
 /// such amount of `Settings::memory_bytes`, which is one for every 256 MiB of the node's limit.
 const MEMORY_BYTES_PER_SHARD: u64 = 32 << 20;
-/// A page has at most the size of this many chunks, unless it is a single write, which is never split.
+/// A page has at most the size of this many chunks, unless it is a single change.
 const CHUNKS_PER_PAGE: u64 = 8;
 /// A page of tiny changes takes several times its size, so a node that is nearly full makes shorter ones.
 const SHRINKING_OF_PAGES: u64 = 4;
+/// A write that is asked for whole is held as changes, as the body of the answer, and as its JSON.
+const COPIES_OF_A_WHOLE_WRITE: u64 = 3;
 
 pub(crate) fn shards_at_once(settings: &Settings) -> usize {
     (settings.memory_bytes / MEMORY_BYTES_PER_SHARD).clamp(1, MAX_SHARDS_AT_ONCE) as usize
 }
 
+/// A place in a collection's history: after a write, and perhaps after one id of the next write.
+type Place = (Snapshot, Option<DocId>);
+
 /// The shards' pages that have arrived so far, merged into one.
-#[derive(Default)]
 struct JoinedPages {
-    /// Each write with its size.
-    writes: BTreeMap<Snapshot, (Write, u64)>,
+    /// Each change with its size, by the place just after it.
+    changes: BTreeMap<Place, (Change, u64)>,
     bytes: u64,
-    through: Snapshot,
+    end: Place,
     purged: BTreeSet<Snapshot>,
+    may_divide: bool,
 }
 
 impl Replication {
     /// Returns the first page of the writes after `after` and up to `through`. It has at least one write, if
-    /// there is any.
+    /// there is any, and only whole ones. It fails with `memory_full` if the first is too large for this node.
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryPage> {
+        let mut page = self.history_in_pieces(collection, (after, None), through).await?;
+        let mut memory = Vec::new();
+        while page.through_id.is_some() {
+            let (from, number) = ((page.through, page.through_id), Snapshot(page.through.0 + 1));
+            let next = self.history_in_pieces(collection, from, number).await?;
+            for (_, piece) in next.writes {
+                let reserved =
+                    self.env.memory.reserve(COPIES_OF_A_WHOLE_WRITE * bytes_of(&piece), Purpose::Retention);
+                memory.push(reserved.map_err(|it| it.within(format_args!("reading write {number} whole")))?);
+                page.writes[0].1.changes.extend(piece.changes);
+            }
+            page.purged.extend(next.purged);
+            (page.through, page.through_id) = (next.through, next.through_id);
+        }
+        Ok(page)
+    }
+
+    /// Like [`Self::history`], but the page may be a piece of one large write. See [`HistoryPage::through_id`].
+    pub async fn history_in_pieces(
+        &self,
+        collection: &str,
+        (after, after_id): (Snapshot, Option<DocId>),
+        through: Snapshot,
+    ) -> Result<HistoryPage> {
         let _turn = self.work_limits.history_pages.acquire().await.expect("the semaphore is never closed");
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(collection)?;
         let through = cluster_state.snapshot_for(collection, Some(through))?;
+        let may_divide = cluster_state.version() >= Version::V5;
+        if after_id.is_some() && !may_divide {
+            return Err(Error::invalid("after_id: no write is divided until all nodes have been upgraded"));
+        }
         let page_bytes = (self.settings.chunk_bytes * CHUNKS_PER_PAGE).min(self.settings.memory_bytes / 4);
         // This is never refused, so that a node which is full can still be backed up.
         let _memory = self.env.memory.charge(page_bytes);
         let bytes = page_bytes / u64::from(collection.shard_count());
+        let piece_bytes = may_divide.then_some(self.settings.piece_bytes);
         let account = RequestContext::current().account;
         let mut touched = collection.shards_with_refs().filter(|(_, shard)| shard.last_write() > after);
-        let mut joined = JoinedPages { through, ..JoinedPages::default() };
+        let mut joined = JoinedPages::new(through, may_divide);
         let mut asks = FuturesOrdered::new();
         loop {
             // The later shards are not asked for the writes that the page has no room for.
-            let through = joined.through;
+            let through = joined.last_write();
             for (shard_ref, shard) in touched.by_ref().take(shards_at_once(&self.settings) - asks.len()) {
-                let needs = shard.needed_for(through);
-                let range = HistoryRange { shard: shard_ref, needs, after, through, bytes, account };
-                let read_here = move || self.read_history(range, self.me());
-                asks.push_back(
-                    self.ask_replicas(shard_ref, shard, read_here, move || Request::History(range)),
-                );
+                let (needs, after_id) = (shard.needed_for(through), after_id.clone());
+                let range = HistoryRange {
+                    shard: shard_ref,
+                    needs,
+                    after,
+                    through,
+                    bytes,
+                    account,
+                    piece_bytes,
+                    after_id,
+                };
+                asks.push_back(async move {
+                    let read_here = || self.read_history(range.clone(), self.me());
+                    self.ask_replicas(shard_ref, shard, read_here, || Request::History(range.clone())).await
+                });
             }
             let Some(page) = asks.next().await else { return Ok(joined.finish()) };
             joined.add(page?, page_bytes);
@@ -101,62 +145,85 @@ impl Replication {
         let _turn = self.turn_to_read(&view, range.after).await?;
         let is_full = self.env.memory.used_bytes() > self.env.memory.limit_bytes() / 10 * 9;
         let bytes = if is_full { range.bytes / SHRINKING_OF_PAGES } else { range.bytes };
-        let page = self.env.compute_in(Lane::Long, move || view.history(range.after, bytes as usize));
+        let piece_bytes =
+            range.piece_bytes.map_or(usize::MAX, |it| it.min(self.settings.piece_bytes) as usize);
+        let from = (range.after, range.after_id);
+        let page = self
+            .env
+            .compute_in(Lane::Long, move || view.history_in_pieces(from, bytes as usize, piece_bytes));
         page.await.inspect_err(|_| self.report_damage(range.shard))
     }
 
-    /// Waits for a turn to read the view's writes after `after`, and reserves the memory for the saved patches
-    /// among them. If that is short, the read waits to run alone, and is refused only on a node that is at its limit.
+    /// Waits for a turn to read the view's writes after `after`, and reserves the memory to list them.
     pub(crate) async fn turn_to_read(
         &self,
         view: &View,
         after: Snapshot,
     ) -> Result<(SemaphorePermit<'_>, Charge)> {
-        let (turns, memory) = (&self.work_limits.history_reads, &self.env.memory);
-        let bytes = view.memory_to_read_history(after);
-        let turn = turns.acquire().await.expect("the semaphore is never closed");
-        if bytes == 0 {
-            return Ok((turn, memory.charge(0)));
-        }
-        if let Ok(reserved) = memory.reserve(bytes, Purpose::Maintenance) {
-            return Ok((turn, reserved));
-        }
-        drop(turn);
-        let all = turns.acquire_many(shards_at_once(&self.settings) as u32).await;
-        memory.refresh();
-        let reserved = reserve_to_read(memory, bytes).map_err(|it| it.within("reading saved patches"))?;
-        Ok((all.expect("the semaphore is never closed"), reserved))
+        let turn = self.work_limits.history_reads.acquire().await.expect("the semaphore is never closed");
+        let reserved = self.env.memory.reserve(view.memory_to_read_history(after), Purpose::Retention);
+        Ok((turn, reserved.map_err(|error| error.within("reading the history"))?))
     }
 }
 
+fn bytes_of(write: &Write) -> u64 {
+    (write.total_bytes() + write.changes.len() * size_of::<Change>()) as u64
+}
+
 impl JoinedPages {
-    /// Merges a shard's page in. The whole ends where the shortest page ends, since a later write might lack
-    /// that shard's changes, or earlier if it would be larger than `max_bytes`.
+    fn new(through: Snapshot, may_divide: bool) -> Self {
+        let (changes, bytes, purged) = Default::default();
+        Self { changes, bytes, end: (through, None), purged, may_divide }
+    }
+
+    /// The last write of which the page may hold anything.
+    fn last_write(&self) -> Snapshot {
+        Snapshot(self.end.0.0 + u64::from(self.end.1.is_some()))
+    }
+
+    /// Merges a shard's page in. The whole ends where the shortest page ends, since it might lack that shard's
+    /// later changes, or earlier if it would be larger than `max_bytes`.
     fn add(&mut self, page: HistoryPage, max_bytes: u64) {
-        self.through = self.through.min(page.through);
         self.purged.extend(page.purged);
         for (number, share) in page.writes {
-            let share_bytes = (share.total_bytes() + share.changes.len() * size_of::<Change>()) as u64;
-            let (write, bytes) = self.writes.entry(number).or_default();
-            write.changes.extend(share.changes);
-            *bytes += share_bytes;
-            self.bytes += share_bytes;
+            let bytes = bytes_of(&share) / share.changes.len().max(1) as u64;
+            for change in share.changes {
+                self.changes.insert((Snapshot(number.0 - 1), Some(change.id().clone())), (change, bytes));
+                self.bytes += bytes;
+            }
         }
-        while let Some((&last, &(_, bytes))) = self.writes.last_key_value()
-            && (last > self.through || self.bytes > max_bytes && self.writes.len() > 1)
+        self.end_at((page.through, page.through_id));
+        while self.bytes > max_bytes
+            && let Some(end) = self.earlier_end()
         {
-            self.writes.pop_last();
-            self.bytes -= bytes;
-            self.through = self.through.min(Snapshot(last.0 - 1));
+            self.end_at(end);
         }
     }
 
-    fn finish(self) -> HistoryPage {
-        let sorted = |(number, (mut write, _)): (Snapshot, (Write, u64))| {
-            write.changes.sort_by(|a, b| a.id().cmp(b.id()));
-            (number, write)
-        };
-        let writes = self.writes.into_iter().map(sorted).collect();
-        HistoryPage { writes, through: self.through, through_id: None, purged: self.purged }
+    /// The end that leaves out the last of several writes, or else the last of several changes.
+    fn earlier_end(&self) -> Option<Place> {
+        let second_last = || self.changes.keys().nth_back(1).filter(|_| self.may_divide).cloned();
+        let (first, last) = (self.changes.keys().next()?.0, self.changes.keys().next_back()?.0);
+        if first < last { Some((last, None)) } else { second_last() }
+    }
+
+    fn end_at(&mut self, end: Place) {
+        self.end = end.min(self.end.clone());
+        while let Some(last) = self.changes.last_entry().filter(|last| *last.key() > self.end) {
+            self.bytes -= last.remove().1;
+        }
+    }
+
+    fn finish(mut self) -> HistoryPage {
+        // A piece of a write has a page to itself.
+        if self.changes.keys().next().is_some_and(|first| first.0 < self.end.0) {
+            self.end_at((self.end.0, None));
+        }
+        let mut writes = BTreeMap::<Snapshot, Write>::new();
+        for ((before, _), (change, _)) in self.changes {
+            writes.entry(Snapshot(before.0 + 1)).or_default().changes.push(change);
+        }
+        let (through, through_id) = self.end;
+        HistoryPage { writes: writes.into_iter().collect(), through, through_id, purged: self.purged }
     }
 }

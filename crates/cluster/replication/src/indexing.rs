@@ -10,9 +10,9 @@ use tideline_index::{PreparedWrite, ShardStore as Index, memory_to_prepare, prep
 use tideline_model::{Change, Result, Schema};
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose};
 use tideline_scheduler::{RequestContext, charged};
-use tideline_state::ChainLink;
+use tideline_state::{ChainLink, ShardRef};
 
-use crate::parts::{Part, ShardChanges};
+use crate::parts::{Part, PartInFile, Piece, ShardChanges};
 use crate::removals::RemovalAccounts;
 use crate::{Replication, lowered_limit};
 
@@ -136,15 +136,7 @@ impl Replication {
         source: Source,
         all_bytes: u64,
     ) -> Result<DecodedPart> {
-        let index = self.replica(part.shard).and_then(|replica| replica.index());
-        let is_rejoining = self.replica(part.shard).is_some_and(|it| it.serving_index().is_none());
-        let budget = Budget {
-            memory: self.env.memory.clone(),
-            removals: self.removals.clone(),
-            index,
-            source,
-            is_limit_lowered: is_rejoining && self.lowered_limit.applies(),
-        };
+        let budget = self.budget(part.shard, source);
         let decode_part = move || {
             let shares = budget.reserve_to_decode(&part).and_then(|_decoding| part.decode())?.shares;
             let part_bytes = part.size();
@@ -153,6 +145,53 @@ impl Replication {
             Ok(DecodedPart { schema, shares, part_bytes, memory })
         };
         self.transcode(all_bytes, decode_part).await
+    }
+
+    fn budget(&self, shard: ShardRef, source: Source) -> Budget {
+        let index = self.replica(shard).and_then(|replica| replica.index());
+        let is_rejoining = self.replica(shard).is_some_and(|it| it.serving_index().is_none());
+        Budget {
+            memory: self.env.memory.clone(),
+            removals: self.removals.clone(),
+            index,
+            source,
+            is_limit_lowered: is_rejoining && self.lowered_limit.applies(),
+        }
+    }
+
+    /// Indexes a large committed part, with the memory for one piece at a time. The indexed pieces stay in memory
+    /// up to the size of a checkpoint, and wait in files beyond that.
+    pub(crate) async fn index_in_pieces(
+        &self,
+        schema: Arc<Schema>,
+        index: Arc<Index>,
+        part: PartInFile,
+        source: Source,
+    ) -> Result<ReadyPart> {
+        let (budget, request) = (self.budget(part.shard, source), RequestContext::current());
+        let (piece_bytes, most_bytes) = (self.settings.piece_bytes, self.settings.checkpoint_after.bytes);
+        let part_bytes = part.size();
+        let work = move || {
+            let (mut memory, mut writes) = (budget.memory.charge(0), Vec::<PreparedWrite>::new());
+            let restores = part.decode_in_pieces(piece_bytes as usize, &mut |Piece { share, changes }| {
+                schema.check_changes(&changes)?;
+                let piece = [ShardChanges { restores: None, changes }];
+                let _working = budget.reserve(&schema, &piece)?;
+                let mut prepared = prepare(&schema, &piece[0].changes);
+                drop(piece);
+                if memory.bytes() + prepared.heap_bytes() > most_bytes {
+                    index.spill(&mut prepared);
+                }
+                memory.resize(memory.bytes() + prepared.heap_bytes());
+                writes.resize_with(share + 1, PreparedWrite::default);
+                writes[share].add_piece(prepared);
+                Ok(())
+            })?;
+            writes.resize_with(restores.len(), PreparedWrite::default);
+            let shares = ReadyChanges::Indexed(restores.into_iter().zip(writes).collect());
+            Ok(ReadyPart { shares, memory, request })
+        };
+        self.run_limited(&self.work_limits.large_parts, part_bytes, work).await
     }
 
     pub(crate) async fn make_ready(&self, decoded: DecodedPart, is_small: bool) -> Result<ReadyPart> {

@@ -151,6 +151,7 @@ struct WorkLimits {
     /// others for reading, so that it runs alone.
     tight_checkpoints: tokio::sync::RwLock<()>,
     replays: ReplayTurns,
+    large_parts: Semaphore,
     merges: Semaphore,
     copies: Semaphore,
     /// For the pages of history that this node puts together, and for those that it reads from its replicas.
@@ -193,6 +194,7 @@ impl Replication {
                 checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
                 tight_checkpoints: Default::default(),
                 replays: ReplayTurns::default(),
+                large_parts: Semaphore::new(history::shards_at_once(&settings).min(settings.cores)),
                 merges: Semaphore::new(settings.cores.div_ceil(4)),
                 copies: Semaphore::new(settings::COPIES_AT_ONCE),
                 history_pages: Semaphore::new(1),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, DocId, Schema, Snapshot};
+use tideline_model::{Digest, DocId, Result, Schema, Snapshot};
 use tideline_scheduler::Account;
 use tideline_state::ShardRef;
 use tideline_transport::Service;
@@ -27,6 +27,11 @@ pub(crate) enum Request {
     Note(Vec<Notes>, Option<Bytes>),
     /// Asks for the part with this name. The reply is a `Supply<Bytes>`.
     Part(Digest),
+    /// Asks for at most `bytes` bytes of a part. The reply is a `Supply<Bytes>`. This needs cluster version 5.
+    PieceOfPart { name: Digest, offset: u64, bytes: u64 },
+    /// Asks whether the node has the memory to receive a call of this many bytes. The reply is a `Result<()>`. This
+    /// needs cluster version 5.
+    Announce(u64),
     /// Asks for a checkpoint that includes the write `through`. The reply is a `Supply` of the list of its files.
     Export { shard: ShardRef, through: Snapshot },
     /// Asks for a piece of a file of that checkpoint. The reply is a `Result<Bytes>`.
@@ -113,7 +118,7 @@ pub(crate) struct NoteRun {
 pub(crate) type Notes = Vec<NoteRun>;
 
 /// Asks one shard for about `bytes` bytes of its writes after `after` and up to `through`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HistoryRange {
     pub shard: ShardRef,
     pub needs: Snapshot,
@@ -121,6 +126,12 @@ pub(crate) struct HistoryRange {
     pub through: Snapshot,
     pub bytes: u64,
     pub account: Account,
+    /// A first write of more bytes than this is divided. It is absent before cluster version 5.
+    #[serde(default)]
+    pub piece_bytes: Option<u64>,
+    /// The changes up to this id of the next write after `after` are left out.
+    #[serde(default)]
+    pub after_id: Option<DocId>,
 }
 
 impl Request {
@@ -128,6 +139,8 @@ impl Request {
         match self {
             Request::Store(_)
             | Request::Part(_)
+            | Request::PieceOfPart { .. }
+            | Request::Announce(_)
             | Request::Status
             | Request::Usage
             | Request::Note(..)
@@ -150,4 +163,10 @@ pub(crate) enum Supply<T> {
     Unknown,
     /// The node surely doesn't have it. Data counts as lost only if every replica says this.
     Absent,
+}
+
+impl<T> From<Result<Option<T>>> for Supply<T> {
+    fn from(found: Result<Option<T>>) -> Self {
+        found.map_or(Self::Unknown, |found| found.map_or(Self::Absent, Self::Here))
+    }
 }

@@ -11,6 +11,7 @@ use futures::future::{BoxFuture, join, join_all, try_join_all};
 use tideline_consensus::LocalReplicas;
 use tideline_index::FileListing;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
+use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_state::{Incarnation, LogPlace, ShardRef, Size};
 use tideline_transport::{decode, encode};
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::Replication;
 use crate::indexing::{DecodedPart, Source};
 use crate::messages::{Request, Store, Supply};
-use crate::parts::{Lease, Part};
+use crate::parts::{Lease, Part, PartStore};
 use crate::space::{free_bytes, require_bytes, require_free_space};
 
 /// How long a write waits for replicas that lag before it is refused. A burst or a late thread is over by then.
@@ -34,10 +35,13 @@ impl Replication {
         Some(match self.transcode(request.len() as u64, move || decode(&request)).await? {
             Request::Store(stores) => self.with_position(&self.store_all(stores).await),
             Request::Part(name) => {
-                let supply = self.supply_part(name).await;
-                let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
-                self.transcode(bytes, move || encode(&supply)).await
+                self.supply(async |parts| Ok(parts.get(name).await?.map(|it| it.bytes))).await
             }
+            Request::PieceOfPart { name, offset, bytes } => {
+                let bytes = bytes.min(self.settings.piece_bytes);
+                self.supply(async |parts| parts.piece(name, offset, bytes).await).await
+            }
+            Request::Announce(bytes) => encode(&self.reserve_for_message(bytes).map(drop)),
             Request::Status => encode(&self.status().replicas),
             Request::PastPurges(shards) => encode(&self.past_purges(shards)),
             Request::Note(writes, news) => {
@@ -61,11 +65,12 @@ impl Replication {
             }
             Request::Chains(range) => encode(&self.read_chains(range, from).await),
             Request::History(range) => {
+                let context = RequestContext::new(range.account);
                 let answer = async {
                     let page = self.read_history(range, from).await;
                     self.env.compute_in(Lane::Long, move || encode(&page)).await
                 };
-                RequestContext::new(range.account).scope(answer).await
+                context.scope(answer).await
             }
         })
     }
@@ -179,13 +184,18 @@ impl Replication {
         incarnation.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "the node is starting"))
     }
 
-    async fn supply_part(&self, name: Digest) -> Supply<Bytes> {
-        let Some(parts) = self.parts.get() else { return Supply::Unknown };
-        match parts.get(name).await {
-            Ok(Some(part)) => Supply::Here(part.bytes),
-            Ok(None) => Supply::Absent,
-            Err(_) => Supply::Unknown,
-        }
+    /// Encodes a `Supply<Bytes>` of what `read` finds.
+    async fn supply(&self, read: impl AsyncFnOnce(&PartStore) -> Result<Option<Bytes>>) -> Bytes {
+        let Some(parts) = self.parts.get() else { return encode(&Supply::<Bytes>::Unknown) };
+        let supply = Supply::from(read(parts).await);
+        let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
+        self.transcode(bytes, move || encode(&supply)).await
+    }
+
+    /// Reserves the memory for receiving parts whole. They are there once in the message and once decoded.
+    pub(crate) fn reserve_for_message(&self, bytes: u64) -> Result<Charge> {
+        let reserved = self.env.memory.reserve(bytes.saturating_mul(2), Purpose::Write);
+        reserved.map_err(|error| error.within("receiving the write"))
     }
 
     /// Pins a checkpoint that includes the write `through` for the peer `to`, and returns the list of its files.

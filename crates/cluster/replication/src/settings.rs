@@ -7,6 +7,7 @@ use tideline_state::{Backlog, ShardState};
 
 const MIB: u64 = 1 << 20;
 
+pub(crate) const LARGEST_PIECE_BYTES: u64 = 4 * MIB;
 pub(crate) const COPIES_AT_ONCE: usize = 4;
 /// A call's timeout grows by this much for each byte that it carries, which allows for a link of 1 MB a second.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
@@ -20,6 +21,11 @@ pub struct Settings {
     /// The limit for each of three uses of memory: writes that are being coordinated, parts that are being
     /// stored, and parts that are indexed but not yet applied.
     pub memory_bytes: u64,
+    /// A committed part of more bytes than this is fetched and indexed in pieces. Smaller ones are handled whole
+    /// and several at a time, which catches up sooner.
+    pub whole_part_bytes: u64,
+    /// The size of those pieces.
+    pub piece_bytes: u64,
     /// Writes are refused when less disk space than this is free, so that the Raft log and checkpoints can
     /// still be written.
     pub reserve_bytes: u64,
@@ -80,6 +86,8 @@ impl Default for Settings {
             index: tideline_index::Settings::default(),
             cores: std::thread::available_parallelism().map_or(1, NonZero::get),
             memory_bytes: 512 * MIB,
+            whole_part_bytes: 32 * MIB,
+            piece_bytes: LARGEST_PIECE_BYTES,
             reserve_bytes: 128 * MIB,
             call_timeout: Duration::from_secs(5),
             readiness_timeout: Duration::from_secs(1),
@@ -116,6 +124,8 @@ impl Settings {
                 ..tideline_index::Settings::small()
             },
             cores: 2,
+            whole_part_bytes: 2048,
+            piece_bytes: 1024,
             call_timeout: Duration::from_secs(1),
             part_lifetime: 24,
             abandoned_part_grace: Duration::from_secs(5),
@@ -140,6 +150,8 @@ impl Settings {
     /// grow so large that it could not be rewritten for a purge in the memory that writes leave free.
     pub fn fit_memory(&mut self, limit_bytes: u64) {
         self.memory_bytes = self.memory_bytes.min(limit_bytes / 8);
+        self.piece_bytes = self.piece_bytes.min(limit_bytes / 128).max(1);
+        self.whole_part_bytes = self.whole_part_bytes.min(limit_bytes / 512).max(self.piece_bytes);
         self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
         self.index.shelf_piece_bytes = self.index.shelf_piece_bytes.min((limit_bytes / 64) as usize);
         // A start lists every part in the files, needed or not, and the list can be as large as they are.

@@ -53,11 +53,7 @@ impl SpaceReservations {
 
     /// Like [`Self::reserve`], but a small erasure may use the checkpoints' half of the reserve, since it gives
     /// back what it takes. On a full disk, the purge itself could otherwise take all the room that it needs.
-    /// A search for what to erase writes nothing, so no disk is too full for it.
     pub fn reserve_to_erase(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
-        if needs.disk_bytes == 0 {
-            return Ok([self.reserved.charge(0), reserve_to_read(&self.memory, needs.memory_bytes)?]);
-        }
         Self { margin_bytes: self.margin_to_erase(needs.disk_bytes), ..self.clone() }
             .reserve_for(Purpose::Retention, needs)
     }
@@ -97,17 +93,6 @@ impl SpaceReservations {
     }
 }
 
-/// Reserves the memory to read saved patches for a backup or an erasure. A full node never has the room for its
-/// largest files, and must still do both. So a twentieth of the limit is all that has to be free. The
-/// process decides that too, since the charges for countless small rows can be a tenth too high.
-pub(crate) fn reserve_to_read(memory: &Memory, bytes: u64) -> Result<Charge> {
-    let least_bytes = bytes.min(memory.limit_bytes() / 20);
-    if !memory.process_has_room_for(least_bytes) {
-        drop(memory.reserve(least_bytes, Purpose::Retention)?);
-    }
-    Ok(memory.charge(bytes))
-}
-
 pub(crate) fn free_bytes(disk: &dyn Disk) -> Result<u64> {
     disk.free_bytes().map_err(|error| Error::disk("measuring free space", &error))
 }
@@ -124,23 +109,5 @@ pub(crate) fn require_bytes(free_bytes: u64, bytes: u64) -> Result<()> {
             let message = format!("{free} bytes of disk are free, and with the reserve {bytes} are needed");
             Err(Error::new(ErrorCode::DiskFull, message))
         }
-    }
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn saved_patches_are_read_if_the_process_has_room_whatever_is_charged() {
-        let memory = Memory::new(1 << 40);
-        let _overestimate = memory.charge(1 << 40);
-        assert!(reserve_to_read(&memory, 1000).is_err(), "only the charges count until it is measured");
-        memory.clone().keep_measuring(|| ()).now_or_never();
-        assert!(reserve_to_read(&memory, 1000).is_ok());
-        memory.set_limit(1000);
-        assert!(reserve_to_read(&memory, 1000).is_err());
     }
 }

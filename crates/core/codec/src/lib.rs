@@ -4,8 +4,8 @@
 //! that it doesn't know, and takes the default for one that is absent, so types can grow.
 //! Stored values begin with the version of their format: see [`stored`].
 
-pub mod fields;
 pub mod floats;
+pub mod incremental;
 pub mod stored;
 pub mod v1;
 

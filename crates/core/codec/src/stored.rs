@@ -19,6 +19,8 @@ use crate::DecodeError;
 const PREFIX: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\0";
 /// The number of the newest format. It rises only if the encoding itself changes. New fields and variants don't need that.
 const FORMAT: u8 = 2;
+/// The length of the prefix and the format's number.
+pub(crate) const HEAD_BYTES: usize = PREFIX.len() + 1;
 const PIECE_BYTES: usize = 16 << 10;
 
 /// A type that is the whole content of a file, a frame or a section.

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use serde::Deserialize;
 use tideline_api::{
     ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, KeyEndBody,
@@ -97,27 +98,39 @@ fn end_body(KeyEnd { last_write, chain, in_use_through, retired_at }: KeyEnd) ->
 pub struct HistoryParameters {
     after: u64,
     through: u64,
+    /// The `through_id` of the previous page, if it had one.
+    after_id: Option<String>,
 }
 
 /// Read a collection's history
 ///
-/// Returns one page of the writes whose numbers are above `after` and at most `through`. A write is
-/// never split between pages.
+/// Returns one page of the writes whose numbers are above `after` and at most `through`. With the header
+/// `Prefer: pieces`, a large write is divided among several pages. Without it none is, and the request fails with
+/// `memory_full` if the node can't hold one.
 #[utoipa::path(get, path = "/v1/collections/{name}/history", operation_id = "history",
     params(("name" = String, Path), HistoryParameters), responses((status = 200, body = HistoryBody)))]
 pub async fn read(
     State(app): Shared,
     Path(name): Path<String>,
     QueryString(range): QueryString<HistoryParameters>,
+    headers: HeaderMap,
 ) -> HandlerResult {
     let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
-    let HistoryPage { writes, through, purged, .. } =
-        app.node.replication.history(&name, Snapshot(range.after), Snapshot(range.through)).await?;
+    let (after, through, replication) =
+        (Snapshot(range.after), Snapshot(range.through), &app.node.replication);
+    let takes_pieces =
+        range.after_id.is_some() || headers.get("Prefer").is_some_and(|it| it == HistoryBody::IN_PIECES);
+    let HistoryPage { writes, through, through_id, purged } = match takes_pieces {
+        true => {
+            replication.history_in_pieces(&name, (after, range.after_id.map(Into::into)), through).await?
+        }
+        false => replication.history(&name, after, through).await?,
+    };
     let changes = writes.iter().flat_map(|(_, write)| &write.changes);
     let bytes = changes.map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();
     let body = move || {
         let writes = writes.into_iter().map(ArchivedWrite::from).collect();
-        to_json(&HistoryBody { writes, through, purged: purged.into_iter().collect() })
+        to_json(&HistoryBody { writes, through, through_id, purged: purged.into_iter().collect() })
     };
     Ok(app.responses.send(bytes, body).await?)
 }

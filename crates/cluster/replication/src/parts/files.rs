@@ -9,6 +9,7 @@
 //! has every commit that the notes name, which the caller must have checked.
 
 mod kept;
+mod large;
 mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,8 @@ use tokio::time::Instant;
 
 use self::kept::{DRAFT, UNCONFIRMED, kept_path_of};
 pub(crate) use self::kept::{Purges, kept_files_on};
+use self::large::INCOMING;
+pub(crate) use self::large::PartDraft;
 use self::records::{HEADER_BYTES, header, is_intact_on_device, scan};
 pub(crate) use self::records::{Record, records_on};
 use super::reader::FileReader;
@@ -106,7 +109,7 @@ impl PartFiles {
         let mut last_number = 0;
         for name in disk.list(FOLDER)? {
             let path = format!("{FOLDER}/{name}");
-            if name == DRAFT {
+            if name == DRAFT || name.starts_with(INCOMING) {
                 disk.remove(&path)?;
             }
             let Ok(number) = name.trim_end_matches(KEPT).parse() else { continue };
@@ -142,7 +145,9 @@ impl PartFiles {
 
     /// Whether the device has the record intact, outside the kept files.
     pub fn has_on_device(&self, name: Digest) -> bool {
-        self.read_unless_kept(name).is_ok_and(|part| part.is_some()) && !self.is_damaged(name)
+        self.find_unless_kept(name, |path, entry| self.read_from(path, name, entry))
+            .is_ok_and(|part| part.is_some())
+            && !self.is_damaged(name)
     }
 
     /// Stores the parts with one sync. After a failure none of them counts as stored.
@@ -168,23 +173,35 @@ impl PartFiles {
 
     /// Returns the part, or `None` if it is absent or damaged.
     pub fn read(&self, name: Digest) -> io::Result<Option<Part>> {
+        self.find(name, |path, entry| self.read_from(path, name, entry))
+    }
+
+    /// Has `read` try each place where the part is, until one has it intact.
+    fn find<T>(
+        &self,
+        name: Digest,
+        read: impl Fn(&str, Entry) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
         let kept = self.catalog.lock().kept.get(&name).copied();
-        match (self.read_unless_kept(name)?, kept) {
-            (None, Some(entry)) => self.read_from(&kept_path_of(entry.file), name, entry),
+        match (self.find_unless_kept(name, &read)?, kept) {
+            (None, Some(entry)) => read(&kept_path_of(entry.file), entry),
             (part, _) => Ok(part),
         }
     }
 
-    fn read_unless_kept(&self, name: Digest) -> io::Result<Option<Part>> {
+    fn find_unless_kept<T>(
+        &self,
+        name: Digest,
+        read: impl Fn(&str, Entry) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        let read = |entry: Entry| self.noting_damage(name, entry, read(&path_of(entry.file), entry));
         let entry = || self.catalog.lock().entries.get(&name).copied();
         let Some(first) = entry() else { return Ok(None) };
-        if let Some(part) = self.read_entry(name, first)? {
+        if let Some(part) = read(first)? {
             return Ok(Some(part));
         }
         // A garbage collection may have moved the part to another file while it was being read.
-        entry()
-            .filter(|now| now.file != first.file || now.offset != first.offset)
-            .map_or(Ok(None), |moved| self.read_entry(name, moved))
+        entry().filter(|now| now.file != first.file || now.offset != first.offset).map_or(Ok(None), read)
     }
 
     pub fn extend(&self, name: Digest, lease: Lease) {
@@ -300,12 +317,19 @@ impl PartFiles {
         self.require_room_for(entries.values().map(|entry| entry.length))?;
         let (mut parts, mut bytes) = (Vec::new(), 0);
         for (name, entry) in in_stored_order(entries) {
-            parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
+            let is_large = entry.length as u64 > self.batch_bytes();
+            if !is_large {
+                let read = self.read_from(&path_of(file), name, entry);
+                parts.extend(self.noting_damage(name, entry, read)?.map(|part| (part, entry.lease)));
+            }
             bytes += entry.length as u64;
             // The file may have been written under a far higher memory limit.
             if bytes >= self.batch_bytes() && !parts.is_empty() {
                 self.append_to(tail, &std::mem::take(&mut parts), Instant::now())?;
                 bytes = 0;
+            }
+            if is_large {
+                self.move_large(tail, name, entry)?;
             }
         }
         if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
@@ -370,13 +394,7 @@ impl PartFiles {
         tail.length += records.len() as u64;
         let mut catalog = self.catalog.lock();
         notes.iter().for_each(|note| catalog.add_note(note));
-        for (name, entry) in entries {
-            let old = catalog.entries.get(&name).copied().unwrap_or(entry);
-            let lease = old.lease.extended(entry.lease);
-            // A part that is merely moved, or delivered twice, keeps its old deadline.
-            let Entry { overdue_at, stored_after, .. } = if lease == old.lease { old } else { entry };
-            catalog.entries.insert(name, Entry { lease, overdue_at, stored_after, ..entry });
-        }
+        entries.into_iter().for_each(|(name, entry)| catalog.add(name, entry));
         Ok(())
     }
 
@@ -390,9 +408,13 @@ impl PartFiles {
     }
 
     /// Notes damage, whoever the reader is, since a write may count on this record.
-    fn read_entry(&self, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
+    fn noting_damage<T>(
+        &self,
+        name: Digest,
+        entry: Entry,
+        read: io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
         let path = path_of(entry.file);
-        let read = self.read_from(&path, name, entry);
         let is_intact = match &read {
             Err(error) if is_shortage(error) => return read,
             Ok(Some(_)) => {
@@ -418,6 +440,14 @@ impl PartFiles {
 }
 
 impl Catalog {
+    fn add(&mut self, name: Digest, entry: Entry) {
+        let old = self.entries.get(&name).copied().unwrap_or(entry);
+        let lease = old.lease.extended(entry.lease);
+        // A part that is merely moved, or delivered twice, keeps its old deadline.
+        let Entry { overdue_at, stored_after, .. } = if lease == old.lease { old } else { entry };
+        self.entries.insert(name, Entry { lease, overdue_at, stored_after, ..entry });
+    }
+
     fn add_note(&mut self, note: &Note) {
         let LogPlace { cluster, lineage, moment } = note.commit;
         let newest = self.noted.entry((cluster, lineage, moment.reign)).or_insert(note.commit);

@@ -5,6 +5,7 @@
 
 mod abandoned;
 mod files;
+mod large;
 mod lease;
 mod note;
 mod reader;
@@ -23,7 +24,8 @@ use tideline_model::{
 use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
-pub(crate) use files::{FOLDER, KEPT, Purges, Record, kept_files_on, records_on};
+pub(crate) use files::{FOLDER, KEPT, PartDraft, Purges, Record, kept_files_on, records_on};
+pub(crate) use large::{PartInFile, Piece};
 pub use lease::Lease;
 pub(crate) use note::Note;
 pub(crate) use store::PartStore;

@@ -6,6 +6,7 @@ use std::io;
 use std::mem::take;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tideline_model::{Digest, Error, Result, Snapshot};
 use tideline_runtime::{Env, is_shortage};
 use tideline_state::ShardRef;
@@ -13,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::files::PartFiles;
-use super::{Lease, LogPlace, Part, Uncommitted};
+use super::{Lease, LogPlace, Part, PartInFile, Uncommitted};
 use crate::settings::Settings;
 use crate::space::require_free_space;
 
@@ -66,8 +67,21 @@ impl PartStore {
     /// Returns the part, or `None` if it is absent, damaged or unreadable. If the node is only short of file
     /// descriptors or memory this fails instead, so that the part is not taken for lost.
     pub async fn get(&self, name: Digest) -> Result<Option<Part>> {
-        let files = self.files.clone();
-        self.env.blocking(move || files.read(name)).await.or_else(|cause| {
+        self.unless_unreadable(self.with_files(move |files| files.read(name)).await)
+    }
+
+    /// Like [`Self::get`], but leaves the part in its file.
+    pub async fn open_part(&self, name: Digest) -> Result<Option<PartInFile>> {
+        self.unless_unreadable(self.with_files(move |files| files.open_part(name)).await)
+    }
+
+    /// See [`PartFiles::read_piece`].
+    pub async fn piece(&self, name: Digest, offset: u64, bytes: u64) -> Result<Option<Bytes>> {
+        self.unless_unreadable(self.with_files(move |it| it.read_piece(name, offset, bytes as usize)).await)
+    }
+
+    fn unless_unreadable<T>(&self, read: io::Result<Option<T>>) -> Result<Option<T>> {
+        read.or_else(|cause| {
             let error = Error::disk("reading a part", &cause);
             self.env.failures.report("read_part", &error);
             if is_shortage(&cause) { Err(error) } else { Ok(None) }

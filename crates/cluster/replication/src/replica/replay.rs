@@ -1,6 +1,8 @@
 //! Applies a shard's pending writes in order. The part of each comes from the cache, from this node's disk,
 //! or from a peer.
 
+mod large_parts;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -175,7 +177,7 @@ impl ReplicaDriver {
         let mut bytes = 0;
         let fits = |write: &PendingWrite| {
             bytes += write.bytes;
-            bytes <= max_bytes
+            bytes <= max_bytes && write.bytes <= self.node.settings.whole_part_bytes
         };
         let writes: Vec<PendingWrite> = goal.shard.pending_after(after).copied().take_while(fits).collect();
         stream::iter(writes).for_each_concurrent(READ_AHEAD, fetch).await;
@@ -220,6 +222,14 @@ impl ReplicaDriver {
             }
             return Ok(Supply::Here((None, prepared)));
         }
+        let is_large = write.bytes > self.node.settings.whole_part_bytes;
+        if let Some(index) = self.replica.index().filter(|_| is_large)
+            && let Some(supply) = self.find_in_pieces(goal, index, write).await?
+        {
+            return Ok(supply);
+        }
+        let is_fetched = is_large && !self.node.parts().has(write.part);
+        let message = is_fetched.then(|| self.node.reserve_for_message(write.bytes)).transpose()?;
         let (from, part) = match self.node.parts().get(write.part).await? {
             Some(part) => (None, part),
             None => match self.seek(goal, write).await {
@@ -228,6 +238,7 @@ impl ReplicaDriver {
                 Supply::Absent => return Ok(Supply::Absent),
             },
         };
+        drop(message);
         let source = if from.is_some() { Source::Peer } else { Source::Disk };
         let is_unstored = source == Source::Peer || self.node.parts().is_damaged(write.part);
         let to_store = is_unstored.then(|| part.clone());
@@ -237,21 +248,33 @@ impl ReplicaDriver {
         if let Some(part) = to_store
             && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
         {
-            self.replica.note_unstored(write.link.number, self.node.parts().has(write.part));
-            self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
+            self.report_unstored(write, error);
         }
         let is_small = write.bytes < self.node.settings.small_write_bytes;
         Ok(Supply::Here((from, self.node.make_ready(decoded, is_small).await?)))
     }
 
-    /// Asks the peers for a part. Meanwhile the write is listed as sought, so that waiting searches can go to
-    /// another replica.
+    fn report_unstored(&self, write: PendingWrite, error: Error) {
+        self.replica.note_unstored(write.link.number, self.node.parts().has(write.part));
+        self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
+    }
+
+    /// Asks the peers for a whole part.
     async fn seek(&self, goal: &Goal, write: PendingWrite) -> Supply<(NodeId, Part)> {
-        let state = &self.replica.state;
-        let number = write.link.number;
+        let ask = async { Ok(first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await) };
+        self.while_sought(write, ask).await.unwrap_or(Supply::Unknown)
+    }
+
+    /// Lists the write as sought until `fetch` has its part, so that waiting searches can go to another replica.
+    async fn while_sought<T>(
+        &self,
+        write: PendingWrite,
+        fetch: impl Future<Output = Result<Supply<T>>>,
+    ) -> Result<Supply<T>> {
+        let (state, number) = (&self.replica.state, write.link.number);
         state.send_modify(|state| _ = state.sought.insert(number));
-        let supply = first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await;
-        if let Supply::Here(_) = supply {
+        let supply = fetch.await;
+        if let Ok(Supply::Here(_)) = supply {
             state.send_modify(|state| _ = state.sought.remove(&number));
         }
         supply

@@ -11,6 +11,7 @@ mod kept;
 mod memory;
 mod moves;
 mod notes;
+mod pieces;
 mod rejoining;
 mod salvage;
 mod storing;

@@ -455,9 +455,8 @@ async fn full_with_one_large_write_of_patches() -> (Cluster, [Charge; 3]) {
     full_with(Write { changes: (0..4).map(patch).collect() }).await
 }
 
-/// A known issue: see the README. With more memory the erasure ends, so nothing else holds it up.
+/// With more memory the erasure ends, so nothing else holds it up.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the erasure waited for memory")]
 async fn a_full_node_erases_a_purged_document_from_a_large_file_of_patches() {
     let (cluster, _full) = full_with_one_large_write_of_patches().await;
     let purge = Write { changes: vec![Change::Purge("0".into())] };

@@ -25,6 +25,7 @@ use crate::parts::{Lease, Note, Part};
 
 const MAGIC: &[u8; 4] = b"TLP1";
 pub(super) const HEADER_BYTES: usize = 56;
+const CHECKED_AT_ONCE_BYTES: usize = 1 << 20;
 
 /// What one file holds.
 pub(super) struct Scanned {
@@ -89,18 +90,28 @@ pub(super) fn is_intact_on_device(
     name: Digest,
     entry: Entry,
 ) -> io::Result<bool> {
-    match disk.read_uncached(path, entry.offset, entry.length) {
-        Err(error) if is_shortage(&error) => Err(error),
-        read => Ok(read.is_ok_and(|bytes| Digest::of(&bytes) == name)),
+    let mut hasher = blake3::Hasher::new();
+    for start in (0..entry.length).step_by(CHECKED_AT_ONCE_BYTES) {
+        let length = CHECKED_AT_ONCE_BYTES.min(entry.length - start);
+        match disk.read_uncached(path, entry.offset + start as u64, length) {
+            Ok(piece) => _ = hasher.update(&piece),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(_) => return Ok(false),
+        }
     }
+    Ok(Digest(hasher.finalize().into()) == name)
 }
 
 pub(super) fn header(part: &Part) -> Vec<u8> {
+    header_of(part.shard, part.name, part.bytes.len())
+}
+
+pub(super) fn header_of(shard: ShardRef, name: Digest, length: usize) -> Vec<u8> {
     let mut header = MAGIC.to_vec();
-    header.put_u64_le(part.shard.collection.0);
-    header.put_u32_le(part.shard.shard.0);
-    header.put_u32_le(part.bytes.len().try_into().expect("a part is smaller than 4 GiB"));
-    header.put_slice(&part.name.0);
+    header.put_u64_le(shard.collection.0);
+    header.put_u32_le(shard.shard.0);
+    header.put_u32_le(length.try_into().expect("a part is smaller than 4 GiB"));
+    header.put_slice(&name.0);
     header.put_u32_le(crc32fast::hash(&header));
     header
 }
