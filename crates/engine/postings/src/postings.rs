@@ -25,6 +25,7 @@ use foldhash::HashMap;
 use tideline_container::Section;
 use tideline_model::{Error, Result};
 
+use crate::DocSet;
 use crate::check::Sections;
 use crate::common_terms::CommonTerms;
 use crate::dictionary::{Dictionary, DictionaryWriter, HEAD_BYTES, TermEntry};
@@ -42,6 +43,8 @@ const HEADER_BYTES: usize = MAGIC.len() + 8 + 8 * SECTIONS;
 /// because copying and verifying it on each use costs less than scoring it. Most of the bytes of
 /// all lists are in such short ones.
 const RESIDENT_LIST_BYTES: usize = 4096;
+/// The positions of this many blocks take about 32 KiB, which is one read of the disk.
+const BLOCKS_READ_AHEAD: usize = 128;
 
 /// How the lengths of an attribute that few documents have are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -410,14 +413,21 @@ impl Postings {
         self.pages.prefetch(part_of(&self.positions, list.positions_of(block)));
     }
 
-    /// The positions of the postings that `block` has loaded.
+    /// The positions of the postings of the block at `index`. If they aren't cached, those of the later blocks that
+    /// may hold a `wanted` document are fetched with them, or else those of the next few blocks.
     #[inline]
     pub(crate) fn positions_in<'a>(
         &'a self,
-        block: &DecodedBlock,
+        (block, index): (&DecodedBlock, usize),
+        wanted: Option<&DocSet>,
         buffer: &'a mut PageBuffer,
     ) -> Result<&'a [u8]> {
-        self.pages.read_in(part_of(&self.positions, block.positions()), buffer)
+        let later = std::iter::successors(Some(index), |&last| match wanted {
+            Some(wanted) => block.list.next_block_of(wanted, last + 1),
+            None => Some(last + 1).filter(|&next| next < block.list.blocks().min(index + BLOCKS_READ_AHEAD)),
+        });
+        let later = later.skip(1).map(|index| part_of(&self.positions, block.list.positions_of(index)));
+        self.pages.read_before(part_of(&self.positions, block.positions()), later, buffer)
     }
 
     /// All that [`Self::open`] was given, or `None` for a mapped file.

@@ -236,7 +236,7 @@ impl<'a> CandidateBatch<'a> {
             block.find_members(wanted, is_sparse, &mut hits.places);
             effort += BLOCK_EFFORT + POSTING_EFFORT * hits.places.len();
             if !hits.places.is_empty() {
-                let positions = self.postings.positions_in(&block, positions)?;
+                let positions = self.postings.positions_in((&block, index), Some(wanted), positions)?;
                 let found = self.places_of_hits(&block, index, positions, hits);
                 places.insert_all(found);
                 effort += found.len();

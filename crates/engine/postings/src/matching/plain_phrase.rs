@@ -185,7 +185,9 @@ impl<'a> WordPositions<'a> {
         self.counted = (ordinal, place);
         let part = self.starts[place]..self.starts[place + 1];
         if self.run.lacks(&part) {
-            self.run.unpack(self.block.list.isa, postings.positions_in(&self.block, &mut self.pages)?, &part);
+            let wanted = self.ahead.as_ref().map(|(asked, _)| *asked);
+            let positions = postings.positions_in((&self.block, self.index), wanted, &mut self.pages)?;
+            self.run.unpack(self.block.list.isa, positions, &part);
         }
         Ok(Some((self.run.read(part.start), part.len())))
     }
