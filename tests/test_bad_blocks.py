@@ -20,7 +20,7 @@ def spoil(path, wanted):
 
 
 def cut(path):
-    """To the node this is like sectors that can't be read: reading them fails, and touching their map is fatal."""
+    """This is like sectors that can't be read: reading them fails, and touching their map is fatal."""
     with open(path, "r+b") as file:
         file.truncate(0)
     # A node believes for up to a second that a page is still cached.
