@@ -31,7 +31,7 @@ impl Survivor {
     /// The point that lies this `share` of the way from its lower bound to its upper.
     #[inline]
     pub fn between(&self, share: f32) -> f32 {
-        (1.0 - share) * self.lower + share * self.upper
+        ((1.0 - share) * self.lower + share * self.upper).min(self.upper)
     }
 }
 
@@ -45,13 +45,44 @@ pub struct Shortlist {
     pruned_len: usize,
     /// The highest lower bounds of distinct candidates, including those that were taken out for reading.
     lowers: Vec<f32>,
+    /// If there are leaders, their estimates raise `threshold` speculatively. The share says where between its
+    /// bounds a survivor's estimate lies.
+    leaders: Option<(Leaders, f32)>,
+}
+
+/// The highest of some estimates.
+#[derive(Default)]
+pub struct Leaders {
+    rank: usize,
+    best: Vec<f32>,
+}
+
+impl Leaders {
+    pub fn new(rank: usize) -> Self {
+        Self { rank, best: Vec::new() }
+    }
+
+    /// Every so often, this returns an estimate that more than `rank` of all so far have reached.
+    #[inline]
+    pub fn add(&mut self, estimates: impl IntoIterator<Item = f32>) -> Option<f32> {
+        self.best.extend(estimates);
+        let reached =
+            (self.best.len() > self.rank + self.rank / 8).then(|| nth_highest(&mut self.best, self.rank))?;
+        self.best.truncate(self.rank);
+        Some(reached)
+    }
+
+    /// The estimate at a higher rank, counting from 0.
+    pub fn at(&mut self, rank: usize) -> Option<f32> {
+        (rank < self.best.len().min(self.rank)).then(|| nth_highest(&mut self.best, rank))
+    }
 }
 
 impl Shortlist {
     /// `threshold` is a cutoff that the floor already covers.
     pub fn new(limit: u32, threshold: f32) -> Self {
-        let (speculative_up_to, survivors, pruned_len, lowers) = Default::default();
-        Self { limit: limit as usize, threshold, speculative_up_to, survivors, pruned_len, lowers }
+        let (speculative_up_to, survivors, pruned_len, lowers, leaders) = Default::default();
+        Self { limit: limit as usize, threshold, speculative_up_to, survivors, pruned_len, lowers, leaders }
     }
 
     /// A list whose `threshold` proves nothing until it has risen.
@@ -59,10 +90,21 @@ impl Shortlist {
         Self { speculative_up_to: Some(threshold), ..Self::new(limit, threshold) }
     }
 
+    /// Lets `threshold` rise speculatively, to the estimate at this `rank` in the list. An estimate lies this
+    /// `share` of the way from a survivor's lower bound to its upper.
+    pub fn following_estimates(self, rank: usize, share: f32) -> Self {
+        Self { leaders: Some((Leaders::new(rank), share)), ..self }
+    }
+
     /// A document whose upper bound is below this may be left out.
     #[inline]
     pub fn threshold(&self) -> f32 {
         self.threshold
+    }
+
+    /// `threshold` is a cutoff that the floor already covers.
+    pub fn raise(&mut self, threshold: f32) {
+        self.threshold = self.threshold.max(threshold);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,6 +135,12 @@ impl Shortlist {
     #[inline]
     pub fn push(&mut self, survivor: Survivor) {
         self.survivors.push(survivor);
+        if let Some((leaders, share)) = &mut self.leaders
+            && survivor.between(*share) > self.threshold
+            && let Some(reached) = leaders.add([survivor.between(*share)]).filter(|&it| it > self.threshold)
+        {
+            (self.threshold, self.speculative_up_to) = (reached, Some(reached));
+        }
         self.lowers.push(survivor.lower);
         self.lowers.truncate(self.lowers.len() - usize::from(survivor.lower <= self.threshold));
         if self.is_loose() {
@@ -118,7 +166,7 @@ impl Shortlist {
     /// Takes out the `count` most promising that reach `threshold`, a cutoff that the floor already covers.
     /// They keep their order.
     pub fn take_best(&mut self, count: usize, threshold: f32) -> Vec<Survivor> {
-        self.threshold = self.threshold.max(threshold);
+        self.raise(threshold);
         self.prune();
         if count >= self.survivors.len() {
             self.pruned_len = 0;

@@ -2,6 +2,7 @@
 //!
 //! The cutoff that lower bounds prove lies far below the scores, above all if only some planes are in memory. So
 //! one speculative cutoff is the estimate that one more than the limit of the documents so far have reached.
+//! Early in a scan it is the estimate of a higher rank, since few of the hits can be expected so soon.
 //!
 //! With a large k that still rises slowly, and lets about sixteen documents through for each hit. But each slice
 //! shows the score at which its proportional share of the hits would end. The lowest such score so far is the
@@ -13,7 +14,7 @@
 //! speculative one, and so covers all that was left out, or those documents are swept again.
 
 use crate::plan::{ScanPosition, Slice};
-use crate::shortlist::{Shortlist, Survivor, nth_highest};
+use crate::shortlist::{Leaders, Shortlist, nth_highest};
 
 /// A slice that is expected to hold fewer hits is too small a sample, and has too little to save.
 const MIN_EXPECTED_HITS: f64 = 8.0;
@@ -23,14 +24,20 @@ const MARGIN_DEVIATIONS: f32 = 5.5;
 /// estimate at which that sample shows this many times the slice's share of the hits.
 pub const SAMPLED_ONE_IN: u32 = 8;
 const SAMPLED_EXCESS: f64 = 1.5;
+/// The slices so far are taken to hold at most this many times their share of the hits, and so many more.
+const EARLY_EXCESS: f64 = 4.0;
+const EARLY_SPARE_HITS: usize = 2;
 /// The most slices that one round sweeps again. Their survivors may raise the cutoff for the next round.
 const MAX_SWEPT_AGAIN: usize = 8;
 
 #[derive(Default)]
 pub struct Speculation {
     /// The highest estimates so far, and one that more than the limit of them reach.
-    best: Vec<f32>,
+    leaders: Leaders,
     reached: Option<f32>,
+    /// How many hits the slices so far would hold if all were alike, and the estimate at a generous multiple of that.
+    expected_hits: f64,
+    early: Option<f32>,
     /// The lowest score at which any slice's share of the hits has ended.
     lowest: Option<f32>,
     /// Set if a slice fell short of the speculative cutoff by an unknown amount.
@@ -53,15 +60,23 @@ fn likely_hits(mean: f64) -> usize {
     (mean + 2.0 * mean.sqrt()) as usize + 1
 }
 
-/// A score that the survivor very likely reaches. Its bounds allow for the errors in all `dimensions` to add up. They
-/// mostly cancel, so the score misses the middle of its bounds by only about `1 / sqrt(dimensions)` of the way to either.
+/// Where between its bounds a survivor's estimate lies, so that its score very likely reaches that. The bounds allow for
+/// the errors in all `dimensions` to add up. They mostly cancel, so the score misses the middle of its bounds by only
+/// about `1 / sqrt(dimensions)` of the way to either.
 #[inline]
-pub fn estimate(survivor: &Survivor, dimensions: usize) -> f32 {
-    let margin = (MARGIN_DEVIATIONS / (dimensions as f32).sqrt()).min(1.0);
-    survivor.between((1.0 - margin) / 2.0).min(survivor.upper)
+pub fn estimate_share(dimensions: usize) -> f32 {
+    (1.0 - (MARGIN_DEVIATIONS / (dimensions as f32).sqrt()).min(1.0)) / 2.0
+}
+
+fn early_rank(expected_hits: f64) -> usize {
+    (EARLY_EXCESS * expected_hits) as usize + EARLY_SPARE_HITS
 }
 
 impl Speculation {
+    pub fn new(limit: u32) -> Self {
+        Self { leaders: Leaders::new(limit as usize), ..Self::default() }
+    }
+
     /// Takes an estimate that more than the limit of the documents are known to reach, before any slice is swept.
     pub fn begin_at(&mut self, estimate: f32) {
         self.reached = Some(estimate);
@@ -70,10 +85,22 @@ impl Speculation {
     /// For a slice that would hold `expected_hits` if all were alike. `threshold` is a true cutoff.
     pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
         let is_off = self.is_suspended || self.is_over || expected_hits < MIN_EXPECTED_HITS;
-        match self.lowest.filter(|_| !is_off).into_iter().chain(self.reached).reduce(f32::max) {
+        match self
+            .lowest
+            .filter(|_| !is_off)
+            .into_iter()
+            .chain(self.reached)
+            .chain(self.early)
+            .reduce(f32::max)
+        {
             Some(speculative) if speculative > threshold => Shortlist::speculative(limit, speculative),
             _ => Shortlist::new(limit, threshold),
         }
+    }
+
+    /// The rank in a slice whose estimate may raise its speculative cutoff during its sweep.
+    pub fn rank_to_follow(&self, limit: u32, expected_hits: f64) -> Option<usize> {
+        (!self.is_over).then(|| early_rank(self.expected_hits + expected_hits).min(limit as usize))
     }
 
     /// If a sample of the slice is to set its speculative cutoff, the rank in that sample whose estimate does.
@@ -84,24 +111,18 @@ impl Speculation {
     }
 
     /// Takes note of a slice's list, once it is full, and of its survivors' `estimates`.
-    pub fn learn(
-        &mut self,
-        slice: &Slice,
-        limit: usize,
-        expected_hits: f64,
-        list: &Shortlist,
-        estimates: &mut [f32],
-    ) {
+    pub fn learn(&mut self, slice: &Slice, expected_hits: f64, list: &Shortlist, estimates: &mut [f32]) {
         if let Some(speculative) = list.speculative_threshold() {
             let listed = list.survivors().iter().map(|survivor| survivor.ordinal).collect();
             self.unproven.push(UnprovenSlice { position: slice.position, listed, speculative });
         }
-        self.best.extend(estimates.iter().filter(|&&estimate| Some(estimate) > self.reached));
-        if self.best.len() > limit + limit / 8 {
-            self.reached = Some(nth_highest(&mut self.best, limit));
-            self.best.truncate(limit);
-        }
+        let reached = self.reached;
+        self.reached =
+            self.leaders.add(estimates.iter().copied().filter(|&it| Some(it) > reached)).or(reached);
+        self.expected_hits += expected_hits;
+        self.early = None;
         if expected_hits < MIN_EXPECTED_HITS {
+            self.early = self.leaders.at(early_rank(self.expected_hits));
             return;
         }
         let hits = likely_hits(expected_hits);
@@ -119,7 +140,7 @@ impl Speculation {
     /// Some of what must be swept again, given `threshold`, a cutoff that the floor covers. If there is
     /// nothing, every slice is proven. It may be called only after every slice has been swept once.
     pub fn take_missed(&mut self, threshold: f32, slices: &[Slice]) -> Vec<Slice> {
-        (self.is_over, self.reached) = (true, None);
+        (self.is_over, self.reached, self.early) = (true, None, None);
         self.unproven.retain(|slice| slice.speculative > threshold);
         let missed = self.unproven.drain(..MAX_SWEPT_AGAIN.min(self.unproven.len()));
         let unlisted = |UnprovenSlice { position, listed, .. }| {
@@ -159,7 +180,7 @@ mod tests {
             }
         }
         let mut estimates = Vec::from_iter(list.survivors().iter().map(|it| it.lower));
-        speculation.learn(&slice(), 100 * LIMIT as usize, expected_hits, &list, &mut estimates);
+        speculation.learn(&slice(), expected_hits, &list, &mut estimates);
     }
 
     fn speculative(speculation: &Speculation) -> Option<f32> {
@@ -168,17 +189,21 @@ mod tests {
 
     #[test]
     fn an_estimate_is_nearer_the_middle_the_more_errors_cancel() {
-        let estimates =
-            [4, 121, 3025].map(|dimensions| estimate(&survivor(0, 0.0, 100.0), dimensions).round());
+        let estimates = [4, 121, 3025]
+            .map(|dimensions| survivor(0, 0.0, 100.0).between(estimate_share(dimensions)).round());
         assert_eq!(estimates, [0.0, 25.0, 45.0]);
-        assert_eq!(estimate(&survivor(0, NO_CUTOFF, 1.0), 768), NO_CUTOFF, "it may lie on an earlier page");
+        assert_eq!(
+            survivor(0, NO_CUTOFF, 1.0).between(estimate_share(768)),
+            NO_CUTOFF,
+            "it may lie on an earlier page"
+        );
     }
 
     #[test]
     fn the_estimate_that_one_more_than_the_limit_reach_is_a_speculative_cutoff() {
-        let mut speculation = Speculation::default();
+        let mut speculation = Speculation::new(2);
         let mut after = |mut estimates: [f32; 2]| {
-            speculation.learn(&slice(), 2, 0.0, &Shortlist::new(2, NO_CUTOFF), &mut estimates);
+            speculation.learn(&slice(), 0.0, &Shortlist::new(2, NO_CUTOFF), &mut estimates);
             speculation.shortlist(2, NO_CUTOFF, 0.0).speculative_threshold()
         };
         assert_eq!(
@@ -188,13 +213,26 @@ mod tests {
     }
 
     #[test]
+    fn an_early_cutoff_falls_as_more_of_the_hits_can_be_expected() {
+        let mut speculation = Speculation::new(LIMIT);
+        let mut after = |best| {
+            sweep(&mut speculation, 1.0, best);
+            speculation.shortlist(LIMIT, NO_CUTOFF, 1.0).speculative_threshold()
+        };
+        assert_eq!([100.0, 0.0, 0.0].map(&mut after), [Some(94.0), Some(90.0), Some(86.0)]);
+        assert_eq!(speculation.rank_to_follow(LIMIT, 1.0), Some(18));
+        speculation.take_missed(NO_CUTOFF, &[slice()]);
+        assert_eq!((speculative(&speculation), speculation.rank_to_follow(LIMIT, 1.0)), (None, None));
+    }
+
+    #[test]
     fn likely_hits_are_over_two_deviations_above_the_mean() {
         assert_eq!([0.0, 9.0, 100.0].map(likely_hits), [1, 16, 121]);
     }
 
     #[test]
     fn a_slice_is_sampled_while_no_level_is_known_if_that_would_keep_fewer_than_the_limit() {
-        let mut speculation = Speculation::default();
+        let mut speculation = Speculation::new(u32::MAX);
         let ranks =
             [7.0, 8.0, 100.0, 150.0].map(|expected_hits| speculation.rank_to_sample(LIMIT, expected_hits));
         assert_eq!(ranks, [None, Some(4), Some(28), None]);
@@ -208,7 +246,7 @@ mod tests {
 
     #[test]
     fn the_speculative_cutoff_is_the_lowest_level_so_far_unless_a_slice_fell_short_of_it() {
-        let mut speculation = Speculation::default();
+        let mut speculation = Speculation::new(u32::MAX);
         let mut after = |expected_hits, best| {
             sweep(&mut speculation, expected_hits, best);
             speculative(&speculation).map(f32::round)
@@ -225,7 +263,7 @@ mod tests {
 
     #[test]
     fn a_speculative_cutoff_never_replaces_a_true_cutoff_that_has_reached_it() {
-        let speculation = Speculation { lowest: Some(5.0), ..Speculation::default() };
+        let speculation = Speculation { lowest: Some(5.0), ..Speculation::new(u32::MAX) };
         let lists =
             [4.0, 5.0, 6.0].map(|threshold| speculation.shortlist(LIMIT, threshold, MIN_EXPECTED_HITS));
         assert_eq!(
@@ -238,7 +276,7 @@ mod tests {
     fn all_that_a_speculative_cutoff_left_out_is_swept_again_unless_a_true_cutoff_has_reached_it() {
         let slices = MAX_SWEPT_AGAIN + 1;
         for (threshold, missed) in [(100f32.next_down(), slices), (100.0, 0), (101.0, 0)] {
-            let mut speculation = Speculation { lowest: Some(100.0), ..Speculation::default() };
+            let mut speculation = Speculation { lowest: Some(100.0), ..Speculation::new(u32::MAX) };
             (0..slices).for_each(|_| sweep(&mut speculation, MIN_EXPECTED_HITS, 150.0));
             let mut again = Vec::new();
             for _ in 0..missed.div_ceil(MAX_SWEPT_AGAIN).max(1) {

@@ -255,7 +255,9 @@ impl Job {
     }
 
     pub fn count_scanned(&self, slice: &Slice, matches: u64) {
-        self.matches[self.shards.owner(slice.segment)].fetch_add(matches, Relaxed);
+        if matches > 0 {
+            self.matches[self.shards.owner(slice.segment)].fetch_add(matches, Relaxed);
+        }
         self.scanned.fetch_add(slice.documents.into(), Relaxed);
     }
 

@@ -16,7 +16,7 @@ use super::Job;
 use super::sweep::{sampled_estimate, sweep};
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
-use crate::speculation::{Speculation, estimate};
+use crate::speculation::{Speculation, estimate_share};
 
 /// A job may keep this many survivors waiting, and so many more for each hit that it wants.
 const MAX_WAITING: usize = 16_384;
@@ -55,8 +55,9 @@ pub struct RescoreQueue {
 
 impl RescoreQueue {
     pub fn new(limit: u32) -> Self {
-        let (speculation, due, missed, readers, parked_parts, put_off, taken) = Default::default();
+        let (due, missed, readers, parked_parts, put_off, taken) = Default::default();
         let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
+        let speculation = Speculation::new(limit);
         let limit = limit as usize;
         Self {
             stage: Stage::Sweeping,
@@ -83,6 +84,7 @@ impl RescoreQueue {
 
     fn end_part(&mut self, job: &Job) {
         self.readers -= 1;
+        self.waiting.raise(threshold_of(job.exchange(&[], job.segments())));
         self.start_round(job);
     }
 
@@ -157,20 +159,28 @@ impl Job {
     /// An empty list for a slice, with the highest cutoff that is known or speculated.
     pub fn shortlist_for(&self, slice: &Slice) -> Shortlist {
         let (limit, expected_hits) = (self.query.limit, self.expected_hits(slice));
-        let threshold = threshold_of(self.exchange(&[], self.segments()));
-        let rescore_queue = self.rescore_queue.lock();
-        let threshold = threshold.max(rescore_queue.waiting.threshold());
+        let advice = self.advisor.cutoff();
+        let mut rescore_queue = self.rescore_queue.lock();
+        if advice.as_ref().is_some_and(|advice| advice.score.value() > rescore_queue.waiting.threshold()) {
+            rescore_queue.waiting.raise(threshold_of(self.top.lock().cutoff(advice)));
+        }
+        let threshold = rescore_queue.waiting.threshold();
+        let followed = rescore_queue.speculation.rank_to_follow(limit, expected_hits);
         let list = rescore_queue.speculation.shortlist(limit, threshold, expected_hits);
         let rank = rescore_queue.speculation.rank_to_sample(limit, expected_hits);
         drop(rescore_queue);
-        match rank.and_then(|rank| sampled_estimate(self, slice, rank, list.threshold())) {
+        let list = match rank.and_then(|rank| sampled_estimate(self, slice, rank, list.threshold())) {
             Some(sampled) if sampled > list.threshold() => Shortlist::speculative(limit, sampled),
             _ => list,
+        };
+        match followed {
+            Some(rank) => list.following_estimates(rank, estimate_share(self.vector().len())),
+            None => list,
         }
     }
 
     pub(super) fn estimate(&self, survivor: &Survivor) -> f32 {
-        estimate(survivor, self.vector().len())
+        survivor.between(estimate_share(self.vector().len()))
     }
 
     /// Sets a speculative cutoff before the first slice.
@@ -191,8 +201,7 @@ impl Job {
         if rescore_queue.parked_parts > 0 && rescore_queue.is_overfull() {
             rescore_queue.put_off.push(slice.clone());
         } else {
-            let (limit, expected) = (self.query.limit as usize, self.expected_hits(slice));
-            rescore_queue.speculation.learn(slice, limit, expected, &new, &mut estimates);
+            rescore_queue.speculation.learn(slice, self.expected_hits(slice), &new, &mut estimates);
             rescore_queue.waiting.append(new);
         }
         self.count_scanned(slice, matches);
@@ -288,7 +297,6 @@ mod tests {
         assert!(!is_settled(&|it| it.put_off.push(slice.clone())));
         assert!(!is_settled(&|it| it.speculation.learn(
             &slice,
-            1,
             0.0,
             &Shortlist::speculative(1, 0.0),
             &mut []
