@@ -12,7 +12,6 @@ use tideline_launcher::{
 use tideline_migration::NodeFolders;
 use tideline_node::{Config, Node};
 use tideline_runtime::{Disk, RealDisk};
-use tideline_scan::Engine;
 use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
 
@@ -74,7 +73,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
         peers: read_peers(home)?.into_iter().map(|peer| (peer.id, peer.peer_address)).collect(),
         may_found: permission.exists(),
         bootstrap_disk: marks,
-        engine: Engine::new(tuning.threads()),
+        engine: tuning.engine(),
         settings: tuning.settings(),
     };
     let node = Node::start(env, network.clone(), config);

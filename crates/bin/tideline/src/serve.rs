@@ -9,7 +9,6 @@ use tideline_launcher::Access;
 use tideline_migration::NodeFolders;
 use tideline_model::NodeId;
 use tideline_node::{Config, Node};
-use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tideline_transport::LocalHub;
 
@@ -52,7 +51,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
             may_found: true,
             voters: 1,
             bootstrap_disk: env.disk.clone(),
-            engine: Engine::new(tuning.threads()),
+            engine: tuning.engine(),
             settings: tuning.settings(),
         };
         let network = LocalHub::default().join(id);

@@ -65,6 +65,11 @@ impl Tuning {
         self.memory_limit.or_else(available_memory_bytes).unwrap_or(u64::MAX)
     }
 
+    pub fn engine(&self) -> tideline_scan::Engine {
+        let settings = tideline_scan::Settings { threads: self.threads(), ..Default::default() };
+        tideline_scan::Engine::with_settings(settings.with_latency_goal(self.settings().search.latency_goal))
+    }
+
     pub fn settings(&self) -> Settings {
         let mut settings = if self.small_thresholds { Settings::small() } else { Settings::default() };
         settings.replication.cores = self.threads();
