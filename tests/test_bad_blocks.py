@@ -48,9 +48,9 @@ def test_a_bad_block_is_named_and_repaired_and_no_search_fails(own_cluster, sect
         "unreadable": ({"vector": vectors[7]}, cut),
     }[section]
 
-    def replicas():
-        nodes = own_cluster.http.get(f"{own_cluster.urls[0]}/v1/cluster/replicas").json()["nodes"]
-        return [replica for own in nodes.values() for replica in own]
+    def is_saved(node):
+        """A write's part is deleted once the checkpoints have it."""
+        return any(Path(node["data"]).rglob("*.segment")) and not any(Path(node["data"]).glob("parts/*"))
 
     def answers():
         return [
@@ -58,10 +58,7 @@ def test_a_bad_block_is_named_and_repaired_and_no_search_fails(own_cluster, sect
         ]
 
     expected = answers()
-    eventually(
-        "the checkpoints",
-        lambda: all(it["durable"] == it["applied"] and not it["lag_writes"] for it in replicas()),
-    )
+    eventually("the checkpoints", lambda: all(map(is_saved, own_cluster.nodes)))
     # A search of one small shard runs on the node that it was sent to.
     node = own_cluster.nodes[0]
     damaged = {}
