@@ -59,6 +59,8 @@ pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration) -> Spent {
         queue_us: time_in(Phase::Queue),
         work_us: time_in(Phase::Work),
         cpu_us: time_in(Phase::Cpu),
+        disk_us: time_in(Phase::Disk),
+        disk_reads: context.disk_reads(),
     }
 }
 
@@ -68,6 +70,7 @@ pub(crate) fn explain_round(context: &RequestContext, took: Duration, last: Spen
     context.add(Phase::Network, took.saturating_sub(Duration::from_micros(last.elapsed_us)));
     context.add(Phase::CatchUp, Duration::from_micros(last.catch_up_us));
     context.add(Phase::Queue, Duration::from_micros(last.queue_us));
+    context.add(Phase::Disk, Duration::from_micros(last.disk_us));
     context.add(Phase::Work, Duration::from_micros(last.work_us));
 }
 

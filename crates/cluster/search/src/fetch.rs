@@ -186,26 +186,24 @@ impl Coordinator<'_> {
 }
 
 /// The included fields of the first of `ids`: at least one document, and about `bytes` at most.
-pub(crate) fn page(
-    view: &View,
-    ids: &[DocId],
+pub(crate) async fn page(
+    view: View,
+    ids: Vec<DocId>,
     include: Include,
     bytes: usize,
 ) -> Result<Vec<Option<Document>>> {
-    let mut page = Vec::new();
-    let mut size = 0;
-    for id in ids {
-        let document = view.document(id)?.map(|document| Document {
-            id: document.id,
-            text: if include.text || include.highlights { document.text } else { String::new() },
-            vector: document.vector.filter(|_| include.vector),
-            attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
-            passages: if include.vector { document.passages } else { Vec::new() },
-        });
-        size += document.as_ref().map_or(1, Document::total_bytes);
-        page.push(document);
-        if size >= bytes {
-            break;
+    let (mut page, mut size) = (Vec::new(), 0);
+    while page.len() < ids.len() && (page.is_empty() || size < bytes) {
+        for document in view.documents(&ids[page.len()..], include.vector, bytes - size).await? {
+            let document = document.map(|document| Document {
+                id: document.id,
+                text: if include.text || include.highlights { document.text } else { String::new() },
+                vector: document.vector,
+                attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
+                passages: if include.vector { document.passages } else { Vec::new() },
+            });
+            size += document.as_ref().map_or(1, Document::total_bytes);
+            page.push(document);
         }
     }
     Ok(page)

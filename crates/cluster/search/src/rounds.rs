@@ -393,6 +393,7 @@ impl<R: Round> Running<'_, R> {
             }
             Event::Reply { reply: Reply::Spent(spent), .. } => {
                 self.context.add(Phase::Cpu, Duration::from_micros(spent.cpu_us));
+                self.context.add_disk_reads(spent.disk_reads);
                 self.last_spent = spent;
                 self.backups.iter_mut().for_each(|backups| backups.note(spent));
             }

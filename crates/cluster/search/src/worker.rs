@@ -360,7 +360,7 @@ impl LeafTask {
             &Task::Fetch(include) => {
                 let ids = part.ids.clone();
                 let bytes = worker.settings.fetch_bytes;
-                encode(&worker.env.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
+                encode(&worker.env.compute_parking(fetch::page(view, ids, include, bytes)).await?)
             }
             Task::Groups(by) => {
                 let (ids, by, bytes) = (part.ids.clone(), by.clone(), worker.settings.fetch_bytes);

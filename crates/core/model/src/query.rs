@@ -255,6 +255,9 @@ pub struct Profile {
     pub rescans: u32,
     /// How many shards were asked of another replica.
     pub failovers: u32,
+    /// How many reads missed the page cache, on all nodes together.
+    #[serde(default)]
+    pub disk_reads: u64,
     /// Each cutoff that the coordinator chose, in order. The last entry is the score of the k-th
     /// hit.
     pub cutoffs: Vec<CutoffChange>,

@@ -48,6 +48,7 @@ impl SearchParts {
 impl ReplyForm {
     pub fn add_times(&self, answer: &mut Answer, context: &RequestContext) {
         if self.has_profile {
+            answer.profile.disk_reads = RequestContext::current().disk_reads();
             answer.profile.ms = milliseconds_by_phase(context);
         }
     }

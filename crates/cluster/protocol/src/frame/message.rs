@@ -224,6 +224,15 @@ pub struct Spent {
     pub queue_us: u64,
     pub work_us: u64,
     pub cpu_us: u64,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub disk_us: u64,
+    /// How many of its reads missed the page cache.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub disk_reads: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// How far a node's scan has got.
