@@ -188,6 +188,14 @@ impl Record {
             return Err(format!("gave {:?}, not {:?}, for {search:?}", answer.details, expected.details));
         }
         let include = search.include;
+        for hit in &answer.hits {
+            let query = search.query.vector().filter(|_| include.passage);
+            let best =
+                query.and_then(|query| history.document(&hit.key.id, answer.snapshot)?.best_passage(query));
+            if hit.passage.as_deref() != best.as_ref() {
+                return Err(format!("gave {:?}, not {best:?}, for {}", hit.passage, hit.key.id));
+            }
+        }
         for hit in answer.hits.iter().filter(|_| include.text && include.attributes && include.vector) {
             if hit.document.as_deref() != history.document(&hit.key.id, answer.snapshot) {
                 return Err(format!("gave another version of {}", hit.key.id));

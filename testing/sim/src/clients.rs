@@ -10,7 +10,7 @@ use tideline_model::{
     ReportResult, Result, Search, Snapshot, Write,
 };
 use tideline_node::{Node, WriteTarget};
-use tideline_search::Options;
+use tideline_search::{BatchedSearch, Options};
 use tideline_state::CollectionSpec;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::AbortHandle;
@@ -45,6 +45,11 @@ enum Request {
         search: Search,
         began_ms: u64,
     },
+    /// They all name the batch's snapshot.
+    Batch {
+        searches: Vec<Search>,
+        began_ms: u64,
+    },
     Report {
         report: Report,
         began_ms: u64,
@@ -58,6 +63,7 @@ enum Reply {
     Written(Snapshot),
     Patched { number: Snapshot, count: u64, write: Write },
     Found(Answer),
+    FoundAll(Vec<Answer>),
     Counted(ReportResult),
 }
 
@@ -82,6 +88,7 @@ pub struct Clients {
     pub record: Record,
     pub created: bool,
     pub may_add_attributes: bool,
+    sends_batches: bool,
     keys_used: u64,
     /// `Some` after the faults: the nodes that have since served the whole collection.
     audited: Option<BTreeSet<NodeId>>,
@@ -111,11 +118,16 @@ impl Clients {
             record: Record::new(schema),
             created: false,
             may_add_attributes: true,
+            sends_batches: false,
             keys_used: 0,
             audited: None,
             unaudited: Some(NodeId(1)),
             last_refusal: None,
         }
+    }
+
+    pub fn with_passages_and_batches(self) -> Self {
+        Self { adversary: self.adversary.with_passages(), sends_batches: true, ..self }
     }
 
     /// No new writes begin, and searchers ask each node in turn for everything.
@@ -191,6 +203,12 @@ impl Clients {
         if index >= WRITERS && self.rng.percent(12) {
             let report = Report { snapshot: earlier.map(|write| write.number), ..self.adversary.report() };
             return Some(Request::Report { report, began_ms });
+        }
+        if index >= WRITERS && self.sends_batches && self.rng.percent(20) {
+            let snapshot = earlier.map(|write| write.number);
+            let searches =
+                (0..=self.rng.below(5)).map(|_| Search { snapshot, ..self.adversary.any_search() });
+            return Some(Request::Batch { searches: searches.collect(), began_ms });
         }
         if index >= WRITERS {
             let search =
@@ -270,13 +288,26 @@ impl Clients {
                 }
                 self.record.searches.push(Served { search, answer, began_ms });
             }
+            (Request::Batch { searches, began_ms }, Some(Ok(Reply::FoundAll(answers)))) => {
+                if answers.iter().any(|answer| answer.snapshot != answers[0].snapshot) {
+                    return Err("a batch was answered at several snapshots".to_owned());
+                }
+                let served = searches.into_iter().zip(answers);
+                self.record.searches.extend(served.map(|(search, answer)| Served {
+                    search,
+                    answer,
+                    began_ms,
+                }));
+            }
             (Request::Report { report, began_ms }, Some(Ok(Reply::Counted(reported)))) => {
                 self.record.reports.push(Counted { report, reported, began_ms });
             }
             (request, reply) => {
                 // A client that hangs up ends its search, but its write goes on without it.
                 match request {
-                    Request::Search { .. } | Request::Report { .. } => call.task.abort(),
+                    Request::Search { .. } | Request::Batch { .. } | Request::Report { .. } => {
+                        call.task.abort()
+                    }
                     _ => client.request = Some(request.clone()),
                 }
                 return reply.and_then(Result::err).map_or(Ok(()), |error| self.refused(&request, error));
@@ -323,6 +354,18 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
             let (number, count) = node.patch_by_filter(writer, patch).await?;
             let mut page = node.replication.history(COLLECTION, Snapshot(number.0 - 1), number).await?;
             Reply::Patched { number, count, write: page.writes.pop().unwrap_or_default().1 }
+        }
+        Request::Batch { searches, .. } => {
+            let (snapshot, options) = (searches[0].snapshot, Options { timeout, ..Options::default() });
+            let mut answers = vec![Answer::default(); searches.len()];
+            let searches =
+                searches.into_iter().map(|search| BatchedSearch { search, options: options.clone() });
+            let take = |place: usize, answer, _: &_| {
+                answers[place] = answer;
+                Ok(())
+            };
+            node.searcher.search_all(COLLECTION, snapshot, searches.collect(), options, take).await?;
+            Reply::FoundAll(answers)
         }
         Request::Search { search, .. } => Reply::Found(
             node.searcher.search(COLLECTION, search, Options { timeout, ..Options::default() }).await?,

@@ -87,6 +87,8 @@ pub enum Scenario {
     LateWitness,
     /// The logs and all marks go back, and a salvage must return every acknowledged write.
     LostLog,
+    /// Documents have passages. Searches collapse, filter by `similar` and `_written`, and come in batches.
+    Passages,
     /// Some machines stay down after a power cut, and another may have gone back. Later all logs go back.
     PowerCut,
     /// A zone is away and returns, and then another.
@@ -137,6 +139,9 @@ fn simulate_random_faults(seed: u64, scenario: Scenario, mut cluster: Cluster) -
     let replicas =
         cluster.usual_replicas().min(if growth.is_some() { ReplicaGrowth::FIRST_REPLICAS } else { u32::MAX });
     let mut clients = Clients::new(seed, replicas);
+    if scenario == Scenario::Passages {
+        clients = clients.with_passages_and_batches();
+    }
     let mut rng = SeededRng::new(&[seed, 3]);
     let mut retention = rng.percent(RETENTION_PERCENT).then(|| RetentionClient::new(rng, &cluster));
     while cluster.now_ms < FAULTY_MS {

@@ -42,6 +42,11 @@ fn replaced_machines_and_several_old_logs_break_no_promise() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+#[test]
+fn passages_groups_and_batches_keep_every_promise() {
+    pass_first_seeds(Scenario::Passages);
+}
+
 fn pass_first_seeds(scenario: Scenario) {
     let failures: Vec<String> =
         (0..20).into_par_iter().filter_map(|seed| run(seed, scenario).err()).collect();

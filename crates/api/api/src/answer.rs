@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use crate::attribute::converted;
 use crate::score_bits::ScoreBits;
 use crate::sort::{converted_buckets, present};
-use crate::{After, Attribute, BucketBody, Receipt, Vector};
+use crate::{After, Attribute, BestPassageBody, BucketBody, PassageBody, Receipt, Vector};
 
 /// Estimates of how long a receipt and a hit are in JSON, without its id and content.
 const RECEIPT_BYTES: usize = 1024;
@@ -60,6 +60,12 @@ pub struct HitBody {
     pub attributes: Option<BTreeMap<String, Attribute>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vector>,
+    /// All the document's passages, if it has any and the request included `vector`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub passages: Option<Vec<PassageBody>>,
+    /// Absent for a document without passages.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub passage: Option<BestPassageBody>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highlights: Option<Vec<Highlight>>,
 }
@@ -209,7 +215,8 @@ impl HitBody {
     }
 
     pub fn new(hit: Hit, include: Include) -> Self {
-        let Document { text, vector, attributes, .. } = hit.document.map(|it| *it).unwrap_or_default();
+        let Document { text, vector, passages, attributes, .. } =
+            hit.document.map(|it| *it).unwrap_or_default();
         let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
             start: span.start,
             end: span.end,
@@ -224,25 +231,29 @@ impl HitBody {
             text: include.text.then_some(text),
             attributes: include.attributes.then(|| converted(attributes)),
             vector: vector.filter(|_| include.vector).map(Vector::Numbers),
+            passages: PassageBody::list(passages, Vector::Numbers).filter(|_| include.vector),
+            passage: hit.passage.map(|best| (*best).into()),
         }
     }
 }
 
 impl From<HitBody> for Hit {
-    fn from(HitBody { id, score_bits, text, attributes, vector, highlights, .. }: HitBody) -> Self {
-        let document = (text.is_some() || attributes.is_some() || vector.is_some()).then(|| Document {
+    fn from(hit: HitBody) -> Self {
+        let HitBody { id, score_bits, text, attributes, vector, passages, passage, highlights, .. } = hit;
+        let has_content = text.is_some() || attributes.is_some() || vector.is_some() || passages.is_some();
+        let document = has_content.then(|| Document {
             id: id.clone(),
             text: text.unwrap_or_default(),
             vector: vector.map(Vec::from),
             attributes: converted(attributes.unwrap_or_default()),
-            passages: Vec::new(),
+            passages: passages.into_iter().flatten().map(Into::into).collect(),
         });
         let highlights = highlights.into_iter().flatten().map(|span| span.start..span.end).collect();
         Self {
             key: RankKey { score: score_bits.0, id },
             document: document.map(Box::new),
             highlights,
-            passage: None,
+            passage: passage.map(|best| Box::new(best.into())),
         }
     }
 }

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::attribute::{Attribute, converted};
 use crate::json::{UniqueMap, check_label, object};
-use crate::{PatchBody, Vector};
+use crate::{PassageBody, PatchBody, Vector};
 
 /// Changes that take effect atomically. No id may appear twice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -51,6 +51,11 @@ pub struct DocumentBody {
     pub text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vector>,
+    /// In place of `vector`: spans of the text, each with a vector. They may overlap, and come in any order. The
+    /// document scores as its best passage.
+    #[schema(max_items = 4096)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub passages: Option<Vec<PassageBody>>,
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, Attribute>)]
     pub attributes: UniqueMap<Attribute>,
@@ -89,20 +94,22 @@ impl WriteRequest {
 
 impl DocumentBody {
     pub fn new(document: Document, form: fn(Vec<f32>) -> Vector) -> Self {
-        let Document { id, text, vector, attributes, .. } = document;
-        Self { id, text: Some(text), vector: vector.map(form), attributes: UniqueMap(converted(attributes)) }
+        let Document { id, text, vector, passages, attributes } = document;
+        let passages = PassageBody::list(passages, form);
+        Self {
+            id,
+            text: Some(text),
+            vector: vector.map(form),
+            passages,
+            attributes: UniqueMap(converted(attributes)),
+        }
     }
 }
 
 impl From<DocumentBody> for Document {
-    fn from(DocumentBody { id, text, vector, attributes }: DocumentBody) -> Self {
+    fn from(DocumentBody { id, text, vector, passages, attributes }: DocumentBody) -> Self {
         let attributes = converted(attributes.0);
-        Self {
-            id,
-            text: text.unwrap_or_default(),
-            vector: vector.map(Vec::from),
-            attributes,
-            passages: Vec::new(),
-        }
+        let passages = passages.into_iter().flatten().map(Into::into).collect();
+        Self { id, text: text.unwrap_or_default(), vector: vector.map(Vec::from), attributes, passages }
     }
 }

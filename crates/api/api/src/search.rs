@@ -189,8 +189,11 @@ impl After {
 pub enum Included {
     Text,
     Attributes,
+    /// The vector, or all the passages with their vectors.
     Vector,
     Highlights,
+    /// The passage that gave the document its vector score. The search must have a vector.
+    Passage,
 }
 
 impl SearchRequest {
@@ -269,7 +272,7 @@ impl SearchRequest {
             attributes: wants(Included::Attributes),
             vector: wants(Included::Vector),
             highlights: wants(Included::Highlights),
-            passage: false,
+            passage: wants(Included::Passage),
         };
         let text = self.text.as_deref().map(TextQuery::new);
         let query = sorted(query(text, self.vector.map(Vec::from), self.fusion)?, self.sort)?;
@@ -329,6 +332,7 @@ fn listed(include: Include) -> Vec<Included> {
         (include.attributes, Included::Attributes),
         (include.vector, Included::Vector),
         (include.highlights, Included::Highlights),
+        (include.passage, Included::Passage),
     ];
     parts.into_iter().filter_map(|(wanted, part)| wanted.then_some(part)).collect()
 }

@@ -118,19 +118,19 @@ pub(crate) fn check_content(
     search: &Search,
     rule: TokenRule,
 ) -> Result<()> {
-    let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: false };
+    let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: true };
     let highlights = match saved.highlights {
         Some(_) => highlights(&document.text, search, rule, &|| false)?,
         None => Vec::new(),
     };
+    let passage = search.query.vector().and_then(|query| document.best_passage(query)).map(Box::new);
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
-    let truth = HitBody::new(
-        Hit { key, document: Some(document.clone().into()), highlights, passage: None },
-        include,
-    );
+    let truth =
+        HitBody::new(Hit { key, document: Some(document.clone().into()), highlights, passage }, include);
     let (saved_json, truth) = (serde_json::to_value(saved)?, serde_json::to_value(truth)?);
     for (field, value) in saved_json.as_object().context("a hit is an object")? {
-        let is_content = ["text", "attributes", "vector", "highlights"].contains(&field.as_str());
+        let is_content =
+            ["text", "attributes", "vector", "passages", "passage", "highlights"].contains(&field.as_str());
         ensure!(!is_content || *value == truth[field], "the {field} of {} is not the archive's", saved.id);
     }
     Ok(())

@@ -81,7 +81,8 @@ impl ResponseMemory {
 /// request, which can be far larger than the hits.
 pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
     let hits = answer.hits.iter().map(|hit| {
-        let content = hit.document.as_deref().map_or(0, document_bytes);
+        let content = hit.document.as_deref().map_or(0, document_bytes)
+            + hit.passage.as_ref().map_or(0, |best| HIGHLIGHT_BYTES + best.text.len());
         HIT_BYTES + hit.key.id.as_str().len() + content + HIGHLIGHT_BYTES * hit.highlights.len()
     });
     let buckets = answer.details.facets.values().flatten().map(|bucket| &bucket.value);
@@ -91,7 +92,7 @@ pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
 
 /// An estimate of the memory that a document takes as part of a response.
 pub fn document_bytes(document: &Document) -> usize {
-    let numbers = document.vector.as_ref().map_or(0, Vec::len) + document.attributes.len();
+    let numbers = document.vectors().map(<[f32]>::len).sum::<usize>() + document.attributes.len();
     document.total_bytes() + NUMBER_BYTES * numbers
 }
 

@@ -178,10 +178,11 @@ impl Load {
 
     /// The names of the record's own fields in which it differs from `stored`, but for the `outdated` attributes.
     fn differences(&self, record: &Record, stored: &Document, outdated: &BTreeSet<String>) -> Vec<String> {
-        let Document { text, vector, attributes, .. } = &record.document;
+        let Document { text, vector, passages, attributes, .. } = &record.document;
         let mut fields = Vec::new();
         fields.extend((record.has_text && *text != stored.text).then(|| "text".to_owned()));
         fields.extend((vector.is_some() && *vector != stored.vector).then(|| "vector".to_owned()));
+        fields.extend((!passages.is_empty() && *passages != stored.passages).then(|| "passages".to_owned()));
         let names =
             attributes.keys().chain(stored.attributes.keys().filter(|&it| !attributes.contains_key(it)));
         let differing = names.filter(|&name| attributes.get(name) != stored.attributes.get(name));
@@ -193,8 +194,8 @@ impl Load {
         fields
     }
 
-    /// The record's own fields but for the `outdated` attributes, and the others of `stored`. A model's vector doesn't
-    /// outlast the text that it is of.
+    /// The record's own fields but for the `outdated` attributes, and the others of `stored`. Neither passages nor
+    /// a model's vector outlast the text that they are of. A vector and passages replace each other.
     fn merged(
         &self,
         record: &Record,
@@ -202,12 +203,15 @@ impl Load {
         outdated: &BTreeSet<String>,
         schema: &Schema,
     ) -> Document {
-        let Document { text, vector, attributes, .. } = &record.document;
+        let Document { text, vector, passages, attributes, .. } = &record.document;
         if record.has_text && *text != stored.text {
             stored.text.clone_from(text);
+            stored.passages.clear();
             stored.vector.take_if(|_| schema.model.is_some());
         }
-        stored.vector = vector.clone().or(stored.vector);
+        if vector.is_some() || !passages.is_empty() {
+            (stored.vector, stored.passages) = (vector.clone(), passages.clone());
+        }
         stored.attributes.retain(|name, _| !self.owns(record, name) || outdated.contains(name));
         stored.attributes.extend(attributes.clone().into_iter().filter(|(name, _)| !outdated.contains(name)));
         stored
@@ -486,7 +490,7 @@ impl<'a> Loader<'a> {
 
 /// Whether a model could give the document a vector, and it has none.
 pub fn lacks_vector(document: &Document) -> bool {
-    document.vector.is_none() && !document.text.trim().is_empty()
+    document.vectors().next().is_none() && !document.text.trim().is_empty()
 }
 
 /// Whether the filter passes each of the earlier versions, both as it was upserted and after its patches.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tideline_model::{
-    Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Write,
+    Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Version, Write,
 };
 use tideline_scheduler::Lane;
 use tideline_state::{ChainLink, Collection, Command, IdBits, IdempotencyHash, RestoreBatch, ShardState};
@@ -53,6 +53,9 @@ impl Replication {
         writes.retain(|(number, _)| *number > collection.last_write);
         if writes.is_empty() {
             return self.note_commit(id, first, group).await.map(drop);
+        }
+        if writes.iter().any(|(_, write)| write.has_passages()) {
+            self.log.require_version(Version::V5, "passages").await?;
         }
         let after = collection.chain;
         let split_bytes = writes.iter().map(|(_, write)| memory_to_split(&collection, write)).sum();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::stream::FuturesUnordered;
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Write};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Version, Write};
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{ClusterState, Command, Commit, IdempotencyHash, PartCopies, Refusal};
@@ -87,6 +87,9 @@ impl Replication {
         key: Option<IdempotencyKey<'_>>,
         check: Option<&Check<'_>>,
     ) -> Result<Snapshot> {
+        if write.has_passages() {
+            self.log.require_version(Version::V5, "passages").await?;
+        }
         let bytes = write.total_bytes() as u64;
         let is_small = bytes < self.settings.small_write_bytes;
         // The state must be up to date. Otherwise the write could be validated against the schema of a

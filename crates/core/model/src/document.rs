@@ -222,6 +222,10 @@ impl Write {
         self.changes.iter().map(bytes).sum()
     }
 
+    pub fn has_passages(&self) -> bool {
+        self.changes.iter().filter_map(Change::document).any(|document| !document.passages.is_empty())
+    }
+
     pub fn purges(&self) -> bool {
         self.changes.iter().any(|change| matches!(change, Change::Purge(_)))
     }

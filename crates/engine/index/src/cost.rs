@@ -47,7 +47,7 @@ impl RewriteCost {
 pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
     // A vector's codes take a byte for each dimension, and are copied once.
     let row_bytes = 2 * schema.dimensions.unwrap_or(0) as usize;
-    let code_bytes = |document: &Document| if document.vector.is_some() { row_bytes } else { 0 };
+    let code_bytes = |document: &Document| document.vectors().count() * row_bytes;
     let document_bytes = |it: &Document| {
         COPIES_OF_CONTENT * it.total_bytes() + BYTES_PER_ATTRIBUTE * it.attributes.len() + code_bytes(it)
     };

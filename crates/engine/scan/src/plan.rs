@@ -66,6 +66,10 @@ impl Plan {
         };
         let mut slices = Vec::new();
         for ((segment, reader), passing) in (0..).zip(shards.segments()?.iter()).zip(passing) {
+            // A slice has about as many vectors whether or not they are passages.
+            let codes =
+                reader.codes().filter(|_| matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. }));
+            let span = codes.map_or(span, |codes| (span >> codes.entries_per_document().ilog2()).max(1));
             slices.extend(passing.documents.cut(span).map(|passing| {
                 let position = ScanPosition::new(reader, passing.bounds().start / span);
                 Slice { segment, documents: passing.len(), passing, position }

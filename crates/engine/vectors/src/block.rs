@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use tideline_kernels::Isa;
 
-use crate::{RotatedQueries, planar, whole};
+use crate::{RotatedQueries, passages, planar, whole};
 
 /// Up to [`crate::BLOCK_ROWS`] documents, numbered from 0.
 #[derive(Clone, Copy)]
@@ -21,6 +21,7 @@ pub enum Rows<'a> {
     None,
     Whole(whole::Rows<'a>),
     Planar(planar::Rows<'a>),
+    Passages(passages::Rows<'a>),
 }
 
 /// A query, coded for one block.
@@ -30,6 +31,7 @@ enum Coded {
     None,
     Whole(Box<whole::CodedQuery>),
     Planar(planar::CodedQuery),
+    Passages(Box<passages::CodedQuery>),
 }
 
 pub struct Request<'a> {
@@ -82,6 +84,7 @@ impl<'a> Block<'a> {
     pub fn code_query(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> CodedQuery {
         CodedQuery(match self.rows {
             Rows::None => Coded::None,
+            Rows::Passages(rows) => Coded::Passages(Box::new(rows.code_query(isa, query, rotated))),
             Rows::Whole(rows) => Coded::Whole(Box::new(rows.code_query(isa, query))),
             Rows::Planar(rows) => Coded::Planar(rows.code_query(isa, query, rotated)),
         })
@@ -93,10 +96,13 @@ impl<'a> Block<'a> {
     /// score is below a threshold that the request has had.
     pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, UpperBounds) -> f32) {
         let wanted: Vec<_> = requests.iter().map(|request| self.rows_of(request.wanted)).collect();
-        let requests = requests.iter().zip(&wanted);
+        let (of_documents, requests) = (requests, requests.iter().zip(&wanted));
         let documents = self.documents;
         match self.rows {
             Rows::None => {}
+            Rows::Passages(rows) => rows.sweep(isa, of_documents, &mut |place, document, bounds| {
+                visit(place, UpperBounds { bounds: Bounds::Close(document, bounds), documents })
+            }),
             Rows::Whole(rows) => {
                 let requests =
                     requests.map(|(it, wanted)| whole::Request { coded: it.coded.whole(), wanted });
@@ -124,6 +130,7 @@ impl<'a> Block<'a> {
         match (self.rows, self.row_of(document)) {
             (Rows::Whole(rows), Some(row)) => rows.close_bounds(coded.whole(), row),
             (Rows::Planar(rows), Some(row)) => rows.close_bounds(coded.planar(), row),
+            (Rows::Passages(rows), _) => rows.close_bounds(coded.passages(), document),
             _ => [0.0; 2],
         }
     }
@@ -147,13 +154,16 @@ impl<'a> Block<'a> {
             Rows::None => {}
             Rows::Whole(rows) => rows.bound_each(coded.whole(), &probes, visit),
             Rows::Planar(rows) => rows.bound_each(coded.planar(), &probes, visit),
+            Rows::Passages(rows) => probes
+                .iter()
+                .for_each(|it| visit(it.place, rows.close_bounds(coded.passages(), it.row as u32))),
         }
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {
         let present = (0..self.firsts.len()).filter(|&document| has_bit(self.presence, document));
         let are_rows_sane = match self.rows {
-            Rows::None => true,
+            Rows::None | Rows::Passages(_) => true,
             Rows::Whole(rows) => rows.are_well_formed(),
             Rows::Planar(rows) => rows.are_well_formed(),
         };
@@ -188,6 +198,13 @@ impl<'a> Block<'a> {
 }
 
 impl CodedQuery {
+    pub(crate) fn passages(&self) -> &passages::CodedQuery {
+        let Coded::Passages(coded) = &self.0 else {
+            panic!("a coded query is used with the block that made it")
+        };
+        coded
+    }
+
     fn whole(&self) -> &whole::CodedQuery {
         let Coded::Whole(coded) = &self.0 else {
             panic!("a coded query is used with the block that made it")

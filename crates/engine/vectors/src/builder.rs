@@ -57,18 +57,18 @@ impl Builder {
         Self { rows, presence: Vec::new(), firsts: Vec::new(), documents: Vec::new(), seen: BTreeMap::new() }
     }
 
-    /// Adds the next document, which may lack a vector.
+    /// Adds the next entry: a document, which may lack a vector, or one of a document's passages.
     pub fn push(&mut self, vector: Option<&[f32]>, out: &mut Vec<u8>) {
         self.add(vector, None, out);
     }
 
-    /// Like [`Self::push`], for a vector that is already this `document` of other `codes`. If they have the same basis, its code is
+    /// Like [`Self::push`], for a vector that is already this `entry` of other `codes`. If they have the same basis, its code is
     /// copied, which saves rotating it again.
-    pub fn push_again(&mut self, vector: Option<&[f32]>, codes: &Codes, document: u32, out: &mut Vec<u8>) {
-        let block = codes.basis().map(|_| codes.block(document / BLOCK_ROWS));
+    pub fn push_again(&mut self, vector: Option<&[f32]>, codes: &Codes, entry: u32, out: &mut Vec<u8>) {
+        let block = codes.basis().map(|_| codes.block_of_entries(entry / BLOCK_ROWS));
         let coded = block.and_then(|block| match block.rows {
-            Rows::Planar(rows) => Some((rows, block.row_of(document % BLOCK_ROWS)?)),
-            Rows::None | Rows::Whole(_) => None,
+            Rows::Planar(rows) => Some((rows, block.row_of(entry % BLOCK_ROWS)?)),
+            Rows::None | Rows::Whole(_) | Rows::Passages(_) => None,
         });
         self.add(vector, coded, out);
     }

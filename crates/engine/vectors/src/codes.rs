@@ -6,7 +6,8 @@ use tideline_model::{Error, Result};
 
 use crate::block::Rows;
 use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, Parts, WHOLE_MAGIC};
-use crate::{Basis, Block, Planes, RotatedQueries, planar, whole};
+use crate::passages::Passages;
+use crate::{Basis, Block, Planes, RotatedQueries, RowMap, planar, whole};
 
 /// What precedes the blocks. It is read apart from them, so that segments can share one copy of a basis.
 pub struct Head {
@@ -22,7 +23,9 @@ pub struct Codes {
     /// Where each block starts in `blocks`, and its first row in the planes.
     starts: Vec<(usize, usize)>,
     dimensions: usize,
+    /// The number of entries, which are the documents unless there are `passages`.
     documents: u32,
+    passages: Option<Passages>,
 }
 
 impl Head {
@@ -71,7 +74,7 @@ impl Codes {
     pub fn new(head: Head, blocks: Bytes, planes: Planes, dimensions: u32, documents: u32) -> Result<Self> {
         assert!(blocks.is_empty() || blocks.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
         let dimensions = dimensions as usize;
-        let codes = Self { head, blocks, planes, starts: Vec::new(), dimensions, documents };
+        let codes = Self { head, blocks, planes, starts: Vec::new(), dimensions, documents, passages: None };
         let mut parts = Parts(&codes.blocks);
         let mut starts = Vec::new();
         let mut rows = 0;
@@ -86,18 +89,34 @@ impl Codes {
         Ok(Self { starts, ..codes })
     }
 
+    /// Groups the entries into the documents of `map`. The codes must have been read as [`RowMap::entries`] documents.
+    pub fn grouped_by(self, map: &RowMap) -> Self {
+        assert_eq!(self.documents, map.entries());
+        Self { passages: map.has_passages().then(|| Passages::new(map, &self)), ..self }
+    }
+
+    /// The number of a document's first entry.
+    pub fn first_entry(&self, document: u32) -> u32 {
+        self.passages.as_ref().map_or(document, |passages| passages.first_entry(document))
+    }
+
+    /// The mean, rounded down. It is at least 1.
+    pub fn entries_per_document(&self) -> u32 {
+        self.passages.as_ref().map_or(1, |passages| self.documents / passages.documents().max(1)).max(1)
+    }
+
     pub fn basis(&self) -> Option<&Arc<Basis>> {
         self.head.basis.as_ref()
     }
 
     /// The memory that the codes hold on to. That leaves out the basis, which segments share, and the late planes.
     pub fn heap_bytes(&self) -> usize {
-        self.blocks.len() + self.planes.heap_bytes()
+        self.blocks.len() + self.planes.heap_bytes() + self.passages.as_ref().map_or(0, Passages::heap_bytes)
     }
 
     /// For bytes that this process did not write: whether no use of them can panic or give a NaN.
     pub fn is_well_formed(&self) -> bool {
-        (0..self.starts.len() as u32).all(|number| self.block(number).is_well_formed())
+        (0..self.starts.len() as u32).all(|number| self.block_of_entries(number).is_well_formed())
     }
 
     pub fn has_vector(&self, document: u32) -> bool {
@@ -114,6 +133,13 @@ impl Codes {
 
     /// The block that starts at document `number * BLOCK_ROWS`.
     pub fn block(&self, number: u32) -> Block<'_> {
+        match &self.passages {
+            None => self.block_of_entries(number),
+            Some(passages) => passages.block(self, number),
+        }
+    }
+
+    pub(crate) fn block_of_entries(&self, number: u32) -> Block<'_> {
         let (start, first_row) = self.starts[number as usize];
         self.read_block(number, first_row, &mut Parts(&self.blocks[start..]))
             .expect("every block was read before")

@@ -14,6 +14,7 @@ mod block;
 mod builder;
 mod codes;
 mod layout;
+mod passages;
 mod planar;
 mod prefix;
 mod row_map;

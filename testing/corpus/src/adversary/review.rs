@@ -46,6 +46,7 @@ impl Adversary {
             (Sort::By { attribute: name.to_owned(), descending: self.rng.percent(50) }, value)
         };
         search.query = Ranking::Sorted(sort).into();
+        search.include.passage = false;
         search.after = self.rng.percent(30).then_some(RankKey { score: Score::ZERO, id });
         search.after_sort = after_sort.filter(|_| search.after.is_some());
     }

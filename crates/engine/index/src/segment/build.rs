@@ -142,9 +142,9 @@ fn body(documents: &[&Document], rule: TokenRule, rows: &mut RowList) -> MemoryS
     let mut vectors = Vec::new();
     let mut records = Vec::new();
     for document in documents {
-        let vector = bytemuck::cast_slice(document.vector.as_deref().unwrap_or_default());
-        rows.vectors.push(vector, Format::Two);
-        vectors.extend_from_slice(vector);
+        let start = vectors.len();
+        document.vectors().for_each(|vector| vectors.extend_from_slice(bytemuck::cast_slice(vector)));
+        rows.vectors.push(&vectors[start..], Format::Two);
         let record = encode_record(document);
         rows.records.push(&record, Format::Two);
         // The first record is not copied, since it may be all of a huge write.
@@ -158,7 +158,10 @@ fn body(documents: &[&Document], rule: TokenRule, rows: &mut RowList) -> MemoryS
     let mut codes = Vec::new();
     if let Some(dimensions) = rows.dimensions {
         let mut builder = Builder::new(Isa::best(), dimensions, None, &mut codes);
-        documents.iter().for_each(|document| builder.push(document.vector.as_deref(), &mut codes));
+        for mut vectors in documents.iter().map(|document| document.vectors()) {
+            builder.push(vectors.next(), &mut codes);
+            vectors.for_each(|passage| builder.push(Some(passage), &mut codes));
+        }
         builder.finish(&mut codes);
     }
     let mut sink = MemorySink::default();

@@ -37,7 +37,12 @@ pub(super) fn write(
         let Source { input, ordinal } = source?;
         vectors[input].read_floats(ordinal, &mut vector)?;
         let old = readers[input].codes.as_ref().expect("the collection has vectors");
-        builder.push_again((!vector.is_empty()).then_some(&vector), old, ordinal, &mut codes);
+        if vector.is_empty() {
+            builder.push(None, &mut codes);
+        }
+        for (row, entry) in vector.chunks(dimensions as usize).zip(old.first_entry(ordinal)..) {
+            builder.push_again(Some(row), old, entry, &mut codes);
+        }
         sink.write(&codes)?;
         codes.clear();
     }
@@ -59,7 +64,10 @@ pub(super) fn read(segment: &Segment, is_untrusted: bool) -> Result<Option<Codes
         true => {
             Codes::from_prefix_codes(&all, dimensions, segment.rows.documents(), |it| segment.floats_of(it))?
         }
-        false => read_in_place(&segment.sections, &all, dimensions, segment.rows.documents())?,
+        false => {
+            let map = segment.row_map()?;
+            read_in_place(&segment.sections, &all, dimensions, map.entries())?.grouped_by(&map)
+        }
     };
     if is_untrusted && !codes.is_well_formed() {
         return Err(Error::corrupt("malformed codes"));
@@ -68,7 +76,7 @@ pub(super) fn read(segment: &Segment, is_untrusted: bool) -> Result<Option<Codes
 }
 
 /// `all` is the section [`CODES`].
-fn read_in_place(sections: &Sections, all: &Bytes, dimensions: u32, documents: u32) -> Result<Codes> {
+fn read_in_place(sections: &Sections, all: &Bytes, dimensions: u32, entries: u32) -> Result<Codes> {
     let head_bytes = Head::length(all).min(all.len());
     let mut head = Head::read(&all[..head_bytes], dimensions)?;
     head.basis = head.basis.map(intern);
@@ -79,7 +87,7 @@ fn read_in_place(sections: &Sections, all: &Bytes, dimensions: u32, documents: u
         }
         None => (all.slice(head_bytes..), Planes::default()),
     };
-    Codes::new(head, blocks, planes, dimensions, documents)
+    Codes::new(head, blocks, planes, dimensions, entries)
 }
 
 /// The most memory that [`read`] takes, which is with all planes pinned. Only the basis tells how many are.

@@ -1,7 +1,7 @@
 //! The content that is read for one document at a time: its f32 vector and its record.
 //!
-//! A vector is stored as little-endian f32, or as no bytes if the document has none. A record is
-//! the attributes and the text's length in postcard, followed by the text as one zstd frame. Each
+//! Each of a document's vectors is stored as little-endian f32. A record is the attributes, the spans
+//! of any passages and the text's length in postcard, followed by the text as one zstd frame. Each
 //! document is compressed on its own, so that a merge can copy it unchanged and a fetch
 //! decompresses nothing else. As a result one file can hold records that different releases wrote,
 //! and they carry no version. [`StoredValue`] says what that means for changing the format.
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use tideline_container::Cursor;
-use tideline_model::{Date, Document, Error, Result, Value};
+use tideline_model::{Date, Document, Error, Passage, Result, Value};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::Segment;
@@ -82,6 +82,8 @@ enum StoredValue<'a> {
     Keywords(Cow<'a, [String]>),
     Date(Date),
     Text(Cow<'a, str>),
+    /// The start and end of each passage. This is no attribute, and has an empty name.
+    Spans(Vec<(u32, u32)>),
 }
 
 impl<'a> From<&'a Value> for StoredValue<'a> {
@@ -97,23 +99,33 @@ impl<'a> From<&'a Value> for StoredValue<'a> {
     }
 }
 
-impl From<StoredValue<'_>> for Value {
-    fn from(stored: StoredValue<'_>) -> Self {
-        match stored {
-            StoredValue::Keyword(word) => Self::Keyword(word.into_owned()),
-            StoredValue::Integer(number) => Self::Integer(number),
-            StoredValue::Boolean(flag) => Self::Boolean(flag),
-            StoredValue::Keywords(words) => Self::Keywords(words.into_owned()),
-            StoredValue::Date(date) => Self::Date(date),
-            StoredValue::Text(text) => Self::Text(text.into_owned()),
-        }
+impl StoredValue<'_> {
+    /// Adds the attribute to a document, or else its passages, still without their vectors.
+    fn add_to(self, document: &mut Document, name: String) {
+        let value = match self {
+            Self::Keyword(word) => Value::Keyword(word.into_owned()),
+            Self::Integer(number) => Value::Integer(number),
+            Self::Boolean(flag) => Value::Boolean(flag),
+            Self::Keywords(words) => Value::Keywords(words.into_owned()),
+            Self::Date(date) => Value::Date(date),
+            Self::Text(text) => Value::Text(text.into_owned()),
+            Self::Spans(spans) => {
+                let passage = |(start, end)| Passage { start, end, vector: Vec::new() };
+                return document.passages.extend(spans.into_iter().map(passage));
+            }
+        };
+        document.attributes.insert(name, value);
     }
 }
 
 /// Encodes a document's attributes, followed by its compressed text.
 pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
-    let attributes: Vec<(&String, StoredValue)> =
-        document.attributes.iter().map(|(name, value)| (name, value.into())).collect();
+    let mut attributes: Vec<(&str, StoredValue)> =
+        document.attributes.iter().map(|(name, value)| (name.as_str(), value.into())).collect();
+    if !document.passages.is_empty() {
+        attributes
+            .push(("", StoredValue::Spans(document.passages.iter().map(|it| (it.start, it.end)).collect())));
+    }
     let head = (attributes, document.text.len());
     // A buffer that grew would end up twice as large as a huge attribute.
     let bytes = postcard::serialize_with_flavor(&head, Size::default()).expect("plain data");
@@ -131,15 +143,27 @@ pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
     record
 }
 
-/// The attributes and the text that [`encode_record`] stored.
-pub(crate) fn decode_record(record: &[u8]) -> Result<(BTreeMap<String, Value>, String)> {
+/// The document that [`encode_record`] stored, without its id. `floats` has its vectors of so many `dimensions`, end
+/// to end. If they were not read, it gets neither a vector nor passages.
+pub(crate) fn decode_record(record: &[u8], floats: Vec<f32>, dimensions: usize) -> Result<Document> {
     let decode = || {
-        let ((attributes, length), frame) =
+        let ((values, length), frame) =
             postcard::take_from_bytes::<(Vec<(String, StoredValue)>, usize)>(record).ok()?;
-        let attributes = attributes.into_iter().map(|(name, value)| (name, value.into())).collect();
         let length = Some(length).filter(|&length| length <= MAX_TEXT_BYTES)?;
         let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, length)).ok()?;
-        Some((attributes, String::from_utf8(text).ok()?))
+        let mut document = Document { text: String::from_utf8(text).ok()?, ..Document::default() };
+        values.into_iter().for_each(|(name, value)| value.add_to(&mut document, name));
+        match document.passages.len() {
+            _ if floats.is_empty() => document.passages.clear(),
+            0 if floats.len() == dimensions => document.vector = Some(floats),
+            count if floats.len() == count * dimensions => document
+                .passages
+                .iter_mut()
+                .zip(floats.chunks(dimensions))
+                .for_each(|(it, row)| it.vector = row.to_vec()),
+            _ => return None,
+        }
+        document.check_spans().is_ok().then_some(document)
     };
     decode().ok_or_else(|| Error::corrupt("a record cannot be decoded"))
 }

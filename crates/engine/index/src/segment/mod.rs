@@ -249,14 +249,14 @@ impl Segment {
         if with_vectors {
             self.vector_reader()?.read_floats(ordinal, &mut vector)?;
         }
-        let vector = Some(vector).filter(|vector| !vector.is_empty());
-        let (attributes, text) =
-            content::decode_record(reader.record(ordinal)?).map_err(|it| self.with_location(it))?;
+        let dimensions = self.rows.dimensions.unwrap_or(0) as usize;
+        let content = content::decode_record(reader.record(ordinal)?, vector, dimensions);
+        let content = content.map_err(|error| self.with_location(error))?;
         let id = match self.resident_upserts() {
             Some(upserts) => upserts.id(ordinal).into(),
             None => reader.id(ordinal)?.into(),
         };
-        Ok(Document { id, text, vector, attributes, passages: Vec::new() })
+        Ok(Document { id, ..content })
     }
 
     /// Reads a change as it was written, and verifies it against its digest. `reader` is one of this segment's.

@@ -7,7 +7,7 @@ use tideline_model::{Digest, Result, Snapshot};
 use tideline_vectors::Basis;
 
 use super::rows::FITTED_ON;
-use super::{Segment, Source};
+use super::{Segment, Source, span};
 
 /// A basis, with the versions that it was fitted on. It has to go if one of them is purged.
 #[derive(Clone)]
@@ -46,39 +46,57 @@ impl Segment {
 
 pub(crate) struct Vectors<'a> {
     inputs: &'a [Arc<Segment>],
+    /// The documents that have vectors, and how many vectors there are up to the end of each.
     sources: Vec<Source>,
+    ends: Vec<usize>,
 }
 
 impl<'a> Vectors<'a> {
-    /// Takes those of the `upserts` that have a vector.
+    /// Takes the vectors of the `upserts`. Each passage has one.
     pub fn new(inputs: &'a [Arc<Segment>], upserts: impl Iterator<Item = Source>) -> Result<Self> {
         let row_maps = inputs.iter().map(|input| input.row_map()).collect::<Result<Vec<_>>>()?;
-        let has_vector = |&Source { input, ordinal }: &Source| {
-            inputs[input].rows.dimensions.is_some() && !row_maps[input].rows_of(ordinal).is_empty()
-        };
-        Ok(Self { inputs, sources: upserts.filter(has_vector).collect() })
+        let mut vectors = Self { inputs, sources: Vec::new(), ends: Vec::new() };
+        for source in upserts.filter(|it| inputs[it.input].rows.dimensions.is_some()) {
+            let rows = row_maps[source.input].rows_of(source.ordinal).len();
+            if rows > 0 {
+                vectors.ends.push(vectors.len() + rows);
+                vectors.sources.push(source);
+            }
+        }
+        Ok(vectors)
     }
 
     pub fn len(&self) -> usize {
-        self.sources.len()
+        self.ends.last().copied().unwrap_or(0)
     }
 
     /// Reads up to `count` of the vectors, evenly spaced.
     pub fn sample(&self, count: usize) -> Result<Vec<Vec<f32>>> {
-        self.spaced(count).map(|Source { input, ordinal }| self.inputs[input].floats_of(ordinal)).collect()
+        let mut sample = Vec::new();
+        for of_one in Vec::from_iter(self.spaced(count)).chunk_by(|a, b| a.0 == b.0) {
+            let Source { input, ordinal } = of_one[0].0;
+            let floats = self.inputs[input].floats_of(ordinal)?;
+            let dimensions = self.inputs[input].rows.vector_bytes() / size_of::<f32>();
+            sample.extend(of_one.iter().map(|(_, row)| floats[row * dimensions..][..dimensions].to_vec()));
+        }
+        Ok(sample)
     }
 
     /// The versions that [`Self::sample`] reads, as [`FittedBasis::fitted_on`] has them.
     pub fn sampled_versions(&self, count: usize) -> Result<Arc<[u64]>> {
-        let hash = |Source { input, ordinal }| {
+        let hash = |(Source { input, ordinal }, _)| {
             let upserts = self.inputs[input].upserts()?;
             Ok(version_hash(upserts.id(ordinal), upserts.number(ordinal)))
         };
         self.spaced(count).map(hash).collect()
     }
 
-    fn spaced(&self, count: usize) -> impl Iterator<Item = Source> {
+    /// Each vector is given by its document, and its place among that document's.
+    fn spaced(&self, count: usize) -> impl Iterator<Item = (Source, usize)> {
         let count = count.min(self.len());
-        (0..count).map(move |number| self.sources[number * self.len() / count])
+        (0..count).map(move |number| number * self.len() / count).map(|vector| {
+            let place = self.ends.partition_point(|&end| end <= vector);
+            (self.sources[place], vector - span(&self.ends, place).start)
+        })
     }
 }

@@ -310,6 +310,13 @@ impl RewriteGuard<'_> {
         choose_basis: impl FnOnce(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<Output> {
         let shard = self.shard;
+        for input in inputs {
+            // The old format can't hold passages. They prove that the cluster's version has risen, which may have
+            // happened since this replica last looked.
+            if input.row_map()?.has_passages() {
+                shard.allow_format(Format::Two);
+            }
+        }
         let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed)?.erasing(purged)?;
         let basis = choose_basis(shard, &merge.vectors()?)?;
         let format = shard.format();

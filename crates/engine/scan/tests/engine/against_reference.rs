@@ -102,9 +102,18 @@ pub async fn check_search(
 }
 
 async fn live_through(seeds: Range<u64>, limits: Limits, writes: u64, searches_per_write: u32) {
+    live_against(|seed| Adversary::with_limits(seed, limits), seeds, writes, searches_per_write).await;
+}
+
+pub async fn live_against(
+    adversary_of: impl Fn(u64) -> Adversary,
+    seeds: Range<u64>,
+    writes: u64,
+    searches_per_write: u32,
+) {
     let engines = engines();
     for seed in seeds {
-        let adversary = &mut Adversary::with_limits(seed, limits);
+        let adversary = &mut adversary_of(seed);
         let mut twin = Twin::new(adversary.schema());
         for written in 1..=writes {
             twin.write(&adversary.write());

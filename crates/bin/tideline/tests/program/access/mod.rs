@@ -6,6 +6,7 @@ mod audit;
 mod browsers;
 mod commands;
 mod conditions;
+mod groups;
 mod http2;
 mod old_snapshots;
 mod patches;

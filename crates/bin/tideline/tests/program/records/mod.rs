@@ -5,6 +5,7 @@ mod backups;
 mod fixtures;
 mod key_ends;
 mod lookalikes;
+mod passages;
 mod patches;
 mod purges;
 mod reruns;

@@ -16,7 +16,7 @@ use crate::support::{PROGRAM, Record, Serve, eventually, with_retries};
 /// this component of a vector.
 const SECRETS: [&[u8]; 4] = [b"xqzwjk", b"vkjqzx", b"jzqxvw", &1234.567f32.to_le_bytes()];
 
-fn leaks(folder: &Path) -> Vec<PathBuf> {
+pub fn leaks(folder: &Path) -> Vec<PathBuf> {
     let holds_secret = |file: &PathBuf| {
         let bytes = std::fs::read(file).unwrap_or_default();
         let bytes = zstd::decode_all(&*bytes).unwrap_or(bytes);

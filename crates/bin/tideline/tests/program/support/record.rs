@@ -130,6 +130,9 @@ fn check_content(hit: &Hit, stored: &Document, search: &Search, rule: TokenRule)
     assert_eq!(got.text, if text { &*stored.text } else { "" });
     assert_eq!(got.attributes, if attributes { stored.as_returned().attributes } else { Default::default() });
     assert_eq!(got.vector.as_ref(), stored.vector.as_ref().filter(|_| vector));
+    assert_eq!(got.passages, if vector { &stored.passages[..] } else { &[] });
+    let query = search.query.vector().filter(|_| search.include.passage);
+    assert_eq!(hit.passage.as_deref(), query.and_then(|query| stored.best_passage(query)).as_ref());
     let spans = if search.include.highlights {
         highlights(&stored.text, search, rule, &|| false).unwrap()
     } else {

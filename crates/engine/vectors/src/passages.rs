@@ -1,0 +1,249 @@
+//! Makes the codes of passages look like those of documents.
+//!
+//! Codes are stored as a list of *entries*, each with at most one vector. A document has one entry for each of its
+//! vectors, or one empty entry. So where no document has several, entries and documents are the same, and nothing
+//! here is used. Otherwise a block of documents is made up from the blocks of their entries.
+//!
+//! A search must never see a passage. If it counted two of one document as two candidates, or took a lesser one for
+//! the score, its floor would be false, and no proof could notice. So a sweep shows a document at most once, when the
+//! first of its passages survives, and with the largest bounds of *all* its passages. A document that is never shown
+//! has had each passage ruled out by some threshold, and so scores below the highest of those.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+
+use tideline_kernels::Isa;
+
+use crate::block::{self, has_bit};
+use crate::{BLOCK_ROWS, Block, Codes, Request, RotatedQueries, RowMap};
+
+/// Which entries each of a segment's documents has.
+pub(crate) struct Passages {
+    /// Each document's first entry, and then the number of all entries.
+    starts: Box<[u32]>,
+    /// These two are as in a [`Block`], for all blocks of documents in turn.
+    presence: Box<[u64]>,
+    firsts: Box<[u16]>,
+}
+
+/// One block of documents.
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    codes: &'a Codes,
+    /// Each document's first entry, and then the end of the last one's.
+    starts: &'a [u32],
+}
+
+/// A query, for each block of entries that a block of documents reaches into. A sweep seldom needs more
+/// than two of those, and there may be thousands.
+pub struct CodedQuery {
+    isa: Isa,
+    /// It is coded when a block first needs that, unless a basis has made that cheap.
+    query: Vec<f32>,
+    by_block: Vec<OnceCell<block::CodedQuery>>,
+}
+
+impl RowMap {
+    /// The number of entries that the codes of these documents have.
+    pub fn entries(&self) -> u32 {
+        if self.has_passages() { self.entry_ends().last().unwrap_or(0) } else { self.documents() }
+    }
+
+    fn entry_ends(&self) -> impl Iterator<Item = u32> {
+        (0..self.documents()).scan(0u32, |end, document| {
+            *end = end.saturating_add(self.rows_of(document).len().max(1) as u32);
+            Some(*end)
+        })
+    }
+}
+
+impl Passages {
+    pub fn new(map: &RowMap, codes: &Codes) -> Self {
+        let mut presence = vec![0; map.documents().div_ceil(64) as usize];
+        for document in (0..map.documents()).filter(|&document| !map.rows_of(document).is_empty()) {
+            set_bits(&mut presence, document..document + 1);
+        }
+        let starts = [0].into_iter().chain(map.entry_ends()).collect();
+        let passages = Self { starts, presence: presence.into(), firsts: Box::default() };
+        let blocks = 0..map.documents().div_ceil(BLOCK_ROWS);
+        Self {
+            firsts: blocks.flat_map(|number| passages.rows(codes, number).first_duplicates()).collect(),
+            ..passages
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.starts) + size_of_val(&*self.presence) + size_of_val(&*self.firsts)
+    }
+
+    pub fn documents(&self) -> u32 {
+        self.firsts.len() as u32
+    }
+
+    pub fn first_entry(&self, document: u32) -> u32 {
+        self.starts[document as usize]
+    }
+
+    pub fn block<'a>(&'a self, codes: &'a Codes, number: u32) -> Block<'a> {
+        let (rows, first) = (self.rows(codes, number), (number * BLOCK_ROWS) as usize);
+        let count = rows.documents() as usize;
+        let (presence, firsts) =
+            (&self.presence[first / 64..][..count.div_ceil(64)], &self.firsts[first..][..count]);
+        Block { rows: block::Rows::Passages(rows), presence, firsts, documents: None }
+    }
+
+    fn rows<'a>(&'a self, codes: &'a Codes, number: u32) -> Rows<'a> {
+        let starts = &self.starts[(number * BLOCK_ROWS) as usize..];
+        Rows { codes, starts: &starts[..starts.len().min(BLOCK_ROWS as usize + 1)] }
+    }
+}
+
+impl Rows<'_> {
+    pub fn code_query(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> CodedQuery {
+        let blocks = blocks_of(self.entries(0..self.documents()));
+        if self.codes.basis().is_none() {
+            return CodedQuery {
+                isa,
+                query: query.to_vec(),
+                by_block: blocks.map(|_| OnceCell::new()).collect(),
+            };
+        }
+        let coded =
+            blocks.map(|number| self.codes.block_of_entries(number).code_query(isa, query, rotated).into());
+        CodedQuery { isa, query: Vec::new(), by_block: coded.collect() }
+    }
+
+    /// Like [`Block::sweep`]. `visit` gets a request's place, a document, and its close bounds.
+    pub fn sweep(&self, isa: Isa, requests: &[Request], visit: &mut dyn FnMut(usize, u32, [f32; 2]) -> f32) {
+        let Some(documents) = self.wanted_by_any(requests) else { return };
+        let mut thresholds = Vec::from_iter(requests.iter().map(|request| request.threshold));
+        // What each request wants and has not been shown.
+        let mut unseen = Vec::from_iter(requests.iter().map(|request| request.wanted.to_vec()));
+        for number in blocks_of(self.entries(documents)) {
+            let wanted = Vec::from_iter(unseen.iter().map(|documents| self.widened(documents, number)));
+            let of_entries =
+                requests.iter().zip(&wanted).zip(&thresholds).map(|((request, wanted), &threshold)| {
+                    Request { coded: self.coded_for(request.coded.passages(), number), wanted, threshold }
+                });
+            self.codes.block_of_entries(number).sweep(isa, &Vec::from_iter(of_entries), |place, uppers| {
+                let (unseen, threshold) = (&mut unseen[place], &mut thresholds[place]);
+                uppers.reaching(*threshold, |entry, upper| {
+                    let document = self.owner(number * BLOCK_ROWS + entry);
+                    if upper >= *threshold && has_bit(unseen, document as usize) {
+                        unseen[document as usize / 64] &= !(1 << (document % 64));
+                        let bounds = self.close_bounds(requests[place].coded.passages(), document);
+                        *threshold = visit(place, document, bounds);
+                    }
+                });
+                *threshold
+            });
+        }
+    }
+
+    /// The largest lower bound and the largest upper bound of its passages, between which the largest score lies.
+    pub fn close_bounds(&self, coded: &CodedQuery, document: u32) -> [f32; 2] {
+        let entries = self.entries(document..document + 1);
+        let mut largest = [f32::NEG_INFINITY; 2];
+        for number in blocks_of(entries.clone()) {
+            let (block, coded) = (self.codes.block_of_entries(number), self.coded_for(coded, number));
+            for [lower, upper] in
+                within_block(entries.clone(), number).map(|it| block.close_bounds(coded, it))
+            {
+                largest = [largest[0].max(lower), largest[1].max(upper)];
+            }
+        }
+        largest
+    }
+
+    fn documents(&self) -> u32 {
+        self.starts.len() as u32 - 1
+    }
+
+    fn entries(&self, documents: Range<u32>) -> Range<u32> {
+        self.starts[documents.start as usize]..self.starts[documents.end as usize]
+    }
+
+    /// The document of an entry. One before or after all of this block's counts as its first or its last document's.
+    fn owner(&self, entry: u32) -> u32 {
+        self.starts[1..self.documents() as usize].partition_point(|&start| start <= entry) as u32
+    }
+
+    fn coded_for<'c>(&self, coded: &'c CodedQuery, number: u32) -> &'c block::CodedQuery {
+        coded.by_block[(number - self.starts[0] / BLOCK_ROWS) as usize].get_or_init(|| {
+            self.codes.block_of_entries(number).code_query(
+                coded.isa,
+                &coded.query,
+                &RotatedQueries::default(),
+            )
+        })
+    }
+
+    /// A range that holds every document that some request wants.
+    fn wanted_by_any(&self, requests: &[Request]) -> Option<Range<u32>> {
+        let first = requests.iter().filter_map(|it| it.wanted.iter().position(|&word| word != 0)).min()?;
+        let last = requests.iter().filter_map(|it| it.wanted.iter().rposition(|&word| word != 0)).max()?;
+        let [start, end] = [first, last + 1].map(|word| self.documents().min(64 * word as u32));
+        Some(start..end)
+    }
+
+    /// A bit for each entry of one block of entries, given a bit for each document.
+    fn widened(&self, documents: &[u64], number: u32) -> Vec<u64> {
+        let [first, last] = [0, BLOCK_ROWS - 1].map(|entry| self.owner(number * BLOCK_ROWS + entry) / 64);
+        let (mut entries, mut end) = (vec![0; BLOCK_ROWS as usize / 64], 0);
+        for (base, mut word) in (first..=last).filter_map(|it| Some((64 * it, *documents.get(it as usize)?)))
+        {
+            while word != 0 {
+                let start = word.trailing_zeros();
+                let stop = start + (word >> start).trailing_ones();
+                let [from, to] = [start, stop].map(|bit| self.documents().min(base + bit));
+                let run = within_block(self.entries(from..to), number);
+                end = run.end;
+                set_bits(&mut entries, run);
+                word &= u64::MAX.unbounded_shl(stop);
+            }
+        }
+        entries.truncate(end.div_ceil(64) as usize);
+        entries
+    }
+
+    /// For each document, an earlier one whose passages are all the same as its own, or else itself. Equal first
+    /// passages only name a candidate.
+    fn first_duplicates(&self) -> Vec<u16> {
+        let numbers = blocks_of(self.entries(0..self.documents()));
+        let blocks = Vec::from_iter(numbers.clone().map(|number| self.codes.block_of_entries(number)));
+        let original = |entry: u32| {
+            let (number, place) = (entry / BLOCK_ROWS, entry % BLOCK_ROWS);
+            number * BLOCK_ROWS + blocks[(number - numbers.start) as usize].first_duplicate(place)
+        };
+        let originals = |document: u32| self.entries(document..document + 1).map(original);
+        let first_duplicate = |document: u32| {
+            let candidate = self.owner(original(self.starts[document as usize]));
+            (if candidate < document && originals(candidate).eq(originals(document)) {
+                candidate
+            } else {
+                document
+            }) as u16
+        };
+        (0..self.documents()).map(first_duplicate).collect()
+    }
+}
+
+/// The numbers of the blocks that hold these entries.
+fn blocks_of(entries: Range<u32>) -> Range<u32> {
+    entries.start / BLOCK_ROWS..entries.end.div_ceil(BLOCK_ROWS)
+}
+
+/// Those of the entries that lie in a block, by their places there.
+fn within_block(entries: Range<u32>, number: u32) -> Range<u32> {
+    let [start, end] =
+        [entries.start, entries.end].map(|it| it.saturating_sub(number * BLOCK_ROWS).min(BLOCK_ROWS));
+    start..end
+}
+
+fn set_bits(words: &mut [u64], Range { mut start, end }: Range<u32>) {
+    while start < end {
+        let count = (end - start).min(64 - start % 64);
+        words[start as usize / 64] |= u64::MAX >> (64 - count) << (start % 64);
+        start += count;
+    }
+}
