@@ -26,12 +26,24 @@ from .errors import (
     Unauthorized,
 )
 from .reports import Counts, Explanation, Group, Term, TermReport
-from .results import Answer, Document, Highlight, Hit, Patched, Ranking, Receipt, Uploaded
+from .results import (
+    Answer,
+    BestPassage,
+    Document,
+    Highlight,
+    Hit,
+    Passage,
+    Patched,
+    Ranking,
+    Receipt,
+    Uploaded,
+)
 
 __version__ = "0.6.0"
 
 __all__ = [
     "Answer",
+    "BestPassage",
     "Client",
     "Collection",
     "Conflict",
@@ -57,6 +69,7 @@ __all__ = [
     "NotSent",
     "OutcomeUnknown",
     "Overloaded",
+    "Passage",
     "Patched",
     "Query",
     "Ranking",

@@ -25,7 +25,7 @@ def packed(vector: ArrayLike) -> str:
 
 
 def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
-    """Fields other than `id`, `text` and `vector` are attributes, as are those within `attributes`."""
+    """All but `id`, `text`, `vector` and `passages` are attributes, as are those within `attributes`."""
     fields = _without_missing(record)
     if "id" not in fields:
         raise ValueError(f"a document has no `id`, only {list(fields)}")
@@ -34,12 +34,19 @@ def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
         body["id"] = str(body["id"])
     if "vector" in body:
         body["vector"] = packed(body["vector"])
+    if _are_passages(fields.get("passages")):
+        body["passages"] = [{**it, "vector": packed(it["vector"])} for it in fields.pop("passages")]
     nested = (
         _without_missing(fields.pop("attributes")) if isinstance(fields.get("attributes"), Mapping) else {}
     )
     if twice := fields.keys() & nested.keys():
         raise ValueError(f"document {body['id']!r} gives {sorted(twice)} twice")
     return body | {"attributes": {name: _restore_integer(value) for name, value in (fields | nested).items()}}
+
+
+def _are_passages(value: Any) -> bool:
+    """An attribute may be named `passages` too, but is never a list of mappings."""
+    return isinstance(value, list | tuple | np.ndarray) and all(isinstance(it, Mapping) for it in value)
 
 
 def records(documents: Any, vectors: ArrayLike | None) -> Iterator[Mapping[str, Any]]:
@@ -89,6 +96,7 @@ def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[
     for body in map(document_body, rows):
         batch[body["id"]] = body
         size += len(body.get("text", "")) + len(body.get("vector", "")) + len(str(body["attributes"]))
+        size += sum(len(passage["vector"]) for passage in body.get("passages", ()))
         if len(batch) >= most or size >= BATCH_BYTES:
             yield list(batch.values())
             batch = {}

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 
 SUM = {"sum": {"text": 1, "vector": 1}}
 TEXTS_PER_CALL = 32
+SEARCHES_PER_CALL = 1000
 
 AttributeKind = Literal["keyword", "keywords", "integer", "date", "boolean", "text"]
 
@@ -38,7 +39,9 @@ class Query(TypedDict, total=False):
     filter: Mapping[str, Any] | None
     scope: str | int | bool | None
     sort: Mapping[str, str | bool] | None
-    include: Sequence[Literal["text", "attributes", "vector", "highlights"]]
+    #: The name of a keyword attribute, or `{"by": name}`.
+    collapse: str | Mapping[str, str] | None
+    include: Sequence[Literal["text", "attributes", "vector", "highlights", "passage"]]
     timeout_ms: int | None
 
 
@@ -176,21 +179,31 @@ class Collection:
         **query: Unpack[Query],
     ) -> Answer:
         """The best `k` matches. With neither `text` nor `vector`, a listing by id or by `sort`."""
-        body = given(
-            k=k,
-            snapshot=snapshot,
-            count=count,
-            facets=facets,
-            profile=profile,
-            request_id=request_id,
-            **query,
-        )
-        if "vector" in body:
-            body["vector"] = packed(body["vector"])
-        if after is not None:
-            place = {"sort": after.sort} if "sort" in body else {"score_bits": after.score_bits}
-            body["after"] = place | {"id": after.id}
+        asked = given(k=k, snapshot=snapshot, after=after, count=count, facets=facets, profile=profile)
+        body = _search_body(asked | given(request_id=request_id, **query))
         return Answer.from_json(self._transport.read("POST", self._path("search"), body), self.describe)
+
+    def search_all(
+        self,
+        searches: Iterable[Mapping[str, Any]],
+        *,
+        snapshot: int | None = None,
+        timeout_ms: int | None = None,
+        request_id: str | None = None,
+    ) -> list[Answer]:
+        """The answers of many searches at one snapshot. Each mapping has the arguments of `search`.
+
+        They are sent in batches of a thousand, each of which has `timeout_ms` to end.
+        """
+        bodies = [_search_body(given(**search)) for search in searches]
+        answers: list[Answer] = []
+        for start in range(0, len(bodies), SEARCHES_PER_CALL):
+            options = given(snapshot=snapshot, timeout_ms=timeout_ms, request_id=request_id)
+            batch = {"searches": bodies[start : start + SEARCHES_PER_CALL]} | options
+            reply = self._transport.read("POST", self._path("searches"), batch)
+            snapshot = reply["snapshot"]
+            answers += [Answer.from_json(answer, self.describe) for answer in reply["answers"]]
+        return answers
 
     def ranking(
         self, *, snapshot: int | None = None, page_size: int = 10_000, **query: Unpack[Query]
@@ -203,6 +216,8 @@ class Collection:
         # A model may not give the same vector twice, and all pages must rank by one.
         if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
             query["vector"] = self.embed([sentence])[0]
+        if (filter := query.get("filter")) is not None:
+            query["filter"] = self._without_sentences(filter)
         # `k` may not exceed the window, and a wider window would be another ranking.
         page_size = min(page_size, fusion_window(query) or page_size)
         search = partial(self.search, **query)
@@ -241,8 +256,21 @@ class Collection:
         path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
         return Document.from_json(self._transport.read("GET", path))
 
+    def _without_sentences(self, filter: Mapping[str, Any]) -> Mapping[str, Any]:
+        """The filter, with a vector in place of the sentence of each `similar`."""
+        match filter:
+            case {"similar": {"sentence": str(sentence), **rest}} if "vector" not in rest:
+                return {**filter, "similar": rest | {"vector": packed(self.embed([sentence])[0])}}
+            case {"not": {**inner}}:
+                return {**filter, "not": self._without_sentences(inner)}
+            case {"related": {"to": {**inner}, **rest}}:
+                return {**filter, "related": rest | {"to": self._without_sentences(inner)}}
+        lists = filter.keys() & {"and", "or"}
+        return {**filter, **{name: [self._without_sentences(it) for it in filter[name]] for name in lists}}
+
     def _add_vectors(self, batch: list[dict[str, Any]]) -> None:
-        missing = [it for it in batch if "vector" not in it and it.get("text", "").strip()]
+        bare = (it for it in batch if "vector" not in it and not it.get("passages"))
+        missing = [it for it in bare if it.get("text", "").strip()]
         for document, vector in zip(
             missing, self.embed([it["text"] for it in missing], "document"), strict=True
         ):
@@ -252,3 +280,15 @@ class Collection:
         """Every change gets an idempotency key, so that it is safe to send again."""
         keyed = body | {"idempotency_key": uuid.uuid4().hex if key is None else key}
         return self._transport.change("POST", self._path(route), keyed, repeatable=True)
+
+
+def _search_body(body: dict[str, Any]) -> dict[str, Any]:
+    """Turns the arguments of a search into its JSON."""
+    if "vector" in body:
+        body["vector"] = packed(body["vector"])
+    if isinstance(body.get("collapse"), str):
+        body["collapse"] = {"by": body["collapse"]}
+    if after := body.get("after"):
+        place = {"sort": after.sort} if "sort" in body else {"score_bits": after.score_bits}
+        body["after"] = place | {"id": after.id}
+    return body

@@ -30,15 +30,35 @@ RETURNED_DATE = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z")
 
 
 @dataclass(frozen=True)
+class Passage:
+    """`start` and `end` count bytes of the text's UTF-8, not characters."""
+
+    start: int
+    end: int
+    vector: NDArray[np.float32] = field(compare=False)
+
+
+@dataclass(frozen=True)
+class BestPassage:
+    """The passage that gave a hit its vector score. `index` is its place among the document's."""
+
+    index: int
+    start: int
+    end: int
+    text: str
+
+
+@dataclass(frozen=True)
 class Document:
     id: str
     text: str
     vector: NDArray[np.float32] | None = field(compare=False)
     attributes: dict[str, Attribute]
+    passages: list[Passage] | None = None
 
     @classmethod
     def from_json(cls, body: Mapping[str, Any]) -> Self:
-        return cls(body["id"], body["text"], _vector(body), body["attributes"])
+        return cls(body["id"], body["text"], _vector(body), body["attributes"], _passages(body))
 
 
 class Uploaded(int):
@@ -89,6 +109,9 @@ class Hit:
     highlights: list[Highlight] | None
     #: In a search with `sort`: the document's value if it has one, or its digest in a sample.
     sort: Value | None = None
+    passage: BestPassage | None = None
+    #: All the document's passages, if the search included `vector`.
+    passages: list[Passage] | None = None
 
     @classmethod
     def from_json(cls, body: Mapping[str, Any]) -> Self:
@@ -97,7 +120,12 @@ class Hit:
             None if spans is None else [Highlight(it["start"], it["end"], it["text"]) for it in spans]
         )
         content = body.get("text"), body.get("attributes"), _vector(body)
-        return cls(body["id"], body["score"], body["score_bits"], *content, highlights, body.get("sort"))
+        best = body.get("passage")
+        passage = (
+            None if best is None else BestPassage(best["index"], best["start"], best["end"], best["text"])
+        )
+        details = highlights, body.get("sort"), passage, _passages(body)
+        return cls(body["id"], body["score"], body["score_bits"], *content, *details)
 
 
 class _Hits(Iterable[Hit]):
@@ -134,8 +162,9 @@ class _Hits(Iterable[Hit]):
         hits = list(self)
         describe = cache(self._describe)
         columns: dict[str, Any] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
+        fixed = FIXED_COLUMNS + (("passage",) if any(hit.passage for hit in hits) else ())
         for name in sorted({name for hit in hits for name in hit.attributes or ()}):
-            clashes = name in FIXED_COLUMNS or name.startswith("attributes.")
+            clashes = name in fixed or name.startswith("attributes.")
             values: Any = [(it.attributes or {}).get(name) for it in hits]
             may_be_dates = all(RETURNED_DATE.fullmatch(str(value)) for value in values if value is not None)
             if may_be_dates and describe()["attributes"].get(name) == "date":
@@ -144,6 +173,7 @@ class _Hits(Iterable[Hit]):
         content: dict[str, list[Any]] = {
             "text": [hit.text for hit in hits],
             "vector": [hit.vector for hit in hits],
+            "passage": [hit.passage and hit.passage.text for hit in hits],
             "highlights": [hit.highlights and [span.text for span in hit.highlights] for hit in hits],
         }
         return columns | {name: it for name, it in content.items() if any(value is not None for value in it)}
@@ -190,7 +220,10 @@ class Answer(_Hits):
 
 
 class Ranking(_Hits):
-    """Every match at one snapshot, fetched page by page. Iterating gives all `count` of them, or raises."""
+    """Every match at one snapshot, fetched page by page. Iterating gives all `count` of them, or raises.
+
+    With `collapse` it gives the first of each group. `count` still counts documents, so it has no `len`.
+    """
 
     def __init__(self, search: Callable[..., Answer], page_size: int, snapshot: int | None) -> None:
         self._search = search
@@ -198,12 +231,18 @@ class Ranking(_Hits):
         self._first = self._page(snapshot=snapshot, count=True)
         self._describe = self._first._describe
         assert self._first.count is not None
+        self._is_collapsed = "collapse" in json.loads(self._first.receipt["request"])
         self.snapshot: int = self._first.snapshot
         self.count: int = self._first.count
         self.cut_by_window: int | None = self._first.cut_by_window
 
     def __len__(self) -> int:
+        if self._is_collapsed:
+            raise TypeError("the number of groups is known only once they have been read")
         return self.count
+
+    def __bool__(self) -> bool:
+        return self.count > 0
 
     def __iter__(self) -> Iterator[Hit]:
         return (hit for page in self.pages() for hit in page)
@@ -215,6 +254,8 @@ class Ranking(_Hits):
         yield page
         while page.hits and seen < self.count:
             page = self._page(snapshot=self.snapshot, after=page.hits[-1])
+            if self._is_collapsed and not page.hits:
+                return
             seen += len(page.hits)
             yield page
         if seen != self.count:
@@ -235,6 +276,12 @@ def fusion_window(query: Mapping[str, Any]) -> int | None:
     fusion = query.get("fusion") or {"rrf": {}}
     has_both = query.get("text") is not None and query.get("vector") is not None
     return int(fusion["rrf"].get("window", DEFAULT_RRF_WINDOW)) if has_both and "rrf" in fusion else None
+
+
+def _passages(body: Mapping[str, Any]) -> list[Passage] | None:
+    if "passages" not in body:
+        return None
+    return [Passage(it["start"], it["end"], np.array(it["vector"], np.float32)) for it in body["passages"]]
 
 
 def _vector(body: Mapping[str, Any]) -> NDArray[np.float32] | None:

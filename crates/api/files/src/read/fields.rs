@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, from_value};
-use tideline_api::{Attribute, Vector, nearest};
-use tideline_model::{AttributeKind, DocId, Document, Schema};
+use tideline_api::{Attribute, PassageBody, Vector, nearest};
+use tideline_model::{AttributeKind, DocId, Document, Passage, Schema};
 
 use super::Record;
 use super::cells::addresses::{self, AS_WRITTEN};
@@ -37,6 +37,7 @@ pub(super) struct Untyped {
     pub id: String,
     pub text: String,
     pub vector: Option<Vec<f32>>,
+    pub passages: Vec<Passage>,
     pub attributes: Vec<Given>,
     /// The cell that names the zone of the record's times.
     pub zone: Option<String>,
@@ -83,13 +84,22 @@ impl Fields {
             value => from_value::<Vector>(value),
         });
         let vector = vector.transpose().with_context(|| self.vector.clone())?.map(Vec::from);
+        let passages = take_passages(&mut record)?;
         let nested = nested
             .into_iter()
             .flatten()
             .filter(|(name, value)| !value.is_null() && !self.ignored.contains(name));
         let fields: Vec<_> = record.into_iter().chain(nested).collect();
         let zone = fields.iter().find_map(|(name, value)| zone_in(name, value));
-        Ok(Untyped { id, text, vector, attributes: self.attributes(fields, is_exact), zone, is_exact })
+        Ok(Untyped {
+            id,
+            text,
+            vector,
+            passages,
+            attributes: self.attributes(fields, is_exact),
+            zone,
+            is_exact,
+        })
     }
 
     fn attributes(&self, fields: Vec<(String, Value)>, is_exact: bool) -> Vec<Given> {
@@ -132,8 +142,9 @@ impl Fields {
         schema: &Schema,
         spelling_of: impl Fn(&str) -> &'a Spelling,
     ) -> Result<Document> {
-        let Untyped { id, text, vector, attributes, zone, .. } = untyped;
-        let mut document = Document { id: DocId::from(id.as_str()), text, vector, ..Document::default() };
+        let Untyped { id, text, vector, passages, attributes, zone, .. } = untyped;
+        let mut document =
+            Document { id: DocId::from(id.as_str()), text, vector, passages, ..Document::default() };
         for Given { name, raw, time } in attributes {
             let &kind = schema.attributes.get(&name).ok_or_else(|| self.unknown(&name, schema))?;
             let (spelling, beside) =
@@ -169,6 +180,14 @@ impl Fields {
             guess.unwrap_or_default()
         )
     }
+}
+
+/// Takes out the field `passages` if it has them as the API does. No attribute is a list of objects.
+fn take_passages(record: &mut Record) -> Result<Vec<Passage>> {
+    let are_passages = |value: &Value| value.as_array().is_some_and(|it| it.iter().all(Value::is_object));
+    let given = record.get("passages").is_some_and(are_passages).then(|| record.remove("passages")).flatten();
+    let bodies = given.map(from_value::<Vec<PassageBody>>).transpose().context("passages")?;
+    Ok(bodies.into_iter().flatten().map(Passage::from).collect())
 }
 
 /// If the field is a time of day, such as `Time Sent`, the rest of its name and its cell.

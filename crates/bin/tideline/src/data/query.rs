@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tideline_api::{FilterBody, Fusion, SearchRequest, SortBody, SyntaxBody, TextRole, Vector};
-use tideline_model::{DocId, Match, Schema, Snapshot, Syntax, looks_like_expression};
+use tideline_api::{FilterBody, Fusion, SearchRequest, SimilarBody, SortBody, SyntaxBody, TextRole, Vector};
+use tideline_model::{
+    DocId, Document, Filter, Match, Schema, Snapshot, Syntax, Written, looks_like_expression,
+};
 
 use super::condition::{Condition, all_of, attribute, refuse_contradiction};
 use super::families::Families;
@@ -37,6 +39,15 @@ pub struct FilterArguments {
     /// Go on although no document has the value of a condition, or no term of --term-list has a hit
     #[arg(long)]
     allow_absent_values: bool,
+    /// Only documents whose meaning is close to this sentence, by the collection's embedding model
+    #[arg(long, value_name = "SENTENCE", requires = "at_least")]
+    similar: Option<String>,
+    /// With --similar: the lowest score that counts as close, such as 0.6
+    #[arg(long, value_name = "SCORE", requires = "similar", allow_negative_numbers = true)]
+    at_least: Option<f64>,
+    /// Only documents that were added or replaced after this snapshot. Tags don't count
+    #[arg(long, value_name = "SNAPSHOT", value_parser = clap::value_parser!(i64).range(0..))]
+    new_since: Option<i64>,
     /// Any filter, in the API's JSON
     #[arg(long, value_name = "JSON", value_parser = json::<FilterBody>)]
     filter: Option<FilterBody>,
@@ -57,7 +68,7 @@ pub struct QueryArguments {
     /// Rank by similarity to the vector in this file, which holds a JSON array
     #[arg(long, value_name = "FILE")]
     vector: Option<PathBuf>,
-    /// Rank by similarity to this document's vector
+    /// Rank by similarity to this document's vector, or to the mean of its passages'
     #[arg(long, value_name = "ID", conflicts_with = "vector")]
     like: Option<String>,
     /// Rank by similarity in meaning to this sentence, using the collection's embedding model
@@ -124,6 +135,21 @@ impl FilterArguments {
             parts.push(condition.filter()?);
         }
         parts.extend(self.filter);
+        if let Some((sentence, gte)) = self.similar.zip(self.at_least) {
+            let vector = values.remote.embed(vec![sentence], TextRole::Query).await?.pop();
+            parts.push(FilterBody::Similar(SimilarBody { vector, sentence: None, gte }));
+        }
+        if let Some(since) = self.new_since {
+            let is_taken = values.remote.schema.attributes.contains_key(Written::NAME);
+            ensure!(
+                !is_taken,
+                "--new-since: the collection has an attribute of its own named {}",
+                Written::NAME
+            );
+            parts.push(
+                (&Filter::Written(Written::Between { min: since.saturating_add(1), max: i64::MAX })).into(),
+            );
+        }
         match self.expression {
             Some(text) if syntax == Syntax::DtSearch => parts.push(translated(&text).context("--match")?),
             text => parts.extend(text.map(FilterBody::Match)),
@@ -160,7 +186,7 @@ impl QueryArguments {
             let at = request.snapshot;
             let like =
                 remote.nodes.with_retries(|node| async move { node.document(&remote.name, id, at).await });
-            let vector = like.await?.vector.with_context(|| format!("{id} has no vector"))?;
+            let vector = mean_vector(&like.await?).with_context(|| format!("{id} has no vector"))?;
             request.vector = Some(Vector::Packed(vector));
         }
         // The sentence is embedded once, here, so that all pages of an export rank by the same
@@ -214,6 +240,11 @@ impl QueryArguments {
         }
         Ok(())
     }
+}
+
+fn mean_vector(document: &Document) -> Option<Vec<f32>> {
+    let (dimensions, count) = (document.vectors().next()?.len(), document.vectors().count() as f32);
+    Some((0..dimensions).map(|at| document.vectors().map(|vector| vector[at] / count).sum()).collect())
 }
 
 /// Translates a dtSearch expression into a filter. The translation is printed, because the two

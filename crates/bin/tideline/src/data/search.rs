@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tideline_api::{Attribute, BucketBody, FacetBody, HitBody, Included, SearchRequest, UniqueMap};
+use tideline_api::{
+    Attribute, BucketBody, CollapseBody, FacetBody, HitBody, Included, SearchRequest, UniqueMap,
+};
 use tideline_model::{AttributeKind, Period, Schema};
 
 use super::Remote;
@@ -28,6 +30,9 @@ pub struct Arguments {
     /// How many hits to show
     #[arg(short, default_value_t = 10)]
     k: u32,
+    /// Show only the first hit for each value of this keyword attribute, such as thread
+    #[arg(long, value_name = "ATTRIBUTE")]
+    collapse: Option<String>,
     /// Count all matches by an attribute, such as custodian, custodian:50 or sent:year
     #[arg(long = "facet", value_name = "ATTRIBUTE[:HOW]")]
     facets: Vec<String>,
@@ -42,15 +47,17 @@ pub struct Arguments {
 }
 
 pub async fn run(
-    Arguments { collection, query, k, facets, receipt, json, connection }: Arguments,
+    Arguments { collection, query, k, collapse, facets, receipt, json, connection }: Arguments,
 ) -> Result<()> {
     let remote = Remote::open(&connection, &collection).await?;
-    let include = vec![Included::Text, Included::Attributes, Included::Highlights];
+    let mut include = vec![Included::Text, Included::Attributes, Included::Highlights];
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let mut request = query.prepare(&remote, Absent::Tell).await?.request;
     let cut = Cut::of(&remote, &mut request).await?;
     cut.as_ref().inspect(|cut| eprintln!("note: {cut}"));
-    let answer = remote.search(&SearchRequest { k: Some(k), include, facets, ..request }).await?;
+    include.extend(request.vector.is_some().then_some(Included::Passage));
+    let collapse = collapse.map(|by| CollapseBody { by });
+    let answer = remote.search(&SearchRequest { k: Some(k), collapse, include, facets, ..request }).await?;
     if let Some(path) = receipt {
         let saved = std::fs::write(&path, serde_json::to_vec(&answer.receipt)?);
         saved.with_context(|| format!("can't write {}", path.display()))?;
@@ -94,11 +101,15 @@ fn facet(text: &str, schema: &Schema) -> Result<(String, FacetBody)> {
 }
 
 /// One line of a hit's text, from around its first match. If no word matched, as in a search by
-/// meaning, it shows the subject, which says more than the headers that a mail begins with.
+/// meaning, it shows the best passage. Without one it shows the subject, which
+/// says more than the headers that a mail begins with.
 fn excerpt(hit: &HitBody) -> String {
     let text = hit.text.as_deref().unwrap_or_default();
     let Some(matched) = hit.highlights.iter().flatten().next().map(|span| span.start) else {
-        return line_from(subject(hit).unwrap_or(text), 0);
+        return match &hit.passage {
+            Some(passage) => line_from(text, text.floor_char_boundary(passage.start as usize)),
+            None => line_from(subject(hit).unwrap_or(text), 0),
+        };
     };
     let (before, _) = text.split_at(text.floor_char_boundary(matched));
     let start = match before.floor_char_boundary(matched.saturating_sub(BYTES_BEFORE_HIGHLIGHT)) {

@@ -102,7 +102,8 @@ fn read(
         && let Some(record) = reader.next_untyped()?
     {
         let Ok(record) = record else { continue };
-        if let Some(vector) = record.vector.as_ref().filter(|_| needs_vector) {
+        let vector = record.vector.as_ref().or(record.passages.first().map(|passage| &passage.vector));
+        if let Some(vector) = vector.filter(|_| needs_vector) {
             proposal.dimensions = Some(vector.len() as u32);
             return read(source, options, known, false, proposal);
         }

@@ -159,7 +159,7 @@ impl Output {
 
     fn write(&mut self, document: Document) -> Result<()> {
         self.written += 1;
-        self.dimensions = self.dimensions.or(document.vector.as_ref().map(Vec::len));
+        self.dimensions = self.dimensions.or(document.vectors().next().map(<[f32]>::len));
         self.attributes.extend(document.attributes.iter().map(|(name, value)| (name.clone(), value.kind())));
         write_line(&mut self.documents, &body(document))
     }
