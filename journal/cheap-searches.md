@@ -47,5 +47,5 @@ A lone search that matches nothing cost 300 µs on a node of two threads, and on
 |---|---|
 | Signing with `ring` | 21 to 24 µs, against 15 to 17 for `ed25519-dalek`. Not kept. |
 | Boxing the search's future, which each layer of the router copied | Kept. Within the noise of the busy machine. |
-| A lone leader answers a read without waking Raft's task | Kept. 236 to 306 µs against 288 to 331. |
+| A lone leader answers a read without waking Raft's task | 236 to 306 µs against 288 to 331 (2037a537). It took a group of one for this node's own, so a former leader served stale reads, which the tests of moving votes caught. b33ccf59 mended that, but a second rule for reads isn't worth 30 µs, and it was removed. |
 | Fewer async threads than cores | Not tried further: short searches run on those threads, so their highest rate would fall. |

@@ -197,18 +197,7 @@ impl Voter {
 /// Whether a majority still follow this node. It asks them in a new round of heartbeats, and never relies on
 /// a lease. If they do, this node's cluster state holds everything that was committed before the call.
 async fn confirm(raft: &Raft) -> bool {
-    leads_alone(raft) || raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
-}
-
-/// Whether this leader is the only member, and has applied all entries of earlier terms. Nobody can then have seen
-/// a state that it hasn't published, so a read needn't wake Raft's task.
-fn leads_alone(raft: &Raft) -> bool {
-    let metrics = raft.metrics();
-    let now = metrics.borrow_watched();
-    // A leader that has handed its vote on also sees a single member, which is the other node.
-    now.state.is_leader()
-        && now.membership_config.nodes().map(|(id, _)| id).eq([&now.id])
-        && now.last_applied.is_some_and(|applied| applied.leader_id.term == now.current_term)
+    raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
 }
 
 /// Whether a majority answered the last regular heartbeat. That costs no extra round, and is good enough for
