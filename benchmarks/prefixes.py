@@ -33,6 +33,7 @@ SEARCHES = {
     "10": ("vector", 10, 96, None),
     "alone": ("vector", 10, 1, None),
     "1000": ("vector", 1000, 96, None),
+    "10000": ("vector", 10_000, 96, None),
     "sum": ("sum", 10, 96, None),
     "mix": (None, 10, 96, None),
     "matter": ("vector", 10, 48, "matter"),
@@ -51,8 +52,9 @@ class Corpus(NamedTuple):
 
 CORPORA = {
     "million": Corpus("embedding", 1_000_000, tuple(SEARCHES)),
-    "real": Corpus("embedding", 200_000, ("10", "alone", "1000", "matter", "dates"), has_files=True),
+    "real": Corpus("embedding", 200_000, ("10", "alone", "1000", "10000", "matter", "dates"), has_files=True),
     "gaussian": Corpus("plain", 300_000, ("10", "alone", "dates"), has_files=True),
+    "duplicates": Corpus("embedding", 300_000, ("10", "alone", "1000"), has_files=True),
     "hard": Corpus("hard", 300_000, ("10", "alone", "1000", "mix", "matter", "dates")),
     "plain": Corpus("plain", 200_000, ("10", "alone", "1000", "sum", "mix", "matter", "dates")),
     "small": Corpus("embedding", 100_000, ("10", "alone", "mix", "matter")),
@@ -72,10 +74,22 @@ def write_gaussian(arguments):
         dice.standard_normal((count, DIMENSIONS), np.float32).tofile(path)
 
 
+def write_duplicates(arguments: argparse.Namespace) -> None:
+    """A hundred copies each of vectors whose dimensions weaken about as an embedding's do."""
+    dice = np.random.default_rng(0)
+    spectrum = 1 / (20 + np.arange(DIMENSIONS, dtype=np.float32))
+    documents, queries = vector_files("duplicates", arguments)
+    distinct = dice.standard_normal((CORPORA["duplicates"].documents // 100, DIMENSIONS), np.float32) * spectrum
+    dice.permutation(distinct.repeat(100, axis=0)).tofile(documents)
+    (dice.standard_normal((1024, DIMENSIONS), np.float32) * spectrum).tofile(queries)
+
+
 def load(name, rig, _core, arguments):
     corpus = CORPORA[name]
     if name == "gaussian":
         write_gaussian(arguments)
+    if name == "duplicates":
+        write_duplicates(arguments)
     with rig.serve(rig.work / name, sorted(os.sched_getaffinity(0))) as node:
         start = time.monotonic()
         if corpus.has_files:
@@ -94,6 +108,8 @@ def measure(name, rig, core, arguments):
     corpus = CORPORA[name]
     queries = vector_files(name, arguments)[1] if corpus.has_files else None
     with rig.serve(rig.work / name, [core], corpus.shape) as node:
+        # A node with spare memory brings in the planes that searches have missed.
+        node.search("vector", 100, 8, SECONDS, queries=queries)
         node.wait_for_merges()
         for label in corpus.searches:
             kind, k, at_once, narrowing = SEARCHES[label]
@@ -105,8 +121,8 @@ def faiss(name, rig, core, arguments):
     files = vector_files(name, arguments)
     if not files[0].exists():
         rig.probe("vectors", *files, shape=CORPORA[name].shape)
-    figures = rows.faiss(files, [core], depths=(10, 1000))
-    yield from ((label, figures[label]) for label in ("10", "alone", "1000"))
+    figures = rows.faiss(files, [core], depths=(10, 1000, 10_000))
+    yield from ((label, figures[label]) for label in ("10", "alone", "1000", "10000"))
 
 
 def main():
