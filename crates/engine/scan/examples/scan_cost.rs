@@ -3,7 +3,8 @@
 //!     cargo run --release -p tideline-scan --example scan_cost -- FOLDER SHAPE DOCUMENTS THREADS [WORDS [ROWS.f32 QUERIES.f32]]
 //!
 //! The shard is built in the folder once and then used again. Only lines with one of the words, which `|` separates, are
-//! run. The files replace the shape's vectors. They are raw, as `benchmarks/embeddings/` makes them.
+//! run. The files replace the shape's vectors. They are raw, as `benchmarks/embeddings/` makes them. All planes are pinned,
+//! unless `NO_SPARE_MEMORY` is set.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -18,6 +19,10 @@ use tideline_model::{Change, Filter, NoAdvice, Query, Ranking, Result, ShardQuer
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
 use tokio::task::JoinSet;
+
+/// The program's own.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SEGMENT_DOCUMENTS: u64 = 100_000;
 
@@ -43,8 +48,19 @@ async fn main() -> Result<()> {
     let corpus = Corpus::new(Settings { shape, documents, words: 50, ..Settings::default() });
     let [rows, queries] =
         [6, 7].map(|place| Vectors(std::env::args().nth(place).map(|it| File::open(it).expect("a file"))));
-    let view = load(&corpus, &rows, argument(1))?;
+    let shard = load(&corpus, &rows, argument(1))?;
+    let view = shard.view(shard.applied());
     let threads = argument(4).parse().expect("threads");
+    if std::env::var_os("NO_SPARE_MEMORY").is_none() {
+        run(
+            &Engine::new(threads),
+            &view,
+            vec![query(&corpus, &queries, &view, Kind::Vector, 0, None, 10_000)?],
+            1,
+        )
+        .await?;
+        shard.pin_wanted(|_| true)?;
+    }
     let matter = Filter::In { attribute: "matter".into(), values: [Value::Keyword("m018".into())].into() };
     let dates = Filter::Range { attribute: "date".into(), min: 15_000, max: 15_036 };
     let filters = [("all", None), ("1% by matter", Some(matter)), ("1% by date", Some(dates))];
@@ -89,7 +105,7 @@ async fn run(engine: &Engine, view: &View, queries: Vec<ShardQuery>, together: u
     running.join_all().await.into_iter().collect()
 }
 
-fn load(corpus: &Corpus, rows: &Vectors, folder: String) -> Result<View> {
+fn load(corpus: &Corpus, rows: &Vectors, folder: String) -> Result<ShardStore> {
     let schema = corpus.schema();
     let documents = corpus.settings().documents;
     let disk = Arc::new(RealDisk::open(folder.into()).expect("a folder"));
@@ -106,7 +122,7 @@ fn load(corpus: &Corpus, rows: &Vectors, folder: String) -> Result<View> {
         shard.checkpoint()?;
         while shard.merge_once()? {}
     }
-    Ok(shard.view(shard.applied()))
+    Ok(shard)
 }
 
 fn query(
