@@ -196,6 +196,28 @@ fn a_large_mapped_index_matches_as_listing_every_span_does() {
     }
 }
 
+/// Common words have bitsets here, postings have many positions, and one block has too many for a plain phrase.
+#[test]
+fn plain_phrases_are_found_in_long_texts() {
+    let rng = &mut seeded(3);
+    let mut text = |parts| Vec::from_iter((0..parts).map(|_| random_text(rng))).join(" ");
+    let mut texts = Vec::from_iter((0..6000).map(|ordinal| text(1 + ordinal % 7 * 3)));
+    texts[5500] = "a ".repeat(70_000) + "b ab";
+    let postings =
+        Postings::open_section(&stored(&crate::build(texts.iter().map(String::as_str), TokenRule::V1)))
+            .unwrap();
+    let tokens = Vec::from_iter(texts.iter().map(|text| analyzer::tokens(text)));
+    for length in [2, 3, 4, 6, 9, 16, 17].repeat(4) {
+        let source = tokens.iter().skip(rng.random_range(0..5000)).find(|it| it.len() > 100).unwrap();
+        let words = &source[rng.random_range(0..=source.len() - length)..][..length];
+        let phrase = Match::Phrase(words.iter().map(|word| Pattern::Term(word.as_str().into())).collect());
+        let within = random_set(rng, 0..6000);
+        let expected =
+            within.iter().filter(|&ordinal| tokens[ordinal as usize].windows(length).any(|it| it == words));
+        assert!(postings.matching(&phrase, &within, &|| false).unwrap().iter().eq(expected), "{words:?}");
+    }
+}
+
 fn matching(corpus: &Corpus, expression: &Match) -> Vec<u32> {
     corpus.postings.matching(expression, &DocSet::range(corpus.all()), &|| false).unwrap().iter().collect()
 }

@@ -7,15 +7,15 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_kernels::Isa;
 use tideline_model::score::{self, Bm25};
-use tideline_model::{Score, Statistics, TextQuery};
+use tideline_model::{Score, Statistics, TextQuery, TokenRule};
 
-use super::{Corpus, WORDS, random_set, seeded};
+use super::{Corpus, WORDS, random_set, random_text, seeded, stored};
 use crate::block_bounds::BlockBounds;
 use crate::frontier::Frontier;
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 use crate::max_score::{MOST_UNITED_POSTINGS, WINDOW};
 use crate::weight::{Norm, TermWeight};
-use crate::{DocSet, QueryLists, Scored, Scorer, least_units};
+use crate::{DocSet, Postings, QueryLists, Scored, Scorer, least_units};
 
 /// A random query, scored under statistics that have nothing to do with the segment's own.
 fn random_query(rng: &mut ChaCha8Rng) -> (TextQuery, Bm25) {
@@ -164,6 +164,26 @@ proptest! {
             assert!(score::text(least) >= score);
             assert!(least == 0 || score::text(least - 1) < score);
         }
+    }
+}
+
+/// Only a file's long lists keep their bounds and have bitsets. Under its own statistics the bounds are the closest.
+#[test]
+fn a_large_stored_index_skips_as_scoring_everything_does() {
+    let rng = &mut seeded(2);
+    let mut corpus = Corpus::of((0..40_000).map(|_| random_text(rng)).collect());
+    let bytes = crate::build(corpus.texts.iter().map(String::as_str), TokenRule::V1);
+    corpus.postings = Postings::open_section(&stored(&bytes)).unwrap();
+    for _ in 0..16 {
+        let query = random_query(rng).0;
+        let terms = crate::look_up(query.terms.iter().map(|it| (&corpus.postings, &*it.term)));
+        let holding = terms.map(|term| term.holding().into()).collect();
+        let bm25 = Bm25::new(
+            &query,
+            &Statistics { documents: 40_000, tokens: corpus.postings.tokens(), holding, related: 0 },
+        );
+        check_bounds(&corpus, &query, &bm25, u64::eq);
+        check_windows(rng, &corpus, &query, &bm25);
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! How many there are affects only speed. What matters is that they are exactly the matches that reach some level.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use parking_lot::Mutex;
 use tideline_model::{Held, Result, Room, Score, score};
 use tideline_postings::{DocSet, Scored};
+use tideline_vectors::BLOCK_ROWS;
 
 use super::Job;
 use crate::filtering::{Passing, Progress};
@@ -14,7 +16,7 @@ use crate::plan::TEXT_SLICE_FACTOR;
 
 /// Of `n` documents, the best `m` texts leave about `k * n / m` others whose vectors are good enough to need a look at
 /// their text, or fewer if the two sides agree. So the work is least if `m` is a multiple of `sqrt(k * n)`.
-const BEST_TEXTS_FACTOR: f64 = 0.5;
+const BEST_TEXTS_FACTOR: f64 = 0.25;
 
 #[derive(Clone, Copy)]
 pub struct BestText {
@@ -23,12 +25,21 @@ pub struct BestText {
     pub units: u64,
 }
 
+impl BestText {
+    /// Its segment, and the number of its block of codes there.
+    pub fn block(&self) -> (u32, u32) {
+        (self.segment, self.ordinal / BLOCK_ROWS)
+    }
+}
+
 /// Every document that passes the filter and matches the text with at least `least` units.
 #[derive(Default)]
 pub struct BestTexts {
     least: u64,
     /// Once all are found, they ascend by segment and ordinal.
     pub documents: Vec<BestText>,
+    /// Where those of each block are. A sweep leaves nothing in the cache, so a binary search would be slow.
+    blocks: HashMap<(u32, u32), Range<usize>>,
     held: Held,
 }
 
@@ -38,15 +49,26 @@ impl BestTexts {
         self.least.checked_sub(1).map(score::text)
     }
 
+    /// The `ordinals` must lie in one block of codes.
     pub fn within(&self, segment: u32, ordinals: Range<u32>) -> &[BestText] {
-        let before = |ordinal| move |it: &BestText| (it.segment, it.ordinal) < (segment, ordinal);
-        let rest = &self.documents[self.documents.partition_point(before(ordinals.start))..];
-        &rest[..rest.iter().take_while(|it| before(ordinals.end)(it)).count()]
+        let places = self.blocks.get(&(segment, ordinals.start / BLOCK_ROWS)).cloned();
+        let block = &self.documents[places.unwrap_or_default()];
+        let before = |ordinal| block.iter().take_while(|it| it.ordinal < ordinal).count();
+        &block[before(ordinals.start)..before(ordinals.end)]
+    }
+
+    fn sort(&mut self) {
+        self.documents.sort_by_key(|it| (it.segment, it.ordinal));
+        let mut start = 0;
+        for block in self.documents.chunk_by(|a, b| a.block() == b.block()) {
+            self.blocks.insert(block[0].block(), start..start + block.len());
+            start += block.len();
+        }
     }
 
     /// `scored` must have all of some documents that reach a level that this has had. About `wanted` are kept in all.
     fn add(&mut self, segment: u32, scored: &[Scored], wanted: usize) -> Result<()> {
-        let Self { least, documents, held } = self;
+        let Self { least, documents, held, .. } = self;
         held.grow_to(2 * size_of::<BestText>() * (documents.len() + scored.len()))?;
         let reaching = scored.iter().filter(|it| it.units >= *least);
         documents.extend(reaching.map(|&Scored { ordinal, units }| BestText { segment, ordinal, units }));
@@ -109,7 +131,7 @@ impl BestTextSearch {
             return Ok(Progress::Turns(state.stretches.len()));
         };
         let mut best = std::mem::take(&mut state.best);
-        best.documents.sort_by_key(|it| (it.segment, it.ordinal));
+        best.sort();
         assert!(job.best_texts.set(best).is_ok(), "one turn ends the search");
         Ok(Progress::Done(passing))
     }

@@ -76,6 +76,35 @@ async fn the_best_few_are_those_of_all_that_match() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn words_that_the_filter_requires_are_required_of_every_hit() {
+    let twin = twin();
+    let engines = engines();
+    let adversary = &mut Adversary::new(0);
+    let in_matter = Filter::In { attribute: "matter".into(), values: [Value::Integer(2)].into() };
+    let filters = [
+        matching("rare"),
+        matching("of AND the"),
+        matching("a AND (rare AND the) AND w1*"),
+        matching("the AND absent"),
+        matching("the AND NOT of"),
+        matching("rare OR of"),
+        matching("\"of * the\" AND a"),
+        Filter::And(vec![matching("the AND a"), in_matter.clone(), matching("the")]),
+        Filter::Or(vec![matching("rare AND the"), in_matter]),
+        Filter::Not(Box::new(matching("of AND the"))),
+    ];
+    for filter in filters {
+        for (words, k) in [("of the", 10), ("rare the a w7", 1), ("rare of the a absent", 300), ("a", 6000)] {
+            let search = Search {
+                filter: Some(filter.clone()),
+                ..Search::top(k, Ranking::Text(TextQuery::new(words)))
+            };
+            check_search(&engines, &twin, search, Snapshot(3), adversary, words).await;
+        }
+    }
+}
+
 /// A job asks at the start of each turn. This cancels it once it has asked so often.
 struct CancelsAfter(AtomicU32);
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use tideline_corpus::{Adversary, Corpus, Kind, Mix, SeededRng, Shape};
-use tideline_model::{Change, Document, Filter, Metric, Query, Ranking, Schema, Search, Snapshot, Write};
+use tideline_model::{
+    Change, Document, Filter, Metric, Query, Ranking, Schema, Search, Snapshot, TextQuery, Weights, Write,
+};
 use tideline_scan::{Engine, Settings};
 
 use crate::against_reference::check_search;
@@ -126,4 +128,49 @@ async fn queries_that_stream_the_late_planes_lose_no_hit() {
     }));
     let engine = Engine::with_settings(Settings { threads: 2, slice_rows: 1024, ..Settings::small() });
     run_together(&engine, &cases, 2).await;
+}
+
+/// A document's first dimension rises with how often it has the word, so a query's sign makes the two sides agree or
+/// disagree. The second is large, so that it can make every vector score negative. Many texts tie.
+#[tokio::test(start_paused = true)]
+async fn sums_whose_sides_agree_or_disagree_lose_no_hit() {
+    let mut twin =
+        Twin::new(&Schema { dimensions: Some(DIMENSIONS), metric: Metric::Dot, ..Schema::default() });
+    let (corpus, mut rng) = (corpus(1), SeededRng::new(&[0]));
+    let mut document = |number: u64| {
+        let times = if rng.percent(70) { rng.next_u64().leading_zeros() as usize } else { 0 };
+        let text =
+            "word ".repeat(times) + &"other ".repeat(rng.below(3) as usize) + *rng.pick(&["", "", "all"]);
+        let mut vector = corpus.document(number).vector.unwrap();
+        (vector[0], vector[1]) = (vector[0] + 0.1 * times as f32, vector[1] + 2.0);
+        let text = if number.is_multiple_of(701) { text + " rare" } else { text };
+        Change::Upsert(Document {
+            id: Corpus::id(number),
+            text,
+            vector: rng.percent(90).then_some(vector),
+            ..Document::default()
+        })
+    };
+    twin.write(&Write { changes: (0..3000).map(&mut document).collect() });
+    twin.reopen();
+    while twin.shard.merge_once().unwrap() {}
+    twin.write(&Write { changes: (2900..3300).map(&mut document).collect() });
+    let (engines, adversary) = (engines(), &mut Adversary::new(0));
+    for number in 0..200 {
+        let mut vector = corpus.document(number).vector.unwrap();
+        (vector[0], vector[1]) = (*rng.pick(&[-3.0, 0.0, 3.0]), *rng.pick(&[-2.0, -0.2, 0.0]));
+        let text = TextQuery::new(rng.pick::<&str>(&[
+            "word",
+            "word other all",
+            "all",
+            "rare",
+            "rare word",
+            "absent",
+        ]));
+        let weights = Weights { text: *rng.pick(&[1e-9, 0.01, 0.3, 3.0, 1e6]), vector: 1.0 };
+        let search =
+            Search::top(*rng.pick(&[1, 3, 10, 100, 400, 4000]), Ranking::Sum { text, vector, weights });
+        let search = Search { count: rng.percent(20), ..search };
+        check_search(&engines, &twin, search, Snapshot(2), adversary, &format!("search {number}")).await;
+    }
 }

@@ -10,6 +10,7 @@ use tideline_postings::DocSet;
 use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
 
 use super::Job;
+use super::best_texts::BestText;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor, nth_highest};
 use crate::speculation::SAMPLED_ONE_IN;
@@ -27,18 +28,20 @@ pub struct SweepQuery<'a> {
     /// The ordinal of the block's row 0.
     pub base: u32,
     pub coded: CodedQuery,
-    /// A bit for each row of the block that passes the filter and has a vector.
+    /// A bit for each row of the block that passes the filter and has a vector, but for a sum's best texts.
     pub wanted: Vec<u64>,
+    /// In a weighted sum, those that lie within the slice's bounds.
+    best_texts: &'a [BestText],
 }
 
 /// What a sweep finds for one query.
-pub struct SweepOutput<'a> {
+pub struct SweepOutput {
     shortlist: Shortlist,
-    sum: Option<SumScan<'a>>,
+    sum: Option<SumScan>,
 }
 
 /// All the slices have the same position. The caller must then [deliver](SweepQuery::deliver) each output.
-pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput<'a>)> {
+pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput)> {
     let queries: Vec<SweepQuery> = slices.iter().map(|&(job, slice)| SweepQuery::new(job, slice)).collect();
     let mut outputs = Vec::from_iter(queries.iter().map(|it| it.output(it.job.shortlist_for(it.slice))));
     fill(&queries, &mut outputs);
@@ -89,7 +92,7 @@ impl Job {
     }
 }
 
-impl SweepOutput<'_> {
+impl SweepOutput {
     /// The sweep may leave out a vector that scores below this.
     fn threshold(&self) -> f32 {
         self.sum.as_ref().map_or(self.shortlist.threshold(), SumScan::vector_needed)
@@ -105,6 +108,10 @@ impl<'a> SweepQuery<'a> {
         let block = segment.codes().expect("the plan checked the dimensions").block(base / BLOCK_ROWS);
         let mut wanted = block.presence()[..(bounds.end - base).div_ceil(64) as usize].to_vec();
         slice.passing.keep_members(base / 64, &mut wanted);
+        let best_texts = job.best_texts.get().map_or(&[][..], |texts| texts.within(slice.segment, bounds));
+        best_texts
+            .iter()
+            .for_each(|it| wanted[(it.ordinal - base) as usize / 64] &= !(1 << (it.ordinal % 64)));
         Self {
             isa,
             slice,
@@ -114,11 +121,13 @@ impl<'a> SweepQuery<'a> {
             base,
             coded: block.code_query(isa, job.vector(), &job.rotated),
             wanted,
+            best_texts,
         }
     }
 
-    fn output(&self, mut shortlist: Shortlist) -> SweepOutput<'a> {
-        let sum = self.job.best_texts.get().map(|texts| SumScan::begin(texts, self, &mut shortlist));
+    fn output(&self, mut shortlist: Shortlist) -> SweepOutput {
+        let sum =
+            self.job.best_texts.get().map(|texts| SumScan::begin(texts.ordinary(), self, &mut shortlist));
         SweepOutput { shortlist, sum }
     }
 
@@ -159,7 +168,10 @@ impl<'a> SweepQuery<'a> {
     }
 
     fn with_vector(&self) -> DocSet {
-        DocSet::from_words(self.slice.passing.bounds(), |word| self.wanted[(word - self.base / 64) as usize])
+        let word = |word: u32| {
+            self.block.presence()[(word - self.base / 64) as usize] & self.slice.passing.word(word)
+        };
+        DocSet::from_words(self.slice.passing.bounds(), word)
     }
 
     fn matches(&self) -> Result<u32> {

@@ -9,7 +9,7 @@
 //! looked up. A document without a vector scores 0 on that side, and joins them if that is enough.
 
 use tideline_model::{Ranking, Result, Score, score};
-use tideline_postings::{DocSet, Scored, least_units};
+use tideline_postings::{Scored, least_units};
 use tideline_vectors::{BLOCK_ROWS, UpperBounds};
 
 use super::SweepQuery;
@@ -17,29 +17,31 @@ use crate::job::Job;
 use crate::job::best_texts::{BestText, BestTexts};
 use crate::shortlist::{Shortlist, Survivor, nth_highest};
 
-/// The first cutoff is guessed from this many of the best texts for each hit, unless that would be more than so many.
-const GUESSING_TEXTS_PER_HIT: usize = 16;
-const MAX_GUESSING_TEXTS: usize = 1024;
+/// The first cutoff is guessed from this many of the best texts for each hit, and from at most so many in all.
+const GUESSING_TEXTS_PER_HIT: usize = 8;
+const MAX_GUESSING_TEXTS: usize = 2048;
+/// A smaller batch of look-ups would spend most of its time on opening the lists.
+const FIRST_BATCH: usize = 128;
 
 /// A slice's scan, from before its sweep until after it.
-pub struct SumScan<'a> {
-    /// The best texts within the slice's bounds.
-    best: &'a [BestText],
+pub struct SumScan {
     ordinary: Option<Score>,
     /// The lowest vector score that lifts an ordinary text to `threshold`, which the shortlist has had.
     vector_needed: f32,
     threshold: f32,
     /// The other documents that the sweep has kept, each with the bounds of its vector's score.
     kept: Vec<(u32, [f32; 2])>,
+    /// They are looked up once there are this many, so that a low threshold can rise during the sweep.
+    batch: usize,
+    outcome: Result<()>,
 }
 
-impl<'a> SumScan<'a> {
+impl SumScan {
     /// Shortlists the slice's best texts. They come first, because they are the likeliest to raise the threshold.
-    pub fn begin(texts: &'a BestTexts, query: &SweepQuery, shortlist: &mut Shortlist) -> Self {
+    pub fn begin(ordinary: Option<Score>, query: &SweepQuery, shortlist: &mut Shortlist) -> Self {
         let passing = &query.slice.passing;
-        let best = texts.within(query.slice.segment, passing.bounds());
         // A slice that is swept again lacks the documents that it has already listed.
-        let listed = Vec::from_iter(best.iter().filter(|it| passing.contains(it.ordinal)));
+        let listed = Vec::from_iter(query.best_texts.iter().filter(|it| passing.contains(it.ordinal)));
         if !listed.is_empty() {
             let need = |it: &&BestText| {
                 (
@@ -56,7 +58,14 @@ impl<'a> SumScan<'a> {
             );
         }
         let (vector_needed, threshold) = (f32::NEG_INFINITY, f32::NEG_INFINITY);
-        let mut scan = Self { best, ordinary: texts.ordinary(), vector_needed, threshold, kept: Vec::new() };
+        let mut scan = Self {
+            ordinary,
+            vector_needed,
+            threshold,
+            kept: Vec::new(),
+            batch: FIRST_BATCH,
+            outcome: Ok(()),
+        };
         scan.follow(query.job, shortlist);
         scan
     }
@@ -75,23 +84,23 @@ impl<'a> SumScan<'a> {
     }
 
     pub fn take(&mut self, uppers: &UpperBounds, query: &SweepQuery, shortlist: &mut Shortlist) {
-        uppers.closely_reaching(self.vector_needed, |row, bounds| match query.base + row {
-            ordinal if self.is_best(ordinal) => {}
-            ordinal if self.ordinary.is_none() => query.list(ordinal, Score::ZERO, bounds, shortlist),
-            ordinal => self.kept.push((ordinal, bounds)),
+        uppers.closely_reaching(self.vector_needed, |row, bounds| match self.ordinary {
+            None => query.list(query.base + row, Score::ZERO, bounds, shortlist),
+            Some(_) => self.kept.push((query.base + row, bounds)),
         });
+        if self.kept.len() >= self.batch && self.outcome.is_ok() {
+            self.batch *= 2;
+            self.outcome = self.look_up_kept(query, shortlist);
+        }
         self.follow(query.job, shortlist);
-    }
-
-    fn is_best(&self, ordinal: u32) -> bool {
-        self.best.binary_search_by_key(&ordinal, |it| it.ordinal).is_ok()
     }
 
     /// Shortlists the other documents that may win.
     pub fn finish(mut self, query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
+        self.outcome.clone()?;
         self.look_up_kept(query, shortlist)?;
         if self.ordinary.is_some_and(|text| query.job.blend(text, 0.0).value() >= shortlist.threshold()) {
-            self.scan_without_vectors(query, shortlist)?;
+            Self::scan_without_vectors(query, shortlist)?;
         }
         Ok(())
     }
@@ -111,19 +120,21 @@ impl<'a> SumScan<'a> {
             let &(_, bounds) = kept.find(|it| it.0 == ordinal).expect("both ascend");
             query.list(ordinal, score::text(units), bounds, shortlist);
         }
+        self.kept.clear();
         Ok(())
     }
 
-    fn scan_without_vectors(&self, query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
+    fn scan_without_vectors(query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
         let SweepQuery { job, slice, .. } = query;
-        let documents: DocSet = slice.passing.and_not(&query.with_vector());
+        let documents = slice.passing.and_not(&query.with_vector());
         if documents.is_empty() {
             return Ok(());
         }
         let lists = job.lists_of(slice.segment)?;
         let mut scorer = job.scorer(slice.segment, &lists, &documents, documents.len())?;
+        let is_best = |ordinal| query.best_texts.binary_search_by_key(&ordinal, |it| it.ordinal).is_ok();
         while let Some((_, scored)) = scorer.next_window(units_needed(job, 0.0, shortlist)) {
-            for it in scored.iter().filter(|it| !self.is_best(it.ordinal)) {
+            for it in scored.iter().filter(|it| !is_best(it.ordinal)) {
                 query.list(it.ordinal, score::text(it.units), [0.0; 2], shortlist);
             }
         }
@@ -135,23 +146,28 @@ impl<'a> SumScan<'a> {
 /// those, so as a speculative cutoff this spares the first slices the cost of a low threshold.
 pub fn first_cutoff(job: &Job, texts: &BestTexts) -> Option<f32> {
     let limit = job.query.limit as usize;
-    let count = GUESSING_TEXTS_PER_HIT * (limit + 1);
-    // Each of them is bounded again with its slice, so they must be a small part of all.
-    if count > MAX_GUESSING_TEXTS.min(texts.documents.len() / 4) {
+    let count = (GUESSING_TEXTS_PER_HIT * (limit + 1)).min(MAX_GUESSING_TEXTS).min(texts.documents.len());
+    if count <= 2 * limit {
         return None;
     }
     let mut best = texts.documents.clone();
-    best.select_nth_unstable_by_key(count, |it| std::cmp::Reverse(it.units));
-    let estimate = |&BestText { segment, ordinal, units }: &BestText| {
-        let block = job.segments()[segment as usize].codes()?.block(ordinal / BLOCK_ROWS);
+    best.select_nth_unstable_by_key(count - 1, |it| std::cmp::Reverse(it.units));
+    best.truncate(count);
+    best.sort_unstable_by_key(BestText::block);
+    let mut estimates = Vec::with_capacity(count);
+    for neighbours in best.chunk_by(|a, b| a.block() == b.block()) {
+        let (segment, number) = neighbours[0].block();
+        let block = job.segments()[segment as usize].codes()?.block(number);
         let coded = block.code_query(job.settings.isa, job.vector(), &job.rotated);
-        let text = score::text(units);
-        let [lower, upper] =
-            block.close_bounds(&coded, ordinal % BLOCK_ROWS).map(|it| job.blend(text, it).value());
-        let is_on_this_page = job.query.after.as_ref().is_none_or(|after| upper < after.score.value());
-        is_on_this_page.then(|| job.estimate(&Survivor { lower, upper, text, segment, ordinal }))
-    };
-    let mut estimates = Vec::from_iter(best[..count].iter().filter_map(estimate));
+        for &BestText { ordinal, units, .. } in neighbours {
+            let text = score::text(units);
+            let [lower, upper] =
+                block.close_bounds(&coded, ordinal % BLOCK_ROWS).map(|it| job.blend(text, it).value());
+            if job.query.after.as_ref().is_none_or(|after| upper < after.score.value()) {
+                estimates.push(job.estimate(&Survivor { lower, upper, text, segment, ordinal }));
+            }
+        }
+    }
     (limit < estimates.len()).then(|| nth_highest(&mut estimates, limit))
 }
 
