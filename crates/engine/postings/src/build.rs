@@ -202,12 +202,20 @@ impl Tokens {
     }
 }
 
+/// Whether an occurrence begins a posting can't be predicted, so nothing here branches on it.
 fn fill(unpacked: &mut UnpackedPostings, places: &[Place]) {
-    unpacked.clear();
-    for posting in places.chunk_by(|a, b| a.ordinal == b.ordinal) {
-        unpacked.ordinals.push(posting[0].ordinal);
-        unpacked.frequencies.push(posting.len() as u32);
-        unpacked.gaps.push(posting[0].position);
-        unpacked.gaps.extend(posting.windows(2).map(|pair| pair[1].position - pair[0].position - 1));
+    let UnpackedPostings { ordinals, frequencies, gaps } = unpacked;
+    [&mut *ordinals, frequencies, gaps].into_iter().for_each(|list| list.resize(places.len(), 0));
+    let (mut postings, mut frequency) = (0, 0);
+    let mut last = Place { ordinal: u32::MAX, position: 0 };
+    for (&place, gap) in places.iter().zip(gaps) {
+        let continues = u32::from(place.ordinal == last.ordinal);
+        postings += 1 - continues as usize;
+        frequency = continues * frequency + 1;
+        (ordinals[postings - 1], frequencies[postings - 1]) = (place.ordinal, frequency);
+        *gap = place.position - continues * (last.position + 1);
+        last = place;
     }
+    ordinals.truncate(postings);
+    frequencies.truncate(postings);
 }

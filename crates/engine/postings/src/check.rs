@@ -5,6 +5,11 @@
 //! once, and checks everything that they rely on. It can't tell whether the index matches the
 //! documents.
 
+use std::ops::Range;
+
+use tideline_container::{Cursor, Section};
+use tideline_model::Error;
+
 use crate::dictionary::{DictionaryWriter, TermEntry};
 use crate::lengths::Lengths;
 use crate::list::{BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, table_entries};
@@ -19,20 +24,43 @@ pub(crate) struct Sections<'a> {
     pub tokens: u64,
     pub documents: u32,
     pub lengths: &'a Lengths,
-    pub lists: &'a [u8],
-    pub positions: &'a [u8],
+}
+
+/// Reads the lists or the positions in sequence, so that only one term's are in memory.
+pub(crate) struct Stream<'a> {
+    cursor: Cursor<'a>,
+    range: Range<usize>,
+    at: usize,
+    /// Why a read has failed, if that was no fault of the index's structure.
+    pub error: Option<Error>,
+}
+
+impl<'a> Stream<'a> {
+    pub fn new(section: &'a Section, range: Range<usize>) -> Self {
+        Self { cursor: Cursor::new(Some(section)), range, at: 0, error: None }
+    }
+
+    fn take(&mut self, count: usize) -> Option<&[u8]> {
+        require(count <= self.range.len() - self.at)?;
+        let start = self.range.start + self.at;
+        self.at += count;
+        self.cursor.read(start..start + count).map_err(|error| self.error = Some(error)).ok()
+    }
 }
 
 impl Sections<'_> {
     /// Checks every list that the dictionary's `records` name. Returns the dictionary that those
     /// records should give, or `None` if anything is malformed.
-    pub fn check(&self, records: &[u8]) -> Option<DictionaryWriter> {
+    pub fn check(
+        &self,
+        records: &[u8],
+        lists: &mut Stream,
+        positions: &mut Stream,
+    ) -> Option<DictionaryWriter> {
         let mut lengths = self.lengths.values();
         require(lengths.clone().map(u64::from).sum::<u64>() == self.tokens)?;
         require(lengths.all(|length| length <= MAX_TOKENS))?;
         let mut records = Reader::new(records);
-        let mut lists = Reader::new(self.lists);
-        let mut positions = Reader::new(self.positions);
         let mut dictionary = DictionaryWriter::default();
         let mut last_term = &[][..];
         while !records.is_done() {

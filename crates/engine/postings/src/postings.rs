@@ -26,7 +26,7 @@ use tideline_container::Section;
 use tideline_model::{Error, Result};
 
 use crate::DocSet;
-use crate::check::Sections;
+use crate::check::{Sections, Stream};
 use crate::common_terms::CommonTerms;
 use crate::dictionary::{Dictionary, DictionaryWriter, HEAD_BYTES, TermEntry};
 use crate::lengths::{self, Lengths};
@@ -39,10 +39,13 @@ const MAGIC: &[u8] = b"TLP2";
 const SPARSE_MAGIC: &[u8] = b"TLS2";
 const SECTIONS: usize = 4;
 const HEADER_BYTES: usize = MAGIC.len() + 8 + 8 * SECTIONS;
-/// Lists of at least this size are copied to the heap. A shorter one stays in the mapped file,
-/// because copying and verifying it on each use costs less than scoring it. Most of the bytes of
-/// all lists are in such short ones.
-const RESIDENT_LIST_BYTES: usize = 4096;
+/// A list of at least this size is *long*, and searches keep what they work out about it.
+const LONG_LIST_BYTES: usize = 4096;
+/// A long list is copied to the heap if it has a byte for so many of the segment's documents, or else has the
+/// size below. Any other list stays in the file, because copying and verifying it on each use costs little beside
+/// searching a segment of that size. Most of the bytes of all lists are in those.
+const DOCUMENTS_PER_RESIDENT_BYTE: usize = 16;
+const ALWAYS_RESIDENT_BYTES: usize = 24 << 10;
 /// The positions of this many blocks take about 32 KiB, which is one read of the disk.
 const BLOCKS_READ_AHEAD: usize = 128;
 
@@ -232,18 +235,21 @@ impl Postings {
     /// Like [`Self::open_section`], for bytes that this process did not write. It reads and checks
     /// every posting, after which no use of the index can panic.
     pub fn open_untrusted(section: &Section) -> Result<Self> {
-        let (pages, bytes) = (Pages::of_section(section)?, section.read_all()?);
-        Self::open_pages(pages, |postings| postings.checked(&bytes)?.with_long_lists())
+        Self::open_pages(Pages::of_section(section)?, |postings| postings.checked(section)?.with_long_lists())
     }
 
-    fn checked(self, bytes: &[u8]) -> Result<Self> {
+    fn checked(self, section: &Section) -> Result<Self> {
         let tokens = self.tokens;
         let documents = self.documents();
         let lengths = self.lengths();
-        let lists = &bytes[self.lists.clone()];
-        let positions = &bytes[self.positions.clone()];
-        let expected =
-            Sections { tokens, documents, lengths, lists, positions }.check(self.dictionary.records());
+        let [mut lists, mut positions] =
+            [&self.lists, &self.positions].map(|it| Stream::new(section, it.clone()));
+        let expected = Sections { tokens, documents, lengths }.check(
+            self.dictionary.records(),
+            &mut lists,
+            &mut positions,
+        );
+        lists.error.or(positions.error).map_or(Ok(()), Err)?;
         if !expected.is_some_and(|expected| self.dictionary.is(&expected)) {
             return Err(Error::corrupt("postings: malformed"));
         }
@@ -266,8 +272,9 @@ impl Postings {
 
     fn with_long_lists(mut self) -> Result<Self> {
         let entries = self.dictionary.all().map(|(_, entry)| entry);
-        let long: Vec<TermEntry> = entries.filter(|entry| entry.list.len() >= RESIDENT_LIST_BYTES).collect();
+        let mut long: Vec<TermEntry> = entries.filter(|entry| entry.list.len() >= LONG_LIST_BYTES).collect();
         self.common = CommonTerms::among(&long, self.documents());
+        long.retain(|entry| self.is_resident(entry));
         self.resident.reserve_exact(long.iter().map(|entry| entry.list.len()).sum());
         for TermEntry { list, .. } in long {
             self.resident_starts.insert(list.start, self.resident.len());
@@ -366,15 +373,21 @@ impl Postings {
         &self.lengths
     }
 
+    /// Whether the term's list is copied to the heap if the index is in a file.
+    #[inline]
+    fn is_resident(&self, entry: &TermEntry) -> bool {
+        let share = self.documents() as usize / DOCUMENTS_PER_RESIDENT_BYTE;
+        entry.list.len() >= share.clamp(LONG_LIST_BYTES, ALWAYS_RESIDENT_BYTES)
+    }
+
     pub(crate) fn prefetch_list(&self, entry: &TermEntry) {
-        if entry.list.len() < RESIDENT_LIST_BYTES {
+        if !self.is_resident(entry) {
             self.pages.prefetch(part_of(&self.lists, entry.list.clone()));
         }
     }
 
     pub(crate) fn uncached_list(&self, entry: &TermEntry) -> Option<tideline_container::FileRange> {
-        (entry.list.len() < RESIDENT_LIST_BYTES)
-            .then(|| self.pages.uncached(part_of(&self.lists, entry.list.clone())))?
+        (!self.is_resident(entry)).then(|| self.pages.uncached(part_of(&self.lists, entry.list.clone())))?
     }
 
     /// Whether some of its lists are read from a file.
@@ -402,7 +415,7 @@ impl Postings {
 
     #[inline]
     fn resident_list(&self, entry: &TermEntry) -> Option<&[u8]> {
-        let is_resident = self.pages.is_mapped() && entry.list.len() >= RESIDENT_LIST_BYTES;
+        let is_resident = self.pages.is_mapped() && self.is_resident(entry);
         is_resident.then(|| &self.resident[self.resident_starts[&entry.list.start]..])
     }
 

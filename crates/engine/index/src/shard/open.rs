@@ -9,7 +9,7 @@ use tideline_model::{Error, Result, Schema, Snapshot};
 
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
 use crate::segment::{HashedId, Kind, Segment, Upserts};
-use crate::{Settings, past_patches, purge};
+use crate::{Format, Settings, past_patches, purge};
 
 /// Reserves the bytes of memory that a shard holds so far, and the most that its next step adds, or fails.
 pub(super) type Reserve<'a> = &'a (dyn Fn([u64; 2]) -> Result<()> + Sync);
@@ -44,7 +44,11 @@ pub(super) fn load(
         held_bytes.fetch_add(segment.heap_bytes(), Relaxed);
         Ok(Arc::new(segment))
     };
-    let segments: Arc<[_]> = in_parallel(&Vec::from_iter(listing.segments().copied()), threads, open)?.into();
+    // The rows of an old file are decoded whole, and a full node has room for those of only one.
+    let has_old = listing.files.iter().any(|file| file.format() == Format::One);
+    let segments: Arc<[_]> =
+        in_parallel(&Vec::from_iter(listing.segments().copied()), if has_old { 1 } else { threads }, open)?
+            .into();
     log_later_removals(&segments, threads)?;
     past_patches::fill_logs(&segments, listing.durable, settings)?;
     let reserve_more = |bytes| match reserve {
