@@ -125,7 +125,7 @@ impl Default for Settings {
             content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
-            reporting_work: Duration::from_millis(2),
+            reporting_work: Duration::from_micros(500),
             nodes_per_backup: 20,
             guessed_hits_a_node: 128,
             longest_epoch: Duration::from_millis(20),
