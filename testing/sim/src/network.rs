@@ -109,7 +109,12 @@ impl SimulatedNetwork {
         };
         if let Order::Cutoff(_) | Order::LastCutoff(_) | Order::Probe = order {
             let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
-            *order = Order::Cutoff(RankKey { score: Score::new(*self.rng.pick(&scores)), id: "d2".into() });
+            let key = RankKey { score: Score::new(*self.rng.pick(&scores)), id: "d2".into() };
+            *order = if let Order::LastCutoff(_) = order {
+                Order::LastCutoff(Some(key))
+            } else {
+                Order::Cutoff(key)
+            };
             *frame = encode(&forged.expect("it has an order"));
         }
     }

@@ -13,6 +13,7 @@ mod long_values;
 mod one_round;
 mod overload;
 mod patches;
+mod predictions;
 mod relays;
 mod reports;
 mod review;

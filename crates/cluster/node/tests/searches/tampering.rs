@@ -104,6 +104,28 @@ async fn cutoffs_are_forged_infinite() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_cutoff_is_passed_off_as_the_last() {
+    let as_last = |attempt, packet: Packet| match packet.frame {
+        Frame::Order(_, Order::Cutoff(key)) => {
+            now(encode(&Frame::Order(attempt, Order::LastCutoff(Some(key)))))
+        }
+        _ => packet.pass(),
+    };
+    assert_eq!(repairs_when_cutoffs(as_last).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_are_forged_too_high() {
+    let raise = |mut packet: Packet| {
+        if let Frame::Reply(_, Reply::Progress(_, report)) = &mut packet.frame {
+            report.scores = vec![Score::new(f32::MAX); 1000];
+        }
+        packet.pass()
+    };
+    assert!(repairs_under(raise).await > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cutoffs_are_forged_nan() {
     let nan = |attempt, packet: Packet| {
         let frame = cutoff(attempt, f32::INFINITY);

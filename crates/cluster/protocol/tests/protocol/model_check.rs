@@ -100,10 +100,11 @@ impl Protocol {
         Self { corpus: Arc::new(Corpus { shards, ..(*self.corpus).clone() }), ..self }
     }
 
-    /// The node that reports also waits for the last cutoff, or gives up at any moment.
+    /// The node that has one of three shards reports, and waits for the last cutoff or gives up at any moment.
     fn with_estimates(self, too_high_by: i8) -> Self {
-        let corpus = Corpus { overestimate: Some(too_high_by), ..(*self.corpus).clone() };
-        Self { corpus: Arc::new(corpus), ..self }.with_a_third_shard()
+        let shards = vec![vec![key(3.0, "b")], vec![key(3.0, "a")], vec![]];
+        let corpus = Corpus { shards, overestimate: Some(too_high_by), ..(*self.corpus).clone() };
+        Self { corpus: Arc::new(corpus), ..self }
     }
 
     /// One shard's two replicas race, from any moment on. Two such shards have too many orders of events.
