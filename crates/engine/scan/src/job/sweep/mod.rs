@@ -3,6 +3,8 @@
 mod sum;
 mod together;
 
+use std::borrow::Cow;
+
 use tideline_index::SegmentView;
 use tideline_kernels::Isa;
 use tideline_model::{Result, Score};
@@ -23,13 +25,14 @@ pub struct SweepQuery<'a> {
     pub isa: Isa,
     pub slice: &'a Slice,
     pub job: &'a Job,
+    /// It may be another job's view of the segment, so it is used only for what no snapshot changes.
     segment: &'a SegmentView,
     pub block: Block<'a>,
     /// The ordinal of the block's row 0.
     pub base: u32,
     pub coded: CodedQuery,
     /// A bit for each row of the block that passes the filter and has a vector, but for a sum's best texts.
-    pub wanted: Vec<u64>,
+    pub wanted: Cow<'a, [u64]>,
     /// In a weighted sum, those that lie within the slice's bounds.
     best_texts: &'a [BestText],
 }
@@ -42,7 +45,8 @@ pub struct SweepOutput {
 
 /// All the slices have the same position. The caller must then [deliver](SweepQuery::deliver) each output.
 pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput)> {
-    let queries: Vec<SweepQuery> = slices.iter().map(|&(job, slice)| SweepQuery::new(job, slice)).collect();
+    let Some(rows) = slices.first().map(|&(job, slice)| rows_of(job, slice)) else { return Vec::new() };
+    let queries = Vec::from_iter(slices.iter().map(|&(job, slice)| SweepQuery::on(rows, job, slice)));
     let mut outputs = Vec::from_iter(queries.iter().map(|it| it.output(it.job.shortlist_for(it.slice))));
     fill(&queries, &mut outputs);
     together::score_if_shared(&queries, &mut outputs);
@@ -99,19 +103,29 @@ impl SweepOutput {
     }
 }
 
+fn rows_of<'a>(job: &'a Job, slice: &Slice) -> (&'a SegmentView, Block<'a>) {
+    let segment = &job.segments()[slice.segment as usize];
+    let codes = segment.codes().expect("the plan checked the dimensions");
+    (segment, codes.block(slice.passing.bounds().start / BLOCK_ROWS))
+}
+
 impl<'a> SweepQuery<'a> {
     fn new(job: &'a Job, slice: &'a Slice) -> Self {
+        Self::on(rows_of(job, slice), job, slice)
+    }
+
+    fn on((segment, block): (&'a SegmentView, Block<'a>), job: &'a Job, slice: &'a Slice) -> Self {
         let isa = job.settings.isa;
-        let segment = &job.segments()[slice.segment as usize];
         let bounds = slice.passing.bounds();
         let base = bounds.start - bounds.start % BLOCK_ROWS;
-        let block = segment.codes().expect("the plan checked the dimensions").block(base / BLOCK_ROWS);
-        let mut wanted = block.presence()[..(bounds.end - base).div_ceil(64) as usize].to_vec();
-        slice.passing.keep_members(base / 64, &mut wanted);
+        let mut wanted = Cow::Borrowed(&block.presence()[..(bounds.end - base).div_ceil(64) as usize]);
+        if !(slice.passing.is_range() && bounds.len() == BLOCK_ROWS as usize) {
+            slice.passing.keep_members(base / 64, wanted.to_mut());
+        }
         let best_texts = job.best_texts.get().map_or(&[][..], |texts| texts.within(slice.segment, bounds));
-        best_texts
-            .iter()
-            .for_each(|it| wanted[(it.ordinal - base) as usize / 64] &= !(1 << (it.ordinal % 64)));
+        for text in best_texts {
+            wanted.to_mut()[(text.ordinal - base) as usize / 64] &= !(1 << (text.ordinal % 64));
+        }
         Self {
             isa,
             slice,
