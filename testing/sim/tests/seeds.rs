@@ -99,6 +99,11 @@ fn after_a_power_cut_the_cluster_goes_on_without_a_few_nodes_but_never_without_a
 }
 
 #[test]
+fn a_voter_with_the_best_log_and_a_failing_disk_holds_up_no_roll_call() {
+    run(44_000_003, Scenario::PowerCut).unwrap();
+}
+
+#[test]
 fn a_zone_can_be_lost_after_another_has_returned() {
     pass_first_seeds(Scenario::LostZones);
 }

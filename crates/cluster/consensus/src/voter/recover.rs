@@ -121,17 +121,22 @@ impl Voter {
     ) -> (Option<RecoveryStep>, Option<Vec<NodeId>>) {
         let if_vouched_for = Recovery { is_vouched_for: true, ..recovery.clone() }.next(request, reports);
         let (is_survey, step) = (request == RecoveryRequest::Survey, recovery.next(request, reports));
-        if !is_survey && step.is_some() && self.has_come_to_need(call, reports) {
+        let is_outdated = !is_survey && step.is_some() && self.has_come_to_need(call, reports);
+        let survey_again = |call: &mut RollCall| {
             *call = RollCall::default();
-            return (Some(RecoveryStep::Ask(RecoveryRequest::Survey)), None);
+            (Some(RecoveryStep::Ask(RecoveryRequest::Survey)), None)
+        };
+        if is_outdated && !call.is_open() {
+            return survey_again(call);
         }
         // A voter that has answered the survey may be missing from a later round, if only because its disk is failing.
         let is_up_to_the_roll = match is_survey {
             true => matches!(if_vouched_for, Some(RecoveryStep::Ask(_))),
-            false => call.is_open() && step.is_none() && if_vouched_for.is_some(),
+            false => is_outdated || call.is_open() && step.is_none() && if_vouched_for.is_some(),
         };
         if is_up_to_the_roll {
             match self.call_roll(call, reports).await {
+                Attendance::Lacking(_) if is_outdated => return survey_again(call),
                 Attendance::Lacking(absent) => return (step, Some(absent)),
                 attendance => recovery.is_vouched_for = attendance == Attendance::Sufficient,
             }

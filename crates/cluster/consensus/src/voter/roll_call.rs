@@ -28,8 +28,10 @@ pub struct RollCall {
     rolls: BTreeMap<NodeId, (Arc<Roll>, Option<Tip>, bool)>,
     /// The last node that was asked. The next survey goes on from there, so that dead nodes crowd no others out.
     asked_last: NodeId,
-    /// Since when the surveys have needed a roll call, and the best log that the last one found.
-    open: Option<(Instant, Option<Tip>)>,
+    /// Since when the surveys have needed a roll call.
+    open: Option<Instant>,
+    /// The best log when the roll call last let the recovery go on.
+    accepted: Option<Tip>,
     /// A commit that some node has noted, and that the best log lacked in the last survey.
     pub lost: Option<(NodeId, LogPlace)>,
 }
@@ -97,14 +99,13 @@ impl Voter {
 
     /// Whether a voter that spared the survey its roll call, or that had the best log then, may have gone back since.
     pub(super) fn has_come_to_need(&self, call: &RollCall, reports: &VoterReports) -> bool {
-        call.open.is_none_or(|(_, best)| best_tip(reports) < best) && self.needs_roll_call(reports)
+        (!call.is_open() || best_tip(reports) < call.accepted) && self.needs_roll_call(reports)
     }
 
     /// Judges a survey that enough voters have answered. If every node has, and the log has lost a commit, it objects.
     pub(super) async fn call_roll(&self, call: &mut RollCall, reports: &VoterReports) -> Attendance {
-        let since = call.open.map_or_else(Instant::now, |(since, _)| since);
-        call.open = self.needs_roll_call(reports).then(|| (since, best_tip(reports)));
-        let Some((_, tip)) = call.open else { return Attendance::Full };
+        call.open = self.needs_roll_call(reports).then(|| call.open.unwrap_or_else(Instant::now));
+        let (Some(since), tip) = (call.open, best_tip(reports)) else { return Attendance::Full };
         self.replay_roll().await;
         call.hear(self.context.me, &self.report_with_roll());
         let voters: BTreeSet<_> =
@@ -130,11 +131,13 @@ impl Voter {
         }
         let is_overdue = since.elapsed() >= self.context.config.settings.roll_call_grace;
         if absent.is_empty() && (lacked.is_none() || is_running && !is_whole) {
+            call.accepted = tip;
             Attendance::Full
         } else if lacked.is_none()
             && (self.is_excused(&absent) || is_overdue && roll.is_quorate(&voters, &call.answers))
         {
             tracing::warn!(?absent, "going on without the nodes that have missed the roll call");
+            call.accepted = tip;
             Attendance::Sufficient
         } else {
             Attendance::Lacking(Vec::from_iter(absent))
