@@ -9,7 +9,7 @@ tests:
       - {series: tideline_log_has_leader, values: 1x40}
       - {series: tideline_replicas_lost, values: 0x40}
       - {series: tideline_zones, values: 3x40}
-      - {series: tideline_zones_indispensable, values: 0x30 2x10}
+      - {series: tideline_zones_indispensable, values: 0x40}
       - {series: tideline_replication_lag_writes, values: 3x40}
       - {series: 'tideline_errors_total{route="/v1/rerun", code="disk_full"}', values: 1x40}
       - {series: 'tideline_errors_total{route="/v1/rerun", code="invalid_request"}', values: 0+50x40}

@@ -56,7 +56,7 @@ pub struct PauseRepairs {
 #[serde(deny_unknown_fields)]
 pub struct GoOnWithout {
     /// The numbers of all the absent nodes, as `waiting_for` gives them.
-    #[schema(min_items = 1, max_items = 10000)]
+    #[schema(value_type = Vec<u64>, min_items = 1, max_items = 10000)]
     pub nodes: Vec<u32>,
 }
 
