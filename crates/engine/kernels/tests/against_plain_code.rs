@@ -113,7 +113,7 @@ proptest! {
         let vectors = Vec::from_iter(values.chunks_exact(length.min(values.len())));
         for isa in Isa::available() {
             let mut dots = Vec::new();
-            isa.exact_dots(vectors[0], &vectors, |dot| dots.push(dot.to_bits()));
+            isa.exact_dots(vectors[0], &vectors, &[], |dot| dots.push(dot.to_bits()));
             prop_assert_eq!(dots, Vec::from_iter(vectors.iter().map(|it| isa.exact_dot(it, vectors[0]).to_bits())));
         }
     }

@@ -168,6 +168,9 @@ impl Shortlist {
     pub fn take_best(&mut self, count: usize, threshold: f32) -> Vec<Survivor> {
         self.raise(threshold);
         self.prune();
+        if count == 0 {
+            return Vec::new();
+        }
         if count >= self.survivors.len() {
             self.pruned_len = 0;
             return std::mem::take(&mut self.survivors);

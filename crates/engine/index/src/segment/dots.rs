@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tideline_container::StoredSection;
-use tideline_kernels::{Isa, READ_ROWS, prefetch, prefetch_whole};
+use tideline_kernels::{Isa, READ_ROWS, prefetch};
 use tideline_model::{Document, Result};
 use tideline_runtime::{FileRange, read_many_here};
 
@@ -118,7 +118,12 @@ impl Segment {
     }
 
     /// See [`crate::SegmentView::visit_cached_vectors`].
-    pub fn visit_cached_vectors(&self, isa: Isa, ordinals: &[u32], mut visit: impl FnMut(u32, &[f32])) {
+    pub fn visit_cached_vectors(
+        &self,
+        isa: Isa,
+        ordinals: &[u32],
+        mut visit: impl FnMut(u32, &[f32], &[u8]),
+    ) {
         let Ok(mut locator) = self.row_locator() else { return };
         let (stores, row_bytes) = (vec![OnceCell::new(); locator.stores()], self.rows.vector_bytes());
         let located = locator.locate_all(ordinals).unwrap_or_default();
@@ -128,11 +133,10 @@ impl Segment {
         let rows = Vec::from_iter(single.filter_map(row_of));
         let mut copy = vec![0.0; row_bytes / size_of::<f32>()];
         for (next, row) in (ROWS_AHEAD..).zip(&rows) {
-            rows.get(next).into_iter().for_each(|next| prefetch_whole(next.bytes));
             let (checksum, largest) = isa.copy_row(row.bytes, &mut copy);
             let is_intact = row.stored.is_none_or(|it| it.checksums().get(row.number) == Some(&checksum));
             if is_intact && Document::can_score(&[largest]) {
-                visit(ordinals[row.place], &copy);
+                visit(ordinals[row.place], &copy, rows.get(next).unwrap_or(row).bytes);
             }
         }
     }

@@ -1,28 +1,35 @@
 //! Scores one row exactly for several queries, side by side, so that no addition waits for another.
 
 use crate::portable::{LANES, end_dot};
-use crate::{Isa, Kind};
+use crate::{Isa, Kind, prefetch_address};
 
 impl Isa {
-    /// Calls `visit` with the [`Self::exact_dot`] of the row and each of the queries, in their order.
-    pub fn exact_dots(self, row: &[f32], queries: &[&[f32]], mut visit: impl FnMut(f64)) {
+    /// Calls `visit` with the [`Self::exact_dot`] of the row and each of the queries, in their order. Meanwhile
+    /// it fetches a `later` row.
+    pub fn exact_dots(self, row: &[f32], queries: &[&[f32]], later: &[u8], mut visit: impl FnMut(f64)) {
         assert!(queries.iter().all(|it| it.len() == row.len()), "vectors of one collection have one length");
         if self.0 == Kind::Portable {
             return queries.iter().for_each(|query| visit(self.exact_dot(query, row)));
         }
         for some in queries.chunks(4) {
             match *some {
-                [a, b, c, d] => self.fused_dots(row, [a, b, c, d], &mut visit),
-                [a, b, c] => self.fused_dots(row, [a, b, c], &mut visit),
-                [a, b] => self.fused_dots(row, [a, b], &mut visit),
-                _ => self.fused_dots(row, [some[0]], &mut visit),
+                [a, b, c, d] => self.fused_dots(row, [a, b, c, d], later, &mut visit),
+                [a, b, c] => self.fused_dots(row, [a, b, c], later, &mut visit),
+                [a, b] => self.fused_dots(row, [a, b], later, &mut visit),
+                _ => self.fused_dots(row, [some[0]], later, &mut visit),
             }
         }
     }
 
     /// A product of two `f32` is exact in `f64`, so fusing it with the addition changes no bit.
     #[inline(always)]
-    fn fused_dots<const N: usize>(self, row: &[f32], queries: [&[f32]; N], mut visit: impl FnMut(f64)) {
+    fn fused_dots<const N: usize>(
+        self,
+        row: &[f32],
+        queries: [&[f32]; N],
+        later: &[u8],
+        mut visit: impl FnMut(f64),
+    ) {
         let sums = self.vectorize(
             #[inline(always)]
             || {
@@ -30,6 +37,7 @@ impl Isa {
                 let queries = queries.map(|query| &query.as_chunks::<LANES>().0[..lines.len()]);
                 let mut sums = [[0.0; LANES]; N];
                 for (number, line) in lines.iter().enumerate() {
+                    prefetch_address(later.as_ptr().wrapping_add(number * size_of_val(line)));
                     for (sums, query) in sums.iter_mut().zip(queries) {
                         for i in 0..LANES {
                             sums[i] = f64::from(query[number][i]).mul_add(line[i].into(), sums[i]);

@@ -234,15 +234,22 @@ fn passing_rows(sums: Words, slot: &Slot, measures: [__m256i; 4]) -> u32 {
 
 #[target_feature(enable = "avx2")]
 pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
-    factors.add_to(pairs, |pair| {
-        let mut sums = _mm256_setzero_si256();
-        for (&line, &integers) in factors.of(pair) {
-            let (codes, integers): ([__m128i; 4], [__m256i; 4]) = (cast(line), cast(integers));
-            for quarter in 0..4 {
-                let products = _mm256_madd_epi16(_mm256_cvtepu8_epi16(codes[quarter]), integers[quarter]);
-                sums = _mm256_add_epi32(sums, products);
-            }
+    let add = |sums: &mut __m256i, line: &Line, integers: &[i16; PLANE_DIMENSIONS]| {
+        let (codes, integers): ([__m128i; 4], [__m256i; 4]) = (cast(*line), cast(*integers));
+        for quarter in 0..4 {
+            *sums = _mm256_add_epi32(
+                *sums,
+                _mm256_madd_epi16(_mm256_cvtepu8_epi16(codes[quarter]), integers[quarter]),
+            );
         }
-        cast::<_, [i32; 8]>(sums).into_iter().fold(0, i32::wrapping_add)
-    });
+    };
+    factors.add_to(pairs, add, |sums| totals(sums));
+}
+
+/// Adds up the lanes of each.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn totals([a, b, c, d]: [__m256i; 4]) -> [i32; 4] {
+    let [low, high]: [__m128i; 2] = cast(_mm256_hadd_epi32(_mm256_hadd_epi32(a, b), _mm256_hadd_epi32(c, d)));
+    cast(_mm_add_epi32(low, high))
 }

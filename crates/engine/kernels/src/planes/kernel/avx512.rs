@@ -158,15 +158,13 @@ pub fn test_tiles(sums: &[SumTile; STRIPES], pack: &Pack, passing: &mut [u64]) {
 
 #[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
 pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
-    factors.add_to(pairs, |pair| {
-        let mut sums = [_mm512_setzero_si512(); 2];
-        for (&line, &integers) in factors.of(pair) {
-            let (codes, integers): ([__m256i; 2], [__m512i; 2]) = (cast(line), cast(integers));
-            for half in 0..2 {
-                sums[half] =
-                    _mm512_dpwssd_epi32(sums[half], _mm512_cvtepu8_epi16(codes[half]), integers[half]);
-            }
+    let add = |sums: &mut __m512i, line: &Line, integers: &[i16; 64]| {
+        let (codes, integers): ([__m256i; 2], [__m512i; 2]) = (cast(*line), cast(*integers));
+        for half in 0..2 {
+            *sums = _mm512_dpwssd_epi32(*sums, _mm512_cvtepu8_epi16(codes[half]), integers[half]);
         }
-        _mm512_reduce_add_epi32(_mm512_add_epi32(sums[0], sums[1]))
-    });
+    };
+    let halved = |sums| _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums));
+    factors
+        .add_to(pairs, add, |[a, b, c, d]| super::avx2::totals([halved(a), halved(b), halved(c), halved(d)]));
 }

@@ -15,12 +15,16 @@ pub(super) mod tiled;
 #[cfg(target_arch = "x86_64")]
 pub(crate) use amx::has_sound_amx;
 
+use bytemuck::Zeroable;
+
 use super::ahead::Ahead;
 use super::query::{ClosePlane, RoughCut};
 use super::{GROUP_ROWS, Measures, Pair, Plane, PlaneQuery};
 use crate::tiles::Line;
 use crate::{Isa, Kind, prefetch_address};
 
+/// So many pairs are multiplied side by side.
+const SIDE_BY_SIDE: usize = 4;
 /// The close products of a list of pairs fetch about so many lines ahead.
 const LINES_AHEAD: usize = 24;
 
@@ -157,32 +161,46 @@ struct CloseFactors<'a> {
     queries: &'a [&'a [ClosePlane]],
 }
 
-impl<'a> CloseFactors<'a> {
-    /// Adds `product` to each pair, and meanwhile fetches the lines of later ones.
+impl CloseFactors<'_> {
+    /// Adds its products to each pair, and meanwhile fetches the lines of later ones. `add` multiplies one line into
+    /// some lanes, and `totals` adds up those of each pair.
     #[inline(always)]
-    fn add_to(self, pairs: &mut [Pair], product: impl Fn(Pair) -> i32) {
-        let ahead = LINES_AHEAD.div_ceil(self.planes.len());
-        for place in 0..pairs.len() {
-            if let Some(later) = pairs.get(place + ahead) {
-                let row = usize::from(later.row);
-                self.planes.iter().for_each(|plane| prefetch_address(plane.codes.as_ptr().wrapping_add(row)));
+    fn add_to<Lanes: Zeroable>(
+        self,
+        pairs: &mut [Pair],
+        add: impl Fn(&mut Lanes, &Line, &[i16; size_of::<Line>()]),
+        totals: impl Fn([Lanes; SIDE_BY_SIDE]) -> [i32; SIDE_BY_SIDE],
+    ) {
+        let all_rows = self.planes.iter().map(|plane| plane.codes.len()).min().unwrap_or(0);
+        let ahead = LINES_AHEAD.div_ceil(self.planes.len()).max(SIDE_BY_SIDE);
+        for start in (0..pairs.len()).step_by(SIDE_BY_SIDE) {
+            let (mut rows, mut later, mut queries) =
+                ([0; SIDE_BY_SIDE], [0; SIDE_BY_SIDE], [&[][..]; SIDE_BY_SIDE]);
+            for side in 0..SIDE_BY_SIDE {
+                // The last pair stands in for those beyond the end.
+                let pair = |place: usize| pairs[place.min(pairs.len() - 1)];
+                (rows[side], later[side]) =
+                    (pair(start + side).row.into(), pair(start + side + ahead).row.into());
+                queries[side] =
+                    &self.queries[usize::from(pair(start + side).request)][self.first..][..self.planes.len()];
+                assert!(rows[side] < all_rows, "a pair's row is in the planes");
             }
-            let pair = &mut pairs[place];
-            pair.sum += product(*pair);
-            if self.first == 0 {
-                let byte = self.planes[0].codes[usize::from(pair.row)][0];
-                pair.sum += self.queries[usize::from(pair.request)][0].excess * i32::from(byte);
+            let mut lanes = <[Lanes; SIDE_BY_SIDE]>::zeroed();
+            for (number, plane) in self.planes.iter().enumerate() {
+                for side in 0..SIDE_BY_SIDE {
+                    prefetch_address(plane.codes.as_ptr().wrapping_add(later[side]));
+                    // SAFETY: the row was checked above.
+                    let line = unsafe { plane.codes.get_unchecked(rows[side]) };
+                    // SAFETY: each query was cut to the length of the planes.
+                    add(&mut lanes[side], line, unsafe { &queries[side].get_unchecked(number).values });
+                }
+            }
+            for ((pair, total), query) in pairs[start..].iter_mut().zip(totals(lanes)).zip(queries) {
+                pair.sum += total;
+                if self.first == 0 {
+                    pair.sum += query[0].excess * i32::from(self.planes[0].codes[usize::from(pair.row)][0]);
+                }
             }
         }
-    }
-
-    /// Each line of the pair's row, and the integers that it is multiplied by.
-    #[inline(always)]
-    fn of(self, pair: Pair) -> impl Iterator<Item = (&'a Line, &'a [i16; size_of::<Line>()])> {
-        let query = &self.queries[usize::from(pair.request)][self.first..self.first + self.planes.len()];
-        self.planes
-            .iter()
-            .zip(query)
-            .map(move |(plane, it)| (&plane.codes[usize::from(pair.row)], &it.values))
     }
 }

@@ -41,7 +41,7 @@ pub fn passing_rows(pack: &Pack, slot: usize, sum: impl Fn(usize) -> i32) -> u64
 }
 
 pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
-    factors.add_to(pairs, |pair| factors.of(pair).map(|(line, integers)| product(line, integers)).sum());
+    factors.add_to(pairs, |sum: &mut i32, line, integers| *sum += product(line, integers), |sums| sums);
 }
 
 /// It never wraps. A check for that would keep the loop from being vectorized.

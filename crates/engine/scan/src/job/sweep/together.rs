@@ -11,8 +11,8 @@ use super::{SweepOutput, SweepQuery};
 /// What it costs, in nanoseconds on a Zen 5, to read and score a row for one search at its end, to read a row here, and to
 /// score it here for one search. See `journal/scoring-together.md`.
 const LATE_READ_NS: f64 = 240.0;
-const SHARED_READ_NS: f64 = 200.0;
-const SCORE_NS: f64 = 45.0;
+const SHARED_READ_NS: f64 = 300.0;
+const SCORE_NS: f64 = 55.0;
 /// A search would read about this many rows at its end, for each hit.
 const READS_PER_HIT: f64 = 1.3;
 /// Fewer survivors than this are seldom of the same rows.
@@ -50,11 +50,11 @@ fn score(queries: &[SweepQuery], outputs: &mut [SweepOutput], by_row: &ByRow, or
     let SweepQuery { isa, segment, .. } = queries[0];
     let all_vectors = Vec::from_iter(queries.iter().map(|query| query.job.vector()));
     let mut vectors = Vec::new();
-    segment.visit_cached_vectors(isa, ordinals, |ordinal, row| {
+    segment.visit_cached_vectors(isa, ordinals, |ordinal, row, later| {
         let mut listings = by_row.of(ordinal % BLOCK_ROWS).iter();
         vectors.clear();
         vectors.extend(listings.clone().map(|&(place, _)| all_vectors[usize::from(place)]));
-        isa.exact_dots(row, &vectors, |dot| {
+        isa.exact_dots(row, &vectors, later, |dot| {
             let &(place, number) = listings.next().expect("each product has its listing");
             let survivor = &mut outputs[usize::from(place)].shortlist.survivors_mut()[usize::from(number)];
             let score = queries[usize::from(place)].job.blend(survivor.text, dot as f32).value();
