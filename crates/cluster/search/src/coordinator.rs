@@ -266,7 +266,7 @@ impl<'a> Coordinator<'a> {
         if let Some(early) = self.early_ranking.lock().take_if(|early| early.query == *query) {
             return early.ranked;
         }
-        let strategy = Strategy::of(query, || self.searcher.worker.shard_rows(self.collection.id));
+        let strategy = self.strategy(query);
         let mut targets = self.targets(self.every_shard(), strategy);
         if is_first_try && known.is_none() {
             match self.guessing_ranker(query, targets) {
@@ -300,6 +300,18 @@ impl<'a> Coordinator<'a> {
         let ranker = Ranker::new(self.plan(&task, targets), goal);
         let may_stream = self.searcher.log.cluster_state().version() >= Version::V5;
         self.scan(if may_stream { ranker.streaming_cutoffs() } else { ranker }, strategy, pending()).await
+    }
+
+    fn strategy(&self, query: &ShardQuery) -> Strategy {
+        let shard_rows = || self.searcher.worker.shard_rows(self.collection.id);
+        let shards = u64::from(self.collection.shard_count());
+        let nodes = shards.min(self.searcher.log.router().grid().nodes().len() as u64);
+        let is_tiny = |rows| rows * shards < nodes * self.searcher.rows_worth_a_request;
+        if nodes > 0 && shard_rows().is_some_and(is_tiny) {
+            Strategy::FewNodes
+        } else {
+            Strategy::of(query, shard_rows)
+        }
     }
 
     /// Only a ranker that begins early waits for the `confirmation`.

@@ -102,6 +102,9 @@ pub struct Settings {
     /// A text ranking guesses its statistics if it has no more than this many winners for each node that is asked.
     /// Looking up and scoring more of them again would cost more than the round that it saves.
     pub guessed_hits_a_node: usize,
+    /// In a cluster with relays, a vector scan that would give each node fewer rows than this asks as few nodes as
+    /// it can. Sharing a pass over so few rows saves less than the requests to the other nodes cost.
+    pub rows_worth_a_request: u64,
     /// In a cluster with relays whose searches overlap, a request waits at most this long for others to share
     /// its packets, and its reply as long again.
     pub longest_epoch: Duration,
@@ -128,6 +131,7 @@ impl Default for Settings {
             reporting_work: Duration::from_micros(500),
             nodes_per_backup: 20,
             guessed_hits_a_node: 128,
+            rows_worth_a_request: 8192,
             longest_epoch: Duration::from_millis(20),
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
@@ -156,6 +160,7 @@ impl Settings {
             reporting_work: Duration::ZERO,
             nodes_per_backup: 2,
             guessed_hits_a_node: 16,
+            rows_worth_a_request: 0,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
             report_bytes: 2 << 10,
             ..Self::default()
@@ -205,6 +210,7 @@ pub struct Searcher {
     worker: Arc<Worker>,
     totals: Totals,
     guessed_hits_a_node: usize,
+    rows_worth_a_request: u64,
     tally_sizes: TallySizes,
     report_bytes: usize,
 }
@@ -238,6 +244,7 @@ impl Searcher {
             log,
             totals: Totals::default(),
             guessed_hits_a_node: settings.guessed_hits_a_node,
+            rows_worth_a_request: settings.rows_worth_a_request,
             tally_sizes: settings.tally_sizes,
             report_bytes: settings.report_bytes,
         })

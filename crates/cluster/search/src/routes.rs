@@ -38,11 +38,12 @@ pub(crate) struct Routes {
     hubs: BTreeMap<NodeId, Hub>,
 }
 
-/// A hub is used only after it has answered a probe promptly. So no search waits for a connection to it, or
-/// has to find out whether it works again.
+/// A hub is used only after it has answered a probe. So no search waits for a connection to it, or has to find out
+/// whether it works again. Only one that has failed must answer promptly: in an overload none does, and hubs are
+/// then needed most.
 #[derive(Clone, Copy)]
 enum Hub {
-    Probed(RoundId, Instant),
+    Probed { round: RoundId, at: Instant, limit: Duration },
     Failed(Instant),
     Used(Instant),
 }
@@ -88,7 +89,7 @@ impl Routes {
     pub fn hubs_to_probe(&mut self, round: RoundId, now: Instant) -> Vec<NodeId> {
         let is_due = |hub: &NodeId| match self.hubs.get(hub) {
             _ if self.relays_down.contains(hub) => false,
-            Some(&(Hub::Probed(_, at) | Hub::Failed(at))) => now >= at + TRIAL_INTERVAL,
+            Some(&(Hub::Probed { at, .. } | Hub::Failed(at))) => now >= at + TRIAL_INTERVAL,
             Some(&Hub::Used(at)) => now >= at + HUB_STAYS_READY,
             None => true,
         };
@@ -96,7 +97,14 @@ impl Routes {
         let (before, after) = hubs.split_at(round.boot_id as usize % hubs.len().max(1));
         let due =
             Vec::from_iter(after.iter().chain(before).copied().filter(is_due).take(HUBS_PROBED_A_ROUND));
-        self.hubs.extend(due.iter().map(|&hub| (hub, Hub::Probed(round, now))));
+        for &hub in &due {
+            let limit = match self.hubs.get(&hub) {
+                Some(Hub::Failed(_)) => TRIAL_LIMIT,
+                Some(&Hub::Probed { limit, .. }) => limit,
+                Some(Hub::Used(_)) | None => TRIAL_INTERVAL,
+            };
+            self.hubs.insert(hub, Hub::Probed { round, at: now, limit });
+        }
         due
     }
 
@@ -157,7 +165,7 @@ impl Routes {
     }
 
     pub fn probe_answered(&mut self, node: NodeId, round: RoundId, now: Instant) {
-        if matches!(self.hubs.get(&node), Some(&Hub::Probed(named, at)) if named == round && now <= at + TRIAL_LIMIT)
+        if matches!(self.hubs.get(&node), Some(&Hub::Probed { round: named, at, limit }) if named == round && now <= at + limit)
         {
             self.hubs.insert(node, Hub::Used(now));
         }
