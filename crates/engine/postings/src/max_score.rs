@@ -93,7 +93,7 @@ impl<'a> Scorer<'a> {
             allowed,
             share: f64::from(members) / allowed.bounds().len().max(1) as f64,
             rest: allowed.bounds(),
-            window_postings: WINDOW_POSTINGS,
+            window_postings: 0,
             isa,
             found: Vec::new(),
         })
@@ -106,8 +106,9 @@ impl<'a> Scorer<'a> {
         if self.rest.is_empty() {
             return None;
         }
+        let first = if least == 0 { FIRST_WINDOW_POSTINGS } else { WINDOW_POSTINGS };
         self.window_postings =
-            if least == 0 { FIRST_WINDOW_POSTINGS } else { WINDOW_POSTINGS.min(2 * self.window_postings) };
+            if self.window_postings == 0 { first } else { WINDOW_POSTINGS.min(2 * self.window_postings) };
         let window =
             self.rest.start..self.rest.end.min(self.rest.start.saturating_add(self.good_length(least)));
         self.rest.start = window.end;
