@@ -11,9 +11,12 @@ use tideline_model::{Score, Statistics, TextQuery, TokenRule};
 
 use super::{Corpus, WORDS, random_set, random_text, seeded, stored};
 use crate::block_bounds::BlockBounds;
+use crate::candidates::Candidates;
+use crate::cursor::CursorBuffers;
 use crate::frontier::Frontier;
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 use crate::max_score::{MOST_UNITED_POSTINGS, WINDOW};
+use crate::union::Union;
 use crate::weight::{Norm, TermWeight};
 use crate::{DocSet, Postings, QueryLists, Scored, Scorer, least_units};
 
@@ -184,6 +187,32 @@ fn a_large_stored_index_skips_as_scoring_everything_does() {
         );
         check_bounds(&corpus, &query, &bm25, u64::eq);
         check_windows(rng, &corpus, &query, &bm25);
+    }
+}
+
+/// If the corpus's mean length is enormous, lengths play no part. A union's rough sums are then as close as they can be.
+#[test]
+fn rough_sums_keep_a_document_that_just_reaches_the_threshold() {
+    let rng = &mut seeded(4);
+    let mut text = |ordinal| match ordinal % 32 {
+        0 => WORDS[..5].iter().map(|word| format!("{word} ").repeat(rng.random_range(1..4))).collect(),
+        _ => String::new(),
+    };
+    let corpus = Corpus::of((0..3200).map(&mut text).collect());
+    let query = TextQuery::new(&WORDS[..5].join(" "));
+    let holding = vec![100, 110, 120, 130, 140];
+    let bm25 = Bm25::new(&query, &Statistics { documents: 10_000, tokens: 1 << 50, holding, related: 0 });
+    let (lists, all) = (open(&corpus, &query, &bm25, &[]), DocSet::range(corpus.all()));
+    let (mut union, mut candidates) = (Union::default(), Candidates::default());
+    for hit in score_everything(&corpus, &query, &bm25) {
+        candidates.clear();
+        union.begin(corpus.all());
+        for mut cursor in lists.cursors(&corpus.postings).unwrap() {
+            cursor.read(&all, 1.0, 0, &mut [], &mut candidates, &mut CursorBuffers::default());
+            union.end_list(cursor.term, candidates.len());
+        }
+        union.keep_promising(&mut candidates, hit.units);
+        assert!(candidates.ordinals.contains(&hit.ordinal), "{hit:?}");
     }
 }
 

@@ -14,17 +14,18 @@ mod sweep;
 use std::mem::take;
 
 use bytemuck::{Pod, Zeroable};
-use tideline_kernels::Isa;
+use tideline_kernels::{Isa, prefetch_whole};
 use tideline_model::Result;
 
 pub use bound::CodedQuery;
 pub use sweep::{Request, UpperBounds};
 
 use crate::block::Probe;
-use tideline_kernels::prefetch_whole;
-const PREFETCHED_ROWS: usize = 2;
 use crate::layout::{Parts, is_sane, width, write_part};
 use crate::split::mean_direction;
+
+/// Scattered rows are fetched this many ahead.
+const PREFETCHED_ROWS: usize = 2;
 
 /// A block's axis is the mean direction of this many of its first rows.
 const AXIS_SAMPLE_ROWS: usize = 256;
@@ -69,7 +70,7 @@ impl<'a> Rows<'a> {
     }
 
     pub fn bound_each(&self, coded: &CodedQuery, probes: &[Probe], mut visit: impl FnMut(usize, [f32; 2])) {
-        let stride = self.codes.len() / self.measures.len().max(1);
+        let stride = width(self.axis.len());
         for (number, probe) in probes.iter().enumerate() {
             if let Some(later) = probes.get(number + PREFETCHED_ROWS) {
                 prefetch_whole(&self.codes[later.row * stride..][..stride]);

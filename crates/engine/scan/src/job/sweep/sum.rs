@@ -39,24 +39,7 @@ pub struct SumScan {
 impl SumScan {
     /// Shortlists the slice's best texts. They come first, because they are the likeliest to raise the threshold.
     pub fn begin(ordinary: Option<Score>, query: &SweepQuery, shortlist: &mut Shortlist) -> Self {
-        let passing = &query.slice.passing;
-        // A slice that is swept again lacks the documents that it has already listed.
-        let listed = Vec::from_iter(query.best_texts.iter().filter(|it| passing.contains(it.ordinal)));
-        if !listed.is_empty() {
-            let need = |it: &&BestText| {
-                (
-                    it.ordinal - query.base,
-                    vector_too_low(query.job, score::text(it.units), shortlist.threshold()),
-                )
-            };
-            query.block.bound_each(
-                &query.coded,
-                &Vec::from_iter(listed.iter().map(need)),
-                |place, bounds| {
-                    query.list(listed[place].ordinal, score::text(listed[place].units), bounds, shortlist);
-                },
-            );
-        }
+        list_best_texts(query, shortlist);
         let (vector_needed, threshold) = (f32::NEG_INFINITY, f32::NEG_INFINITY);
         let mut scan = Self {
             ordinary,
@@ -140,6 +123,19 @@ impl SumScan {
         }
         Ok(())
     }
+}
+
+fn list_best_texts(query: &SweepQuery, shortlist: &mut Shortlist) {
+    // A slice that is swept again lacks the documents that it has already listed.
+    let best = Vec::from_iter(query.best_texts.iter().filter(|it| query.slice.passing.contains(it.ordinal)));
+    if best.is_empty() {
+        return;
+    }
+    let too_low = |it: &BestText| vector_too_low(query.job, score::text(it.units), shortlist.threshold());
+    let documents = Vec::from_iter(best.iter().map(|it| (it.ordinal - query.base, too_low(it))));
+    query.block.bound_each(&query.coded, &documents, |place, bounds| {
+        query.list(best[place].ordinal, score::text(best[place].units), bounds, shortlist);
+    });
 }
 
 /// A score that more than the job's limit of its very best texts probably reach. Most of a sum's hits are among
