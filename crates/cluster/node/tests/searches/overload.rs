@@ -28,7 +28,14 @@ fn narrow(cluster: &Cluster, is_lost: impl Fn(&Packet) -> bool + Send + 'static)
         if is_lost(&packet) {
             return Vec::new();
         }
-        let Frame::Order(attempt, order) = packet.content() else { return packet.pass() };
+        let (attempt, order) = match packet.content() {
+            Frame::Order(attempt, order) => (attempt, order),
+            // A search that goes through the hubs sends nothing but multicasts.
+            Frame::Multicast(orders) => {
+                orders.into_orders().map(|(_, id, order)| (id, order)).next().unwrap()
+            }
+            _ => return packet.pass(),
+        };
         if matches!(packet.frame, Frame::Relayed { from, .. } if from != packet.from) {
             return packet.pass();
         }
