@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tideline_model::NodeId;
 use tideline_node::{Config, Node, Settings};
-use tideline_runtime::{Env, MemoryDisk};
+use tideline_runtime::{Env, MemoryDisk, SimulatedCache};
 use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
@@ -77,6 +77,10 @@ impl Machine {
         if seed.is_multiple_of(2) {
             settings.log.direct_nodes = usize::MAX;
         }
+        // A quarter of them count nearly every part as large.
+        if (seed >> 16).is_multiple_of(4) {
+            (settings.replication.whole_part_bytes, settings.replication.piece_bytes) = (400, 300);
+        }
         let config = Config {
             me: self.spec.clone(),
             voters: self.voters.max(seeds.len()),
@@ -87,6 +91,8 @@ impl Machine {
             engine: (self.engine)(),
             settings,
         };
+        let longest_read = Duration::from_millis([0, 3, 40][(seed >> 8) as usize % 3]);
+        self.disk.set_cache(SimulatedCache { longest_read, ..SimulatedCache::default() });
         let env = Env::simulated(Arc::new(self.disk.clone()), seed);
         env.memory.set_limit(self.memory_limit_bytes);
         let port = Arc::new(port);
