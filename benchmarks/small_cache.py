@@ -83,6 +83,8 @@ def heap_bytes(pid: int) -> int:
 def limited_node(arguments: argparse.Namespace, rig: Rig, group: Group, limit_bytes: int) -> Iterator[Node]:
     folder = arguments.work / "data"
     evict(folder)
+    # The node is to count as having always had this limit.
+    (folder / "memory-limit").unlink(missing_ok=True)
     options = ["--data", folder, "--listen", "127.0.0.1:0", "--memory-limit", limit_bytes]
     with group.running(pinned(arguments.cores, rig.program, "serve", *options)) as process:
         assert process.stdout
@@ -94,10 +96,11 @@ def limited_node(arguments: argparse.Namespace, rig: Rig, group: Group, limit_by
 
 def rates(arguments: argparse.Namespace, rig: Rig, group: Group) -> None:
     limit_bytes, folder = int(BYTES_A_DOCUMENT * arguments.documents), arguments.work / "data"
-    with limited_node(arguments, rig, group, limit_bytes) as node:
-        bench(arguments, node, *Stream(node, KINDS, 50).options(), "--clients", 64, "--seconds", 6)
-        cache_bytes = arguments.cache_mib << 20 or limit_bytes - heap_bytes(node.pid)
-        print(f"Of {limit_bytes >> 20} MiB, the heap takes {heap_bytes(node.pid) >> 20}", flush=True)
+    if not (cache_bytes := arguments.cache_mib << 20):
+        with limited_node(arguments, rig, group, limit_bytes) as node:
+            bench(arguments, node, *Stream(node, KINDS, 50).options(), "--clients", 64, "--seconds", 4, "--checks", 0)
+            cache_bytes = limit_bytes - heap_bytes(node.pid)
+            print(f"Of {limit_bytes >> 20} MiB, the heap takes {heap_bytes(node.pid) >> 20}", flush=True)
     evict(folder)
     # Each step is one run without cutoffs and one with them. The first after a change lets the cache settle.
     steps = ["", *["cached"] * arguments.runs, "", *["small"] * arguments.runs, "", *["slow"] * arguments.runs]

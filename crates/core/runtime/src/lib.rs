@@ -34,7 +34,9 @@ pub use memory::{Memory, available_memory_bytes};
 pub use memory_disk::{DiskFault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages};
 pub use pools::Purpose;
-pub use reading::{DiskReads, FileRange, OpenFile, SimulatedCache, read_many, read_many_here};
+pub use reading::{
+    DiskReads, FileRange, OpenFile, SimulatedCache, read_in_passing, read_many, read_many_here,
+};
 pub use real_disk::RealDisk;
 pub use recent_searches::{RecentSearches, SearchSummary};
 pub use tideline_scheduler::give_way;

@@ -38,8 +38,12 @@ pub(crate) struct AlignedBuffer {
 
 impl AlignedBuffer {
     pub fn new(length: usize) -> Self {
-        let padded = vec![0; length + LINE_BYTES];
-        let start = padded.as_ptr().align_offset(LINE_BYTES);
+        Self::aligned_to(LINE_BYTES, length)
+    }
+
+    pub fn aligned_to(alignment: usize, length: usize) -> Self {
+        let padded = vec![0; length + alignment];
+        let start = padded.as_ptr().align_offset(alignment);
         Self { padded, range: start..start + length }
     }
 

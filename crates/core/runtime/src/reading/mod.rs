@@ -8,6 +8,7 @@
 //!
 //! None of them checks the bytes. `journal/reads-off-the-scan-threads.md` has the alternatives and their costs.
 
+mod bypass;
 mod readers;
 mod real_file;
 mod residency;
@@ -23,6 +24,7 @@ use bytes::Bytes;
 use tideline_scheduler::{Phase, RequestContext, hand_over_core, timed};
 
 use crate::pages::aligned_bytes;
+use readers::Request;
 pub(crate) use real_file::RealFile;
 pub use simulated::SimulatedCache;
 pub(crate) use simulated::SimulatedFile;
@@ -156,6 +158,15 @@ impl OpenFile {
 /// Reads ranges of any files as one batch, and returns a result for each, aligned to 64 bytes. The disk is shared
 /// fairly, and the current request is charged. Dropping the future cancels the reads that have not begun.
 pub async fn read_many(reads: Vec<FileRange>) -> Vec<io::Result<Bytes>> {
+    read_batch(reads, false).await
+}
+
+/// Like [`read_many`], for bytes that are seldom wanted again. If memory is short they may not be cached.
+pub async fn read_in_passing(reads: Vec<FileRange>) -> Vec<io::Result<Bytes>> {
+    read_batch(reads, true).await
+}
+
+async fn read_batch(reads: Vec<FileRange>, is_in_passing: bool) -> Vec<io::Result<Bytes>> {
     if reads.is_empty() {
         return Vec::new();
     }
@@ -171,7 +182,8 @@ pub async fn read_many(reads: Vec<FileRange>) -> Vec<io::Result<Bytes>> {
     let mut queued = Vec::new();
     let mut read_or_queue = |(file, range): FileRange| match &file.0 {
         Kind::Real(real) if file.check_bounds(&range).is_ok() && file.cached(range.clone()).is_none() => {
-            queued.push((real.clone(), range));
+            let is_direct = is_in_passing && bypass::should_bypass(Arc::as_ptr(real).addr(), range.start);
+            queued.push(Request { file: real.clone(), range, is_direct });
             None
         }
         _ => Some(file.read(range)),

@@ -15,7 +15,6 @@ use tideline_scheduler::{FairQueue, Length, RequestContext};
 
 use super::ring::{READS_PER_PIECE, Read, Ring};
 use super::{DiskReads, RealFile};
-use crate::pages::AlignedBuffer;
 
 /// This keeps a device with a latency of 1 ms at 64,000 reads a second. On one that does only 3,000, a newcomer
 /// waits 21 ms behind a user who has filled the queue.
@@ -31,7 +30,12 @@ const IDLE_THREAD_LIFE: Duration = Duration::from_secs(10);
 static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
 static HAS_WORK: Condvar = Condvar::new();
 
-type Request = (Arc<RealFile>, Range<u64>);
+pub struct Request {
+    pub file: Arc<RealFile>,
+    pub range: Range<u64>,
+    /// Whether it should go past the page cache.
+    pub is_direct: bool,
+}
 
 #[derive(Default)]
 struct State {
@@ -81,7 +85,10 @@ fn enqueue(
 }
 
 fn weight(requests: &[Request]) -> usize {
-    requests.iter().map(|(_, range)| 1 + ((range.end - range.start) / BYTES_PER_READ) as usize).sum()
+    requests
+        .iter()
+        .map(|Request { range, .. }| 1 + ((range.end - range.start) / BYTES_PER_READ) as usize)
+        .sum()
 }
 
 impl State {
@@ -129,7 +136,7 @@ fn work(state: &mut MutexGuard<'_, State>, ring: &mut Option<Ring>) {
         state.reads_in_flight += weight;
         call_a_thread(state);
         MutexGuard::unlocked(state, || {
-            requests.iter().for_each(|(_, range)| DiskReads::note(&context, range));
+            requests.iter().for_each(|request| DiskReads::note(&context, &request.range));
             _ = reply.send(read_together(requests, ring.as_mut()));
         });
         state.reads_in_flight -= weight;
@@ -139,21 +146,14 @@ fn work(state: &mut MutexGuard<'_, State>, ring: &mut Option<Ring>) {
 /// Has all the reads in flight at once. Whatever the ring has not read whole is read by an ordinary call, which
 /// also finds the error, if there is one.
 pub(super) fn read_together(requests: Vec<Request>, ring: Option<&mut Ring>) -> Vec<io::Result<Bytes>> {
-    let with_memory = |(file, range): Request| {
-        let range = range.start as usize..range.end as usize;
-        Read { file, buffer: AlignedBuffer::new(range.len()), range, is_done: false }
+    // Without a ring, direct reads could only be made one after another.
+    let with_memory = |Request { file, range, is_direct }| {
+        Read::new(file, range.start as usize..range.end as usize, is_direct && ring.is_some())
     };
     let mut reads: Vec<Read> = requests.into_iter().map(with_memory).collect();
     if let Some(ring) = ring {
         ring.read(&mut reads);
     }
     reads.iter().filter(|read| !read.is_done).for_each(|read| read.file.begin_read(read.range.clone()));
-    let finish = |Read { file, range, mut buffer, is_done }| {
-        match is_done {
-            true => file.note_read(range),
-            false => file.finish_read(range.start, buffer.as_mut())?,
-        }
-        Ok(buffer.freeze())
-    };
-    reads.into_iter().map(finish).collect()
+    reads.into_iter().map(Read::finish).collect()
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -12,6 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use tideline_scheduler::{Phase, RequestContext, hand_over_core};
 
 use super::DiskReads;
+use super::bypass::OPEN_BYTES;
 use super::residency::Residency;
 use crate::pages::{populate, read_ahead};
 
@@ -30,17 +32,22 @@ pub struct RealFile {
     residency: Residency,
     /// Without one, pages are read into the map, which costs more.
     descriptor: Option<fs::File>,
+    /// For reads past the page cache. It is opened by the first of those.
+    direct: OnceLock<Option<fs::File>>,
 }
 
 impl RealFile {
     pub fn new(file: fs::File, map: Bytes) -> Self {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_DIVISOR;
-        let take_one = |taken| (taken < limit).then_some(taken + 1);
-        let may_keep = map.len() >= LEAST_BYTES_FOR_A_DESCRIPTOR
-            && DESCRIPTORS.fetch_update(Relaxed, Relaxed, take_one).is_ok();
+        let may_keep = map.len() >= LEAST_BYTES_FOR_A_DESCRIPTOR && take_descriptor();
+        OPEN_BYTES.fetch_add(map.len() as u64, Relaxed);
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        Self { residency: Residency::new(map.len()), map, descriptor: may_keep.then_some(file) }
+        Self {
+            residency: Residency::new(map.len()),
+            map,
+            descriptor: may_keep.then_some(file),
+            direct: OnceLock::new(),
+        }
     }
 
     #[inline]
@@ -50,6 +57,11 @@ impl RealFile {
 
     pub(super) fn descriptor(&self) -> Option<&fs::File> {
         self.descriptor.as_ref()
+    }
+
+    /// It is `None` if the file system has no direct reads.
+    pub(super) fn direct_descriptor(&self) -> Option<&fs::File> {
+        self.direct.get_or_init(|| reopen_direct(self.descriptor()?).filter(|_| take_descriptor())).as_ref()
     }
 
     #[inline]
@@ -104,6 +116,29 @@ impl RealFile {
 
 impl Drop for RealFile {
     fn drop(&mut self) {
-        DESCRIPTORS.fetch_sub(self.descriptor.is_some().into(), Relaxed);
+        let descriptors = self.descriptor.iter().chain(self.direct.get().into_iter().flatten());
+        DESCRIPTORS.fetch_sub(descriptors.count() as u64, Relaxed);
+        OPEN_BYTES.fetch_sub(self.map.len() as u64, Relaxed);
     }
+}
+
+fn take_descriptor() -> bool {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_DIVISOR;
+    DESCRIPTORS.fetch_update(Relaxed, Relaxed, |taken| (taken < limit).then_some(taken + 1)).is_ok()
+}
+
+/// It goes through `/proc`, since the file may have been renamed or removed.
+#[cfg(target_os = "linux")]
+fn reopen_direct(file: &fs::File) -> Option<fs::File> {
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{Mode, OFlags, open};
+
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    open(path, OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok().map(fs::File::from)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn reopen_direct(_: &fs::File) -> Option<fs::File> {
+    None
 }

@@ -1,19 +1,52 @@
 //! Sends a piece's reads to the kernel with one system call, where io_uring exists and is allowed.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+
+use bytes::Bytes;
 
 use super::RealFile;
 use crate::pages::AlignedBuffer;
 
 pub const READS_PER_PIECE: usize = 16;
+const SECTOR_BYTES: usize = 4096;
 
 /// A read that has its memory.
 pub struct Read {
     pub file: Arc<RealFile>,
     pub range: Range<usize>,
-    pub buffer: AlignedBuffer,
     pub is_done: bool,
+    is_direct: bool,
+    /// A direct read moves whole sectors, so the buffer may begin before the range, at this offset of the file.
+    start: usize,
+    buffer: AlignedBuffer,
+}
+
+impl Read {
+    pub fn new(file: Arc<RealFile>, range: Range<usize>, is_direct: bool) -> Self {
+        let is_direct = is_direct && file.direct_descriptor().is_some();
+        let (start, buffer) = match range.start - range.start % SECTOR_BYTES {
+            start if is_direct => (
+                start,
+                AlignedBuffer::aligned_to(SECTOR_BYTES, range.end.next_multiple_of(SECTOR_BYTES) - start),
+            ),
+            _ => (range.start, AlignedBuffer::new(range.len())),
+        };
+        Self { file, range, is_done: false, is_direct, start, buffer }
+    }
+
+    /// Returns the bytes. If the ring has not read them, it waits for them on this thread.
+    pub fn finish(mut self) -> io::Result<Bytes> {
+        let wanted = self.range.start - self.start..self.range.end - self.start;
+        let bytes = self.buffer.as_mut();
+        match (self.is_done, self.is_direct) {
+            (true, true) => bytes.copy_within(wanted.clone(), 0),
+            (true, false) => self.file.note_read(self.range),
+            (false, _) => self.file.finish_read(self.range.start, &mut bytes[..wanted.len()])?,
+        }
+        Ok(self.buffer.freeze().slice(..wanted.len()))
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -37,12 +70,13 @@ impl Ring {
 
         let mut in_flight = 0;
         for (place, read) in reads.iter_mut().enumerate() {
-            let (Some(file), Ok(length)) = (read.file.descriptor(), read.range.len().try_into()) else {
+            let file = if read.is_direct { read.file.direct_descriptor() } else { read.file.descriptor() };
+            let (Some(file), Ok(length)) = (file, read.buffer.as_mut().len().try_into()) else {
                 continue;
             };
             let file = io_uring::types::Fd(file.as_raw_fd());
             let entry = io_uring::opcode::Read::new(file, read.buffer.as_mut().as_mut_ptr(), length);
-            let entry = entry.offset(read.range.start as u64).build().user_data(place as u64);
+            let entry = entry.offset(read.start as u64).build().user_data(place as u64);
             // SAFETY: the buffer has `length` bytes. It and the descriptor outlive the read, because this
             // function neither returns nor panics before every read has completed.
             in_flight += usize::from(unsafe { self.0.submission().push(&entry) }.is_ok());
@@ -54,7 +88,8 @@ impl Ring {
             }
             for completion in self.0.completion() {
                 let read = &mut reads[completion.user_data() as usize];
-                read.is_done = usize::try_from(completion.result()) == Ok(read.range.len());
+                read.is_done =
+                    usize::try_from(completion.result()).is_ok_and(|it| read.start + it >= read.range.end);
                 in_flight -= 1;
             }
         }

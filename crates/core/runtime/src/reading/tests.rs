@@ -72,12 +72,15 @@ fn what_has_been_read_is_then_lent() {
 #[cfg(target_os = "linux")]
 #[test]
 fn bytes_that_the_device_cannot_give_are_an_error_with_and_without_io_uring() {
-    for mut ring in [Ring::new(), None] {
+    for (mut ring, is_direct) in [(Ring::new(), false), (Ring::new(), true), (None, true)] {
         for (root, file, content) in SIZES[1..].iter().copied().map(cold_file) {
             fs::File::options().write(true).open(root.path().join("file")).unwrap().set_len(1 << 19).unwrap();
             let Kind::Real(real) = &file.0 else { panic!("a file of this size is mapped") };
             let ranges = [5000..9000, 500_000..600_000, 900_000..900_100];
-            let reads = readers::read_together(ranges.map(|it| (real.clone(), it)).into(), ring.as_mut());
+            let reads = readers::read_together(
+                ranges.map(|range| Request { file: real.clone(), range, is_direct }).into(),
+                ring.as_mut(),
+            );
             assert_eq!(reads[0].as_ref().unwrap(), &content[5000..9000]);
             assert!(reads[1].is_err() && reads[2].is_err());
             assert!(file.cached(900_000..900_100).is_none() && file.read(900_000..900_100).is_err());

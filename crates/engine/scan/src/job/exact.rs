@@ -4,7 +4,7 @@
 
 use tideline_index::Dots;
 use tideline_model::{Result, Score};
-use tideline_runtime::read_many;
+use tideline_runtime::read_in_passing;
 use tideline_vectors::BLOCK_ROWS;
 
 use super::Job;
@@ -55,7 +55,7 @@ impl Job {
         });
         let reads = Vec::from_iter(reads);
         let buffers = self.room.hold(bytes as usize)?;
-        self.park(read_many(reads), move |job, reads| {
+        self.park(read_in_passing(reads), move |job, reads| {
             for read in reads {
                 let last = unread.last_mut().expect("each read has its survivor");
                 last.dots.add(job.settings.isa, job.vector(), read)?;

@@ -1,0 +1,54 @@
+//! Decides which reads go past the page cache.
+//!
+//! Most f32 vectors are read once in a long while. If the files don't fit in memory, caching them only pushes out
+//! the posting lists, which every search needs, and costs the kernel a page to reclaim for each. So a vector is
+//! then cached only at its second read in a short time.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::memory::available_memory_bytes;
+
+/// About so many reads are remembered.
+const SLOTS: usize = 1 << 16;
+const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
+
+/// The size of all open files.
+pub static OPEN_BYTES: AtomicU64 = AtomicU64::new(0);
+/// The memory of the machine or the control group, and when it was looked up. A container can be resized.
+static MEMORY: Mutex<Option<(u64, Instant)>> = Mutex::new(None);
+static RECENT: [AtomicU32; SLOTS] = [const { AtomicU32::new(0) }; SLOTS];
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+/// Notes a read at an offset of a file, and returns whether it should leave the cache alone.
+pub fn should_bypass(file: usize, offset: u64) -> bool {
+    OPEN_BYTES.load(Relaxed) > memory_bytes() && is_first_read(file, offset)
+}
+
+fn memory_bytes() -> u64 {
+    let mut known = MEMORY.lock();
+    known.take_if(|(_, since)| since.elapsed() > LOOK_UP_EVERY);
+    known.get_or_insert_with(|| (available_memory_bytes().unwrap_or(u64::MAX), Instant::now())).0
+}
+
+fn is_first_read(file: usize, offset: u64) -> bool {
+    let hash = HASHER.hash_one((file, offset));
+    let tag = (hash >> 32) as u32 | 1;
+    RECENT[hash as usize % SLOTS].swap(tag, Relaxed) != tag
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_read_is_recognised_until_many_others_have_come() {
+        assert_eq!([(); 2].map(|()| is_first_read(1, 0)), [true, false]);
+        (1..40 * SLOTS as u64).for_each(|offset| _ = is_first_read(1, offset));
+        assert!(is_first_read(1, 0));
+    }
+}
