@@ -5,9 +5,14 @@
 //! here is used. Otherwise a block of documents is made up from the blocks of their entries.
 //!
 //! A search must never see a passage. If it counted two of one document as two candidates, or took a lesser one for
-//! the score, its floor would be false, and no proof could notice. So a sweep shows a document at most once, when the
-//! first of its passages survives, and with the largest bounds of *all* its passages. A document that is never shown
-//! has had each passage ruled out by some threshold, and so scores below the highest of those.
+//! the score, its floor would be false, and no proof could notice. So a sweep shows a document at most once, with
+//! bounds that hold for its best passage:
+//!
+//! - If a passage surely scores above the threshold, its document may raise that. It is shown at once, with the largest
+//!   bounds of *all* its passages.
+//! - Other survivors wait until every passage has been swept. Those that were ruled out then score below the threshold,
+//!   which never falls here. So if a survivor's upper bound still reaches the threshold, it covers them too.
+//! - A document that is never shown has all its passages below the threshold.
 
 use std::cell::OnceCell;
 use std::ops::Range;
@@ -41,6 +46,15 @@ pub struct CodedQuery {
     /// It is coded when a block first needs that, unless a basis has made that cheap.
     query: Vec<f32>,
     by_block: Vec<OnceCell<block::CodedQuery>>,
+}
+
+/// One request's part in a sweep.
+struct Progress {
+    threshold: f32,
+    /// A bit for each document that it wants and has not been shown.
+    unseen: Vec<u64>,
+    /// The documents and close bounds of surviving passages.
+    waiting: Vec<(u32, [f32; 2])>,
 }
 
 impl RowMap {
@@ -116,27 +130,29 @@ impl Rows<'_> {
     /// Like [`Block::sweep`]. `visit` gets a request's place, a document, and its close bounds.
     pub fn sweep(&self, isa: Isa, requests: &[Request], visit: &mut dyn FnMut(usize, u32, [f32; 2]) -> f32) {
         let Some(documents) = self.wanted_by_any(requests) else { return };
-        let mut thresholds = Vec::from_iter(requests.iter().map(|request| request.threshold));
-        // What each request wants and has not been shown.
-        let mut unseen = Vec::from_iter(requests.iter().map(|request| request.wanted.to_vec()));
+        let mut all = Vec::from_iter(requests.iter().map(Progress::new));
         for number in blocks_of(self.entries(documents)) {
-            let wanted = Vec::from_iter(unseen.iter().map(|documents| self.widened(documents, number)));
-            let of_entries =
-                requests.iter().zip(&wanted).zip(&thresholds).map(|((request, wanted), &threshold)| {
-                    Request { coded: self.coded_for(request.coded.passages(), number), wanted, threshold }
-                });
+            let wanted = Vec::from_iter(all.iter().map(|progress| self.widened(&progress.unseen, number)));
+            let of_entries = requests.iter().zip(&wanted).zip(&all).map(|((request, wanted), progress)| {
+                let coded = self.coded_for(request.coded.passages(), number);
+                Request { coded, wanted, threshold: progress.threshold }
+            });
             self.codes.block_of_entries(number).sweep(isa, &Vec::from_iter(of_entries), |place, uppers| {
-                let (unseen, threshold) = (&mut unseen[place], &mut thresholds[place]);
-                uppers.reaching(*threshold, |entry, upper| {
+                let progress = &mut all[place];
+                uppers.closely_reaching(progress.threshold, |entry, bounds| {
                     let document = self.owner(number * BLOCK_ROWS + entry);
-                    if upper >= *threshold && has_bit(unseen, document as usize) {
-                        unseen[document as usize / 64] &= !(1 << (document % 64));
+                    if bounds[0] <= progress.threshold {
+                        progress.waiting.push((document, bounds));
+                    } else if progress.take_unseen(document) {
                         let bounds = self.close_bounds(requests[place].coded.passages(), document);
-                        *threshold = visit(place, document, bounds);
+                        progress.raise(visit(place, document, bounds));
                     }
                 });
-                *threshold
+                progress.threshold
             });
+        }
+        for (place, progress) in all.into_iter().enumerate() {
+            progress.show_waiting(|document, bounds| visit(place, document, bounds));
         }
     }
 
@@ -146,11 +162,8 @@ impl Rows<'_> {
         let mut largest = [f32::NEG_INFINITY; 2];
         for number in blocks_of(entries.clone()) {
             let (block, coded) = (self.codes.block_of_entries(number), self.coded_for(coded, number));
-            for [lower, upper] in
-                within_block(entries.clone(), number).map(|it| block.close_bounds(coded, it))
-            {
-                largest = [largest[0].max(lower), largest[1].max(upper)];
-            }
+            let each = within_block(entries.clone(), number).map(|entry| block.close_bounds(coded, entry));
+            largest = each.fold(largest, larger);
         }
         largest
     }
@@ -226,6 +239,41 @@ impl Rows<'_> {
         };
         (0..self.documents()).map(first_duplicate).collect()
     }
+}
+
+impl Progress {
+    fn new(request: &Request) -> Self {
+        Self { threshold: request.threshold, unseen: request.wanted.to_vec(), waiting: Vec::new() }
+    }
+
+    fn raise(&mut self, threshold: f32) {
+        self.threshold = self.threshold.max(threshold);
+    }
+
+    /// Returns whether the document was yet to be shown.
+    fn take_unseen(&mut self, document: u32) -> bool {
+        let was_unseen = has_bit(&self.unseen, document as usize);
+        self.unseen[document as usize / 64] &= !(1 << (document % 64));
+        was_unseen
+    }
+
+    fn show_waiting(mut self, mut visit: impl FnMut(u32, [f32; 2]) -> f32) {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|&(_, [_, upper])| upper >= self.threshold);
+        waiting.sort_unstable_by_key(|&(document, _)| document);
+        for survivors in waiting.chunk_by(|a, b| a.0 == b.0) {
+            let (document, first) = survivors[0];
+            let bounds = survivors.iter().map(|&(_, bounds)| bounds).fold(first, larger);
+            if bounds[1] >= self.threshold && self.take_unseen(document) {
+                self.raise(visit(document, bounds));
+            }
+        }
+    }
+}
+
+/// Bounds on the larger of two scores.
+fn larger(a: [f32; 2], b: [f32; 2]) -> [f32; 2] {
+    [a[0].max(b[0]), a[1].max(b[1])]
 }
 
 /// The numbers of the blocks that hold these entries.
