@@ -68,7 +68,7 @@ pub(crate) async fn groups(view: View, ids: Vec<DocId>, by: String, bytes: usize
         Some(Value::Keyword(group)) => Some(group),
         _ => None,
     };
-    page(view.documents(&ids, false, READ_FACTOR * bytes).await?, bytes, group, String::len)
+    page(view.attributes(&ids, READ_FACTOR * bytes).await?, bytes, group, String::len)
 }
 
 /// A shard's answer to a [`Task::BestPassages`].

@@ -23,6 +23,24 @@ impl View {
         with_vectors: bool,
         bytes: usize,
     ) -> Result<Vec<Option<Document>>> {
+        self.read_page(ids, with_vectors, bytes, |location| self.document_at(location, with_vectors)).await
+    }
+
+    /// Like [`Self::documents`], with nothing but their attributes. No text is decompressed.
+    pub async fn attributes(&self, ids: &[DocId], bytes: usize) -> Result<Vec<Option<Document>>> {
+        let read = |(place, ordinal): Location| {
+            self.patched(self.all_segments()[place as usize].read_attributes(ordinal)?, (place, ordinal))
+        };
+        self.read_page(ids, false, bytes, read).await
+    }
+
+    async fn read_page(
+        &self,
+        ids: &[DocId],
+        with_vectors: bool,
+        bytes: usize,
+        read: impl Fn(Location) -> Result<Document>,
+    ) -> Result<Vec<Option<Document>>> {
         let (mut locations, mut reads, mut stored_bytes) = (Vec::new(), Vec::new(), 0);
         for id in ids {
             let location = self.locate(id)?;
@@ -39,7 +57,7 @@ impl View {
         drop(read_many(reads).await);
         let (mut page, mut size) = (Vec::new(), 0);
         for location in locations {
-            let document = location.map(|location| self.document_at(location, with_vectors)).transpose()?;
+            let document = location.map(&read).transpose()?;
             size += document.as_ref().map_or(1, Document::total_bytes);
             page.push(document);
             if size >= bytes {
@@ -64,7 +82,13 @@ impl View {
 
     fn document_at(&self, (place, ordinal): Location, with_vectors: bool) -> Result<Document> {
         let segment = &self.all_segments()[place as usize];
-        let mut document = segment.read_document(&mut segment.row_reader(), ordinal, with_vectors)?;
+        self.patched(
+            segment.read_document(&mut segment.row_reader(), ordinal, with_vectors)?,
+            (place, ordinal),
+        )
+    }
+
+    fn patched(&self, mut document: Document, (place, ordinal): Location) -> Result<Document> {
         self.patch_log(place, self.snapshot())?.apply(ordinal, self.snapshot(), &mut document.attributes);
         Ok(document)
     }

@@ -44,6 +44,15 @@ pub(crate) struct VectorReader<'a> {
 }
 
 impl Segment {
+    /// A document with nothing but the attributes that it was upserted with.
+    pub fn read_attributes(&self, ordinal: u32) -> Result<Document> {
+        let head = decode_head(self.row_reader().record(ordinal)?).map(|(document, ..)| document.attributes);
+        Ok(Document {
+            attributes: head.ok_or_else(|| self.with_location(undecodable()))?,
+            ..Document::default()
+        })
+    }
+
     pub fn vector_reader(&self) -> Result<VectorReader<'_>> {
         Ok(VectorReader {
             locator: self.row_locator()?,
@@ -147,12 +156,9 @@ pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
 /// to end. If they were not read, it gets neither a vector nor passages.
 pub(crate) fn decode_record(record: &[u8], floats: Vec<f32>, dimensions: usize) -> Result<Document> {
     let decode = || {
-        let ((values, length), frame) =
-            postcard::take_from_bytes::<(Vec<(String, StoredValue)>, usize)>(record).ok()?;
-        let length = Some(length).filter(|&length| length <= MAX_TEXT_BYTES)?;
+        let (mut document, length, frame) = decode_head(record)?;
         let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, length)).ok()?;
-        let mut document = Document { text: String::from_utf8(text).ok()?, ..Document::default() };
-        values.into_iter().for_each(|(name, value)| value.add_to(&mut document, name));
+        document.text = String::from_utf8(text).ok()?;
         match document.passages.len() {
             _ if floats.is_empty() => document.passages.clear(),
             0 if floats.len() == dimensions => document.vector = Some(floats),
@@ -165,5 +171,18 @@ pub(crate) fn decode_record(record: &[u8], floats: Vec<f32>, dimensions: usize) 
         }
         document.check_spans().is_ok().then_some(document)
     };
-    decode().ok_or_else(|| Error::corrupt("a record cannot be decoded"))
+    decode().ok_or_else(undecodable)
+}
+
+/// A document with only the record's attributes and spans, the length of its text, and the compressed text.
+fn decode_head(record: &[u8]) -> Option<(Document, usize, &[u8])> {
+    let ((values, length), frame) =
+        postcard::take_from_bytes::<(Vec<(String, StoredValue)>, usize)>(record).ok()?;
+    let mut document = Document::default();
+    values.into_iter().for_each(|(name, value)| value.add_to(&mut document, name));
+    (length <= MAX_TEXT_BYTES).then_some((document, length, frame))
+}
+
+fn undecodable() -> Error {
+    Error::corrupt("a record cannot be decoded")
 }

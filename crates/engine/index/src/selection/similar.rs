@@ -64,7 +64,7 @@ fn bound(codes: &Codes, similar: &Similar, documents: &DocSet, rotated: &Rotated
     let coded = block.code_query(isa, &similar.vector, rotated);
     let mut bounded = Bounded::default();
     block.sweep(isa, &[Request { coded: &coded, wanted: &wanted, threshold }], |_, uppers| {
-        uppers.reaching(threshold, |document, _| match block.close_bounds(&coded, document) {
+        uppers.closely_reaching(threshold, |document, bounds| match bounds {
             [lower, _] if lower >= threshold => bounded.passing.push(base + document),
             [_, upper] if upper >= threshold => bounded.undecided.push(base + document),
             _ => {}
