@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What passages, `similar`, `collapse` and batches cost beside plain searches, on real embeddings.
 
-    benchmarks/passages.py EMBEDDINGS DATA [--program FILE] [--cores 0,1,2,3] [--plain-only]
+    benchmarks/passages.py EMBEDDINGS DATA [--program FILE] [--baseline FILE]
 
 EMBEDDINGS is the folder that `embeddings/make.py` writes. The first run loads them into DATA twice: one vector a
 document, and four. Each kind of search is timed in turn, alone and on a saturated node, and checked against NumPy.
@@ -10,6 +10,7 @@ document, and four. Each kind of search is timed in turn, alone and on a saturat
 import argparse
 import asyncio
 import base64
+import contextlib
 import itertools
 import json
 import os
@@ -24,11 +25,12 @@ import numpy as np
 from harness.rig import ROOT, Node, Rig
 
 DIMENSIONS, PASSAGES, WRITE_ROWS, BATCH, AT_ONCE, TURNS = 768, 4, 4000, 500, 256, 3
-SECONDS = 1.5
+CORES, SECONDS = 3, 1.2
 #: So many documents pass a narrow `similar`, and a wide one.
 FEW, MANY = 20, 20_000
 
 Json = dict[str, Any]
+Figures = dict[tuple[str, str], tuple[float, float]]
 
 
 def packed(vector: np.ndarray) -> str:
@@ -59,15 +61,11 @@ def load(node: Node, rows: np.ndarray, length: int) -> None:
     node.settle()
 
 
-def searches(
-    query: np.ndarray, scores: np.ndarray, threads: np.ndarray, plain_only: bool
-) -> dict[str, tuple[Json, Any]]:
+def searches(query: np.ndarray, scores: np.ndarray, threads: np.ndarray) -> dict[str, tuple[Json, Any]]:
     """Each kind's request, and its count or the scores of its hits."""
     order, vector = np.argsort(-scores), {"vector": packed(query)}
     ranked, text = scores[order], {"text": " ".join(f"w{word}" for word in np.argsort(-query)[:3])}
     kinds = {"top 10": (vector, ranked[:10]), "top 1,000": (vector | {"k": 1000}, ranked[:1000]), "words": (text, None)}
-    if plain_only:
-        return kinds
     firsts = np.sort(np.unique(threads[order[:1000]], return_index=True)[1])[:10]
     kinds["top 10 with the passage"] = vector | {"include": ["passage"]}, ranked[:10]
     kinds["collapsed top 10"] = vector | {"collapse": {"by": "thread"}}, ranked[firsts]
@@ -129,19 +127,16 @@ def time_batches(node: Node, cases: list[tuple[Json, Any]]) -> tuple[float, floa
     return figures
 
 
-def measure(node: Node, cases: list[dict[str, tuple[Json, Any]]], with_batches: bool) -> None:
-    for request, expected in (case for kinds in cases[::25] for case in kinds.values()):
+def measure(label: str, node: Node, cases: list[dict[str, tuple[Json, Any]]], kinds: list[str]) -> Figures:
+    """One turn of one node."""
+    for request, expected in (case[kind] for case in cases[::50] for kind in kinds if kind in case):
         check(json.loads(node.ask("/v1/collections/bench/search", request)), expected)
-    print(f"  memory: {node.memory_bytes() / 1e6:.0f} MB")
-    figures: dict[str, list[tuple[float, float]]] = {}
-    for _ in range(TURNS):
-        for kind in cases[0]:
-            figures.setdefault(kind, []).append(time_searches(node, [kinds[kind][0] for kinds in cases]))
-        if with_batches:
-            figures.setdefault("top 10 in a batch", []).append(time_batches(node, [it["top 10"] for it in cases]))
-    for kind, runs in figures.items():
-        alone, cpu = (f"{statistics.median(it):.3f} (worst {max(it):.3f})" for it in zip(*runs, strict=True))
-        print(f"  {kind:26} ms alone {alone}   ms of CPU {cpu}", flush=True)
+    return {
+        (kind, label): time_batches(node, [case["top 10"] for case in cases])
+        if kind == "top 10 in a batch"
+        else time_searches(node, [case[kind][0] for case in cases])
+        for kind in kinds
+    }
 
 
 def main() -> None:
@@ -149,27 +144,39 @@ def main() -> None:
     parser.add_argument("embeddings", type=Path)
     parser.add_argument("data", type=Path)
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/tideline")
-    parser.add_argument("--cores", default=",".join(map(str, sorted(os.sched_getaffinity(0))[:3])))
-    parser.add_argument("--passages", type=int, nargs="+", default=[1, PASSAGES], help="vectors a document")
-    parser.add_argument("--plain-only", action="store_true", help="to compare with a program that lacks the features")
+    parser.add_argument("--baseline", type=Path, help="an earlier program, to compare plain searches with")
     options = parser.parse_args()
     rows, queries = (
         np.fromfile(options.embeddings / name, np.float32).reshape(-1, DIMENSIONS)
         for name in ("documents.f32", "texts.f32")
     )
-    rig, cores = Rig(options.data, options.program, None, len(rows), []), options.cores.split(",")
-    for length in options.passages:
-        folder = options.data / str(length)
-        if not folder.exists():
-            with rig.serve(folder, cores) as node:
-                load(node, rows, length)
-        scores = (queries[:BATCH] @ rows.T).reshape(BATCH, -1, length).max(axis=2)
+    scores, cores, cases = queries[:BATCH] @ rows.T, sorted(os.sched_getaffinity(0))[:CORES], {}
+    for length in (1, PASSAGES):
         threads = np.array([thread(row) for row in rows[::length]])
-        cases = [searches(*pair, threads, options.plain_only) for pair in zip(queries[:BATCH], scores, strict=True)]
-        print(f"{len(rows) // length:,} documents of {length} vectors")
-        with rig.serve(folder, cores) as node:
+        best = (row.reshape(-1, length).max(axis=1) for row in scores)
+        cases[length] = [searches(*pair, threads) for pair in zip(queries[:BATCH], best, strict=True)]
+    setups = [
+        ("plain", options.program, 1, [*cases[1][0], "top 10 in a batch"]),
+        ("passages", options.program, PASSAGES, ["top 10", "top 1,000", "top 10 with the passage"]),
+        ("baseline", options.baseline, 1, ["top 10", "top 1,000"]),
+    ]
+    with contextlib.ExitStack() as stack:
+        rivals = []
+        for label, program, length, kinds in (setup for setup in setups if setup[1]):
+            rig, folder = Rig(options.data, program, None, len(rows), []), options.data / label
+            if not folder.exists():
+                with rig.serve(folder, cores) as node:
+                    load(node, rows, length)
+            node = stack.enter_context(rig.serve(folder, cores))
             node.wait_for_merges()
-            measure(node, cases, not options.plain_only)
+            rivals.append((label, node, cases[length], kinds))
+        turns = [{key: it for rival in rivals for key, it in measure(*rival).items()} for _ in range(TURNS)]
+        for kind, label in sorted(turns[0]):
+            runs = zip(*(turn[kind, label] for turn in turns), strict=True)
+            alone, cpu = (f"{statistics.median(it):.3f} (worst {max(it):.3f})" for it in runs)
+            print(f"{kind:26}{label:10}ms alone {alone}   ms of CPU {cpu}", flush=True)
+        for label, node, *_ in rivals:
+            print(f"memory, {label}: {node.memory_bytes() / 1e6:.0f} MB", flush=True)
 
 
 if __name__ == "__main__":
