@@ -63,6 +63,18 @@ pub struct PlaneRequest<'a> {
     pub threshold: i32,
 }
 
+/// What a plan needs to know of a kernel.
+#[derive(Clone, Copy)]
+struct Shape {
+    /// So many queries are multiplied together, to one depth.
+    pack: usize,
+    takes_whole_planes: bool,
+    /// About what 32 dimensions of one pair cost.
+    cut_ns: f32,
+    /// How many lines a test can fetch, for each cut that it multiplies.
+    fetches_per_cut: usize,
+}
+
 /// A row that one request has not ruled out.
 #[derive(Clone, Copy)]
 struct Pair {

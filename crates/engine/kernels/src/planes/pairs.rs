@@ -6,7 +6,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use super::query::ClosePlane;
-use super::{Pair, Plane, PlaneRequest, Survivor, kernel};
+use super::{Pair, Plane, PlaneQuery, PlaneRequest, Survivor, kernel};
 use crate::{Isa, prefetch};
 
 /// A list is worked off once it is this long. By then most of its lines have arrived.
@@ -131,5 +131,16 @@ impl<'a> Pairs<'a> {
     fn bounds(&self, pair: Pair, plane: usize) -> [i32; 2] {
         let measures = self.planes[plane].measures[usize::from(pair.row)];
         self.queries[usize::from(pair.request)][plane].bounds(pair.sum, measures)
+    }
+}
+
+impl PlaneQuery {
+    /// What a scan of these planes would give as the [bounds](super::Survivor::bounds) of this row.
+    #[inline]
+    pub fn close_bounds(&self, planes: &[Plane], row: usize) -> [i32; 2] {
+        let mut pair = [Pair { request: 0, row: row as u16, sum: 0 }];
+        kernel::add_close_products(self.isa, planes, 0, &[&self.close], &mut pair);
+        let last = planes.len() - 1;
+        self.close[last].bounds(pair[0].sum, planes[last].measures[row])
     }
 }

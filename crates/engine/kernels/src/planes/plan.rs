@@ -9,8 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::kernel::Shape;
-use super::{GROUP_ROWS, MAX_PLANES};
+use super::{GROUP_ROWS, MAX_PLANES, Shape};
 
 /// Streaming and transposing one plane of a row, for all queries.
 const STREAM_NS: f32 = 2.5;

@@ -2,7 +2,7 @@
 
 use bytemuck::cast;
 
-use super::{CUT_DIMENSIONS, Forecast, Measures, PLANE_DIMENSIONS, Pair, Plane, kernel};
+use super::{CUT_DIMENSIONS, Forecast, Measures, PLANE_DIMENSIONS};
 use crate::{CODE_BIAS, Isa};
 
 /// No bound is this large in size, so a threshold can be clamped to it.
@@ -112,15 +112,6 @@ impl PlaneQuery {
         let close = close.values.as_chunks().0.iter().zip(ends);
         let close = close.map(|(values, (bias, &factors))| ClosePlane::new(values, bias, factors)).collect();
         Self { isa, words, rough, shift, close, forecast }
-    }
-
-    /// What a scan of these planes would give as the [bounds](super::Survivor::bounds) of this row.
-    #[inline]
-    pub fn close_bounds(&self, planes: &[Plane], row: usize) -> [i32; 2] {
-        let mut pair = [Pair { request: 0, row: row as u16, sum: 0 }];
-        kernel::add_close_products(self.isa, planes, 0, &[&self.close], &mut pair);
-        let last = planes.len() - 1;
-        self.close[last].bounds(pair[0].sum, planes[last].measures[row])
     }
 
     /// The least rough bound that reaches a close `threshold`.

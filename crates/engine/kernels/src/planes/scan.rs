@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use super::ahead::{Ahead, first_lines};
-use super::kernel::{Kernel, Pack, Shape, Slot};
+use super::kernel::{Kernel, Pack, Slot};
 use super::pairs::Pairs;
 use super::plan::{Demand, Start, plan};
-use super::{GROUP_ROWS, Measures, Plane, PlaneRequest, Survivor};
+use super::{GROUP_ROWS, Measures, Plane, PlaneRequest, Shape, Survivor};
 use crate::tiles::Line;
 use crate::{Isa, LINE_BYTES, prefetch};
 

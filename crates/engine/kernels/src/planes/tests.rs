@@ -263,7 +263,7 @@ fn the_check_at_a_start_refuses_a_processor_with_any_faulty_tile_instruction() {
 fn a_plan_follows_the_threshold_the_filter_and_the_rows_that_passed() {
     let radii = [400.0, 300.0, 220.0, 160.0, 110.0, 70.0, 40.0, 20.0];
     let forecast = Forecast::new(100.0, &radii, &radii);
-    let shape = kernel::Shape { pack: 4, takes_whole_planes: false, cut_ns: 0.08, fetches_per_cut: 0 };
+    let shape = Shape { pack: 4, takes_whole_planes: false, cut_ns: 0.08, fetches_per_cut: 0 };
     let start = |wanted: u64, threshold| -> Start {
         let mut demands = Vec::from_iter((0..8).map(|_| Demand::new(&forecast, &[wanted])));
         demands.iter_mut().for_each(|it| it.expect(threshold));

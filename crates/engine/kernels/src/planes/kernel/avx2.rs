@@ -11,9 +11,10 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
+use super::transposed::Instructions;
 use super::{Ahead, CloseFactors, Kernel, Pack, Pair, Shape, Slot, lines};
 use crate::avx2::pinned;
-use crate::planes::{Measures, PLANE_DIMENSIONS, Plane};
+use crate::planes::{GROUP_ROWS, Measures, PLANE_DIMENSIONS};
 use crate::tiles::Line;
 
 /// The rows that are multiplied at a time, which is half a group.
@@ -23,44 +24,50 @@ const PLANE_WORDS: usize = PLANE_DIMENSIONS / 2;
 /// The same two dimensions of 32 rows. A register has the rows 0-3, 8-11, 4-7 and 12-15, as packing orders them.
 type Words = [__m256i; 2];
 
-pub struct Avx2 {
-    /// For each half of the loaded group, and each plane.
-    words: [Vec<[Words; PLANE_WORDS]>; 2],
-}
+pub struct Avx2;
 
-impl Avx2 {
-    /// # Safety
-    /// The processor must have AVX2.
-    pub unsafe fn new() -> Self {
-        Self { words: Default::default() }
-    }
-}
+impl Instructions for Avx2 {
+    const CUT_NS: f32 = 0.18;
+    const FETCHES_PER_CUT: usize = 16;
+    const PLANE_WORDS: usize = PLANE_WORDS;
+    type Words = [Words; 2];
 
-impl Kernel for Avx2 {
-    fn shape(&self) -> Shape {
-        Shape { pack: 4, takes_whole_planes: false, cut_ns: 0.18, fetches_per_cut: 16 }
-    }
-
-    fn load(&mut self, planes: &[Plane], group: usize, ahead: Ahead) {
-        for (half, words) in self.words.iter_mut().enumerate() {
-            words.resize_with(words.len().max(planes.len()), bytemuck::Zeroable::zeroed);
-            for (number, (plane, words)) in planes.iter().zip(words).enumerate() {
-                let ahead = ahead.part(half, 2).part(number, planes.len());
-                // SAFETY: `self` proves that the processor has these instructions.
-                unsafe { transpose(&lines(plane, group).as_chunks().0[half], words, ahead) };
+    /// A register is loaded with a quarter of each of two rows. That leaves 8 × 8 words to transpose in each half.
+    #[target_feature(enable = "avx2")]
+    unsafe fn transpose(lines: &[Line; GROUP_ROWS], out: &mut [Self::Words], ahead: Ahead) {
+        for (stripe, lines) in lines.as_chunks::<16>().0.iter().enumerate() {
+            for (quarter, out) in out[..PLANE_WORDS].as_chunks_mut::<8>().0.iter_mut().enumerate() {
+                ahead.part(4 * stripe + quarter, 16).fetch_all();
+                let mut words = [_mm256_setzero_si256(); 8];
+                for (lane, word) in words.iter_mut().enumerate() {
+                    let row = lane + lane / 4 * 4;
+                    let [low, high] = [lines[row].as_chunks::<16>().0, lines[row + 4].as_chunks::<16>().0];
+                    *word = _mm256_set_m128i(cast(high[quarter]), cast(low[quarter]));
+                }
+                for _ in 0..3 {
+                    let before = words;
+                    for i in 0..4 {
+                        words[2 * i] = pinned(_mm256_unpacklo_epi16(before[i], before[4 + i]));
+                        words[2 * i + 1] = pinned(_mm256_unpackhi_epi16(before[i], before[4 + i]));
+                    }
+                }
+                for (out, word) in out.iter_mut().zip(words) {
+                    out[stripe / 2][stripe % 2] = word;
+                }
             }
         }
     }
 
-    fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
-        let words = [self.words[0].as_flattened(), self.words[1].as_flattened()];
-        // SAFETY: as above.
-        unsafe {
-            match pack.slots.len() {
-                4 => test::<4>(words, pack, passing),
-                3 => test::<3>(words, pack, passing),
-                2 => test::<2>(words, pack, passing),
-                _ => test::<1>(words, pack, passing),
+    #[target_feature(enable = "avx2")]
+    unsafe fn test<const N: usize>(words: &[Self::Words], pack: &Pack, passing: &mut [u64]) {
+        let slots: &[_; N] = pack.slots.first_chunk().expect("the pack has so many slots");
+        let (measures, cut) = pack.measures();
+        let passing: &mut [[u32; 2]] = bytemuck::cast_slice_mut(&mut passing[..N]);
+        for (half, measures) in measures.as_chunks().0.iter().enumerate() {
+            let sums = multiply(words, half, slots, pack.ahead.part(half, 2));
+            let measures = widened(measures, cut);
+            for slot in 0..N {
+                passing[slot][half] &= passing_rows(sums[slot], &slots[slot], measures);
             }
         }
     }
@@ -136,49 +143,14 @@ fn test_lone(query: &[[__m256i; 2]], pack: &Pack) -> u64 {
     cast(passing)
 }
 
-/// A register is loaded with a quarter of each of two rows. That leaves 8 × 8 words to transpose in each half.
-#[target_feature(enable = "avx2")]
-fn transpose(lines: &[Line; ROWS], out: &mut [Words; PLANE_WORDS], ahead: Ahead) {
-    for (stripe, lines) in lines.as_chunks::<16>().0.iter().enumerate() {
-        for (quarter, out) in out.as_chunks_mut::<8>().0.iter_mut().enumerate() {
-            ahead.part(4 * stripe + quarter, 8).fetch_all();
-            let mut words = [_mm256_setzero_si256(); 8];
-            for (lane, word) in words.iter_mut().enumerate() {
-                let row = lane + lane / 4 * 4;
-                let [low, high] = [lines[row].as_chunks::<16>().0, lines[row + 4].as_chunks::<16>().0];
-                *word = _mm256_set_m128i(cast(high[quarter]), cast(low[quarter]));
-            }
-            for _ in 0..3 {
-                let before = words;
-                for i in 0..4 {
-                    words[2 * i] = pinned(_mm256_unpacklo_epi16(before[i], before[4 + i]));
-                    words[2 * i + 1] = pinned(_mm256_unpackhi_epi16(before[i], before[4 + i]));
-                }
-            }
-            for (out, word) in out.iter_mut().zip(words) {
-                out[stripe] = word;
-            }
-        }
-    }
-}
-
-#[target_feature(enable = "avx2")]
-fn test<const N: usize>(halves: [&[Words]; 2], pack: &Pack, passing: &mut [u64]) {
-    let slots: &[_; N] = pack.slots.first_chunk().expect("the pack has so many slots");
-    let (measures, cut) = pack.measures();
-    let passing: &mut [[u32; 2]] = bytemuck::cast_slice_mut(&mut passing[..N]);
-    for (half, (words, measures)) in halves.into_iter().zip(measures.as_chunks().0).enumerate() {
-        let sums = multiply(words, slots, pack.ahead.part(half, 2));
-        let measures = widened(measures, cut);
-        for slot in 0..N {
-            passing[slot][half] &= passing_rows(sums[slot], &slots[slot], measures);
-        }
-    }
-}
-
 #[inline]
 #[target_feature(enable = "avx2")]
-fn multiply<const N: usize>(words: &[Words], slots: &[Slot; N], ahead: Ahead) -> [Words; N] {
+fn multiply<const N: usize>(
+    words: &[[Words; 2]],
+    half: usize,
+    slots: &[Slot; N],
+    ahead: Ahead,
+) -> [Words; N] {
     let runs = words[..slots[0].words.len()].as_chunks::<4>().0;
     let mut queries = [&[][..]; N];
     for slot in 0..N {
@@ -188,7 +160,8 @@ fn multiply<const N: usize>(words: &[Words], slots: &[Slot; N], ahead: Ahead) ->
     for (run, words) in runs.iter().enumerate() {
         ahead.fetch_one(2 * run);
         ahead.fetch_one(2 * run + 1);
-        for (word, &rows) in words.iter().enumerate() {
+        for (word, halves) in words.iter().enumerate() {
+            let rows = halves[half % 2];
             for slot in 0..N {
                 // SAFETY: each query was cut to the length of `runs`.
                 let integers = _mm256_set1_epi32(unsafe { queries[slot].get_unchecked(run)[word] });

@@ -6,8 +6,9 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::tiled::{SumTile, TILE_LINES};
-use super::{Ahead, CloseFactors, Kernel, Pack, Pair, Shape, lines};
-use crate::planes::{GROUP_ROWS, Plane};
+use super::transposed::Instructions;
+use super::{Ahead, CloseFactors, Pack, Pair};
+use crate::planes::GROUP_ROWS;
 use crate::tiles::Line;
 
 const LANES: usize = 16;
@@ -16,103 +17,73 @@ const STRIPES: usize = GROUP_ROWS / LANES;
 /// The same four dimensions of each row of a group.
 type Words = [__m512i; STRIPES];
 
-pub struct Vnni {
-    /// For each plane of the loaded group.
-    words: Vec<[Words; LANES]>,
-}
+pub struct Vnni;
 
-impl Vnni {
-    /// # Safety
-    /// The processor must have what [`crate::avx512::is_available`] asks for.
-    pub unsafe fn new() -> Self {
-        Self { words: Vec::new() }
-    }
-}
+impl Instructions for Vnni {
+    const CUT_NS: f32 = 0.08;
+    const FETCHES_PER_CUT: usize = 8;
+    const PLANE_WORDS: usize = LANES;
+    type Words = Words;
 
-impl Kernel for Vnni {
-    fn shape(&self) -> Shape {
-        Shape { pack: 4, takes_whole_planes: false, cut_ns: 0.08, fetches_per_cut: 8 }
-    }
-
-    fn load(&mut self, planes: &[Plane], group: usize, ahead: Ahead) {
-        self.words.resize_with(self.words.len().max(planes.len()), bytemuck::Zeroable::zeroed);
-        for (number, (plane, words)) in planes.iter().zip(&mut self.words).enumerate() {
-            // SAFETY: `self` proves that the processor has these instructions.
-            unsafe { transpose(lines(plane, group), words, ahead.part(number, planes.len())) };
-        }
-    }
-
-    fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
-        let words = self.words.as_flattened();
-        // SAFETY: as above.
-        unsafe {
-            match pack.slots.len() {
-                4 => test::<4>(words, pack, passing),
-                3 => test::<3>(words, pack, passing),
-                2 => test::<2>(words, pack, passing),
-                _ => test::<1>(words, pack, passing),
+    /// Transposes each 16 × 16 words: first the 4 × 4 within each quarter of a register, and then the quarters.
+    #[target_feature(enable = "avx512f")]
+    unsafe fn transpose(lines: &[Line; GROUP_ROWS], out: &mut [Self::Words], ahead: Ahead) {
+        let out = &mut out[..LANES];
+        for (stripe, lines) in lines.as_chunks::<LANES>().0.iter().enumerate() {
+            let mut words = [[_mm512_setzero_si512(); 4]; 4];
+            for (four, &[a, b, c, d]) in lines.as_chunks::<4>().0.iter().enumerate() {
+                ahead.part(4 * stripe + four, GROUP_ROWS / 4).fetch_all();
+                let [a, b, c, d] = [cast(a), cast(b), cast(c), cast(d)];
+                let low = [_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d)];
+                let high = [_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d)];
+                words[0][four] = _mm512_unpacklo_epi64(low[0], low[1]);
+                words[1][four] = _mm512_unpackhi_epi64(low[0], low[1]);
+                words[2][four] = _mm512_unpacklo_epi64(high[0], high[1]);
+                words[3][four] = _mm512_unpackhi_epi64(high[0], high[1]);
+            }
+            for (word, &[a, b, c, d]) in words.iter().enumerate() {
+                let even = [_mm512_shuffle_i32x4::<0x88>(a, b), _mm512_shuffle_i32x4::<0x88>(c, d)];
+                let odd = [_mm512_shuffle_i32x4::<0xdd>(a, b), _mm512_shuffle_i32x4::<0xdd>(c, d)];
+                out[word][stripe] = _mm512_shuffle_i32x4::<0x88>(even[0], even[1]);
+                out[word + 4][stripe] = _mm512_shuffle_i32x4::<0x88>(odd[0], odd[1]);
+                out[word + 8][stripe] = _mm512_shuffle_i32x4::<0xdd>(even[0], even[1]);
+                out[word + 12][stripe] = _mm512_shuffle_i32x4::<0xdd>(odd[0], odd[1]);
             }
         }
     }
-}
 
-/// Transposes each 16 × 16 words: first the 4 × 4 within each quarter of a register, and then the quarters.
-#[target_feature(enable = "avx512f")]
-fn transpose(lines: &[Line; GROUP_ROWS], out: &mut [Words; LANES], ahead: Ahead) {
-    for (stripe, lines) in lines.as_chunks::<LANES>().0.iter().enumerate() {
-        let mut words = [[_mm512_setzero_si512(); 4]; 4];
-        for (four, &[a, b, c, d]) in lines.as_chunks::<4>().0.iter().enumerate() {
-            ahead.part(4 * stripe + four, GROUP_ROWS / 4).fetch_all();
-            let [a, b, c, d] = [cast(a), cast(b), cast(c), cast(d)];
-            let low = [_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d)];
-            let high = [_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d)];
-            words[0][four] = _mm512_unpacklo_epi64(low[0], low[1]);
-            words[1][four] = _mm512_unpackhi_epi64(low[0], low[1]);
-            words[2][four] = _mm512_unpacklo_epi64(high[0], high[1]);
-            words[3][four] = _mm512_unpackhi_epi64(high[0], high[1]);
-        }
-        for (word, &[a, b, c, d]) in words.iter().enumerate() {
-            let even = [_mm512_shuffle_i32x4::<0x88>(a, b), _mm512_shuffle_i32x4::<0x88>(c, d)];
-            let odd = [_mm512_shuffle_i32x4::<0xdd>(a, b), _mm512_shuffle_i32x4::<0xdd>(c, d)];
-            out[word][stripe] = _mm512_shuffle_i32x4::<0x88>(even[0], even[1]);
-            out[word + 4][stripe] = _mm512_shuffle_i32x4::<0x88>(odd[0], odd[1]);
-            out[word + 8][stripe] = _mm512_shuffle_i32x4::<0xdd>(even[0], even[1]);
-            out[word + 12][stripe] = _mm512_shuffle_i32x4::<0xdd>(odd[0], odd[1]);
-        }
-    }
-}
-
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vnni")]
-fn test<const N: usize>(words: &[Words], pack: &Pack, passing: &mut [u64]) {
-    let slots: &[_; N] = pack.slots.first_chunk().expect("the pack has so many slots");
-    let words = &words[..slots[0].words.len()];
-    let measures = widened_measures(pack);
-    let mut queries = [&[][..]; N];
-    let mut sums = [[_mm512_setzero_si512(); STRIPES]; N];
-    for slot in 0..N {
-        queries[slot] = &slots[slot].words[..words.len()];
-        let start = _mm512_set1_epi32(slots[slot].start);
-        for stripe in 0..STRIPES {
-            sums[slot][stripe] =
-                _mm512_dpwssd_epi32(start, measures[stripe], _mm512_set1_epi32(slots[slot].cut.factors));
-        }
-    }
-    for (word, rows) in words.iter().enumerate() {
-        pack.ahead.fetch_one(word);
+    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vnni")]
+    unsafe fn test<const N: usize>(words: &[Words], pack: &Pack, passing: &mut [u64]) {
+        let slots: &[_; N] = pack.slots.first_chunk().expect("the pack has so many slots");
+        let words = &words[..slots[0].words.len()];
+        let measures = widened_measures(pack);
+        let mut queries = [&[][..]; N];
+        let mut sums = [[_mm512_setzero_si512(); STRIPES]; N];
         for slot in 0..N {
-            // SAFETY: each query was cut to the length of `words`.
-            let integers = _mm512_set1_epi32(unsafe { *queries[slot].get_unchecked(word) });
+            queries[slot] = &slots[slot].words[..words.len()];
+            let start = _mm512_set1_epi32(slots[slot].start);
             for stripe in 0..STRIPES {
-                sums[slot][stripe] = _mm512_dpbusd_epi32(sums[slot][stripe], rows[stripe], integers);
+                sums[slot][stripe] =
+                    _mm512_dpwssd_epi32(start, measures[stripe], _mm512_set1_epi32(slots[slot].cut.factors));
             }
         }
-    }
-    for slot in 0..N {
-        // Packing keeps the signs, but interleaves the stripes.
-        let [a, b, c, d] = sums[slot];
-        let signs = _mm512_packs_epi16(_mm512_packs_epi32(a, b), _mm512_packs_epi32(c, d));
-        let in_order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
-        passing[slot] &= !_mm512_movepi8_mask(_mm512_permutexvar_epi32(in_order, signs));
+        for (word, rows) in words.iter().enumerate() {
+            pack.ahead.fetch_one(word);
+            for slot in 0..N {
+                // SAFETY: each query was cut to the length of `words`.
+                let integers = _mm512_set1_epi32(unsafe { *queries[slot].get_unchecked(word) });
+                for stripe in 0..STRIPES {
+                    sums[slot][stripe] = _mm512_dpbusd_epi32(sums[slot][stripe], rows[stripe], integers);
+                }
+            }
+        }
+        for slot in 0..N {
+            // Packing keeps the signs, but interleaves the stripes.
+            let [a, b, c, d] = sums[slot];
+            let signs = _mm512_packs_epi16(_mm512_packs_epi32(a, b), _mm512_packs_epi32(c, d));
+            let in_order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+            passing[slot] &= !_mm512_movepi8_mask(_mm512_permutexvar_epi32(in_order, signs));
+        }
     }
 }
 

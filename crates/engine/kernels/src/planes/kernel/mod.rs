@@ -11,15 +11,18 @@ mod neon;
 mod portable;
 #[cfg(any(test, target_arch = "x86_64"))]
 pub(super) mod tiled;
+mod transposed;
 
 #[cfg(target_arch = "x86_64")]
 pub(crate) use amx::has_sound_amx;
 
 use bytemuck::Zeroable;
 
+use transposed::Transposed;
+
 use super::ahead::Ahead;
 use super::query::{ClosePlane, RoughCut};
-use super::{GROUP_ROWS, Measures, Pair, Plane, PlaneQuery};
+use super::{GROUP_ROWS, Measures, Pair, Plane, PlaneQuery, Shape};
 use crate::tiles::Line;
 use crate::{Isa, Kind, prefetch_address};
 
@@ -48,17 +51,6 @@ pub(super) trait Kernel {
     /// For each slot, clears the bit of each row of the loaded group whose rough bound is below the slot's threshold.
     /// It may clear fewer only as [`super::RoughLimits::span`] allows.
     fn test(&mut self, pack: &Pack, passing: &mut [u64]);
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Shape {
-    /// So many queries are multiplied together, to one depth.
-    pub pack: usize,
-    pub takes_whole_planes: bool,
-    /// About what 32 dimensions of one pair cost.
-    pub cut_ns: f32,
-    /// How many lines a test can fetch, for each cut that it multiplies.
-    pub fetches_per_cut: usize,
 }
 
 /// A request in the dense part.
@@ -119,16 +111,16 @@ pub(super) fn choose(isa: Isa, requests: usize) -> Box<dyn Kernel> {
         Kind::Amx if requests >= amx::MIN_REQUESTS => Box::new(tiled::Tiled::new(unsafe { amx::Amx::new() })),
         #[cfg(target_arch = "x86_64")]
         // SAFETY: as above.
-        Kind::Amx | Kind::Avx512Vnni => Box::new(unsafe { avx512::Vnni::new() }),
+        Kind::Amx | Kind::Avx512Vnni => Box::new(unsafe { Transposed::<avx512::Vnni>::new() }),
         #[cfg(target_arch = "x86_64")]
         // SAFETY: as above.
         Kind::Avx2 if requests == 1 => Box::new(unsafe { avx2::Lone::new() }),
         #[cfg(target_arch = "x86_64")]
         // SAFETY: as above.
-        Kind::Avx2 => Box::new(unsafe { avx2::Avx2::new() }),
+        Kind::Avx2 => Box::new(unsafe { Transposed::<avx2::Avx2>::new() }),
         #[cfg(target_arch = "aarch64")]
         // SAFETY: as above.
-        Kind::Neon => Box::new(unsafe { neon::Neon::new() }),
+        Kind::Neon => Box::new(unsafe { Transposed::<neon::Neon>::new() }),
         Kind::Portable => Box::new(portable::Portable),
     }
 }
