@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use tideline_kernels::Isa;
 
-use crate::{RotatedQueries, passages, planar, whole};
+use crate::{Probe, RotatedQueries, has_bit, passages, planar, whole};
 
 /// Up to [`crate::BLOCK_ROWS`] documents, numbered from 0.
 #[derive(Clone, Copy)]
@@ -41,14 +41,6 @@ pub struct Request<'a> {
     pub wanted: &'a [u64],
     /// A document that scores below this may be left out.
     pub threshold: f32,
-}
-
-/// One row of [`Block::bound_each`].
-#[derive(Clone, Copy)]
-pub struct Probe<T = f32> {
-    pub place: usize,
-    pub row: usize,
-    pub threshold: T,
 }
 
 /// Upper bounds on one request's scores for some of the documents that it wants.
@@ -249,12 +241,6 @@ impl UpperBounds<'_> {
     fn document(&self, row: u32) -> u32 {
         self.documents.map_or(row, |documents| documents[row as usize].into())
     }
-}
-
-/// Missing words are 0.
-#[inline]
-pub fn has_bit(words: &[u64], place: usize) -> bool {
-    words.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1)
 }
 
 /// The bits of `word` where `mask` has one, moved down so that they adjoin.

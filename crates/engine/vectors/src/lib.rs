@@ -28,3 +28,17 @@ pub use codes::{Codes, Head};
 pub use layout::BLOCK_ROWS;
 pub use planar::{LatePlanes, PlaneBytes, Planes, RotatedQueries};
 pub use row_map::RowMap;
+
+/// One row of [`Block::bound_each`].
+#[derive(Clone, Copy)]
+struct Probe<T = f32> {
+    place: usize,
+    row: usize,
+    threshold: T,
+}
+
+/// Whether a set of rows has this one. Missing words are 0.
+#[inline]
+fn has_bit(words: &[u64], place: usize) -> bool {
+    words.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1)
+}

@@ -19,8 +19,8 @@ use std::ops::Range;
 
 use tideline_kernels::Isa;
 
-use crate::block::{self, has_bit};
 use crate::{BLOCK_ROWS, Block, Codes, Request, RotatedQueries, RowMap};
+use crate::{block, has_bit};
 
 /// Which entries each of a segment's documents has.
 pub(crate) struct Passages {

@@ -27,7 +27,7 @@ pub use encoder::Encoder;
 pub use planes::{LatePlanes, PlaneBytes, Planes};
 pub use sweep::Request;
 
-use crate::block::Probe;
+use crate::Probe;
 use crate::layout::Parts;
 use crate::{Basis, whole};
 

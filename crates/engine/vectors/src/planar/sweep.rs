@@ -10,7 +10,7 @@ use tideline_kernels::{Isa, PlaneRequest, Survivor};
 
 use super::bound::Scale;
 use super::{CodedQuery, PlaneBytes, Rows};
-use crate::block::has_bit;
+use crate::has_bit;
 use crate::whole;
 
 /// Reading one f32 vector costs about as much as streaming the late planes of so many rows.

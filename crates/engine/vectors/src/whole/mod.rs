@@ -20,7 +20,7 @@ use tideline_model::Result;
 pub use bound::CodedQuery;
 pub use sweep::{Request, UpperBounds};
 
-use crate::block::Probe;
+use crate::Probe;
 use crate::layout::{Parts, is_sane, width, write_part};
 use crate::split::mean_direction;
 
