@@ -10,10 +10,6 @@
 
 use std::ops::Range;
 
-use tideline_model::score::Bm25;
-use tideline_model::{Statistics, TextQuery};
-
-use crate::Postings;
 use crate::list::List;
 use crate::weight::{Norm, ROUNDING_MARGIN};
 
@@ -29,11 +25,11 @@ pub struct BlockBounds {
 }
 
 impl BlockBounds {
-    pub fn of(list: &List, postings: &Postings) -> Self {
+    /// `norm` is the segment's own.
+    pub fn of(list: &List, norm: Norm) -> Self {
         if !list.has_frontiers() {
             return Self::default();
         }
-        let norm = own_norm(postings);
         let least_in = |block| {
             let pairs = list.block_frontier(block).pairs();
             let bits = pairs.map(|(frequency, length)| norm.damping(frequency, length).to_bits()).min();
@@ -44,8 +40,7 @@ impl BlockBounds {
     }
 
     /// Dampings under `norm` are at least this many times those that the segment's bounds hold.
-    pub fn scale(postings: &Postings, norm: Norm) -> f32 {
-        let own = own_norm(postings);
+    pub fn scale(own: Norm, norm: Norm) -> f32 {
         (norm.base / own.base).min(norm.per_token / own.per_token) * (1.0 - ROUNDING_MARGIN)
     }
 
@@ -73,9 +68,4 @@ const INFINITE: u16 = (f32::INFINITY.to_bits() >> DROPPED_BITS) as u16;
 #[inline(always)]
 fn widen(damping: u16) -> f32 {
     f32::from_bits(u32::from(damping) << DROPPED_BITS)
-}
-
-fn own_norm(postings: &Postings) -> Norm {
-    let (documents, tokens) = (postings.documents().into(), postings.tokens());
-    Norm::of(&Bm25::new(&TextQuery::default(), &Statistics { documents, tokens, ..Statistics::default() }))
 }

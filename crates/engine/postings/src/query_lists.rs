@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use tideline_model::Result;
 use tideline_model::score::Bm25;
+use tideline_model::{Result, Statistics, TextQuery};
 
 use crate::block_bounds::BlockBounds;
 use crate::cursor::{Cursor, RankedTerm};
@@ -33,7 +33,7 @@ impl QueryLists {
             return Ok(Self::default());
         }
         let norm = Norm::of(bm25);
-        let scale = BlockBounds::scale(postings, norm);
+        let scale = BlockBounds::scale(own_norm(postings), norm);
         let mut lists = Vec::with_capacity(terms.len());
         for (place, (term, &weight)) in terms.iter().zip(&bm25.weights).enumerate() {
             let Some(entry) = term.entry() else { continue };
@@ -100,7 +100,7 @@ impl OpenList {
         let list = postings.list_of(entry)?;
         let mut bounds = None;
         let least_damping = kept_bounds(postings, entry, &list)
-            .unwrap_or_else(|| bounds.insert(BlockBounds::of(&list, postings)))
+            .unwrap_or_else(|| bounds.insert(BlockBounds::of(&list, own_norm(postings))))
             .least_damping();
         let bound = weight.damped(scale * least_damping);
         let bound_of_one = bound.min(weight.units(1, 0));
@@ -110,5 +110,12 @@ impl OpenList {
 }
 
 fn kept_bounds<'a>(postings: &'a Postings, entry: &TermEntry, list: &List) -> Option<&'a BlockBounds> {
-    list.has_frontiers().then(|| postings.common.bounds(entry, || BlockBounds::of(list, postings)))?
+    list.has_frontiers()
+        .then(|| postings.common.bounds(entry, || BlockBounds::of(list, own_norm(postings))))?
+}
+
+/// The norm under the segment's own statistics.
+pub(crate) fn own_norm(postings: &Postings) -> Norm {
+    let (documents, tokens) = (postings.documents().into(), postings.tokens());
+    Norm::of(&Bm25::new(&TextQuery::default(), &Statistics { documents, tokens, ..Statistics::default() }))
 }

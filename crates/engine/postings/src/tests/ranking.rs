@@ -16,6 +16,7 @@ use crate::cursor::CursorBuffers;
 use crate::frontier::Frontier;
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 use crate::max_score::{MOST_UNITED_POSTINGS, WINDOW};
+use crate::query_lists::own_norm;
 use crate::union::Union;
 use crate::weight::{Norm, TermWeight};
 use crate::{DocSet, Postings, QueryLists, Scored, Scorer, least_units};
@@ -60,8 +61,8 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
             it.pairs().map(|(frequency, length)| bm25.units(term, frequency, length)).max().unwrap()
         };
         let weight = TermWeight { weight: bm25.weights[term], norm: Norm::of(bm25) };
-        let bounds = BlockBounds::of(&block.list, &corpus.postings);
-        let scale = BlockBounds::scale(&corpus.postings, weight.norm);
+        let bounds = BlockBounds::of(&block.list, own_norm(&corpus.postings));
+        let scale = BlockBounds::scale(own_norm(&corpus.postings), weight.norm);
         let mut best_of_blocks = Vec::new();
         for index in 0..block.list.blocks() {
             block.load(index);
