@@ -1,14 +1,11 @@
 //! Documents, the writes that change them, and the digests of both.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    BestPassage, Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Score, Snapshot, Value, score,
-};
+use crate::{Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Snapshot, Value};
 
 /// One version of a document: its id, and the text, vector and attributes by which it is found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -107,19 +104,6 @@ impl Document {
     /// Its vector, or those of its passages in their order.
     pub fn vectors(&self) -> impl Iterator<Item = &[f32]> + Clone {
         self.vector.as_deref().into_iter().chain(self.passages.iter().map(|passage| &passage.vector[..]))
-    }
-
-    /// The largest score of its vectors, or `None` if it has none.
-    pub fn vector_score(&self, query: &[f32]) -> Option<Score> {
-        self.vectors().map(|vector| score::vector(query, vector)).max()
-    }
-
-    /// The first of its passages that has the largest score.
-    pub fn best_passage(&self, query: &[f32]) -> Option<BestPassage> {
-        let numbered = (0..).zip(&self.passages);
-        let (index, best) =
-            numbered.min_by_key(|(_, passage)| Reverse(score::vector(query, &passage.vector)))?;
-        Some(BestPassage { index, start: best.start, end: best.end, text: self.text[best.span()].to_owned() })
     }
 
     /// The size of the text and the vectors, which are usually nearly all of a document.

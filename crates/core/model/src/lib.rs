@@ -36,6 +36,7 @@ mod steps;
 mod tally;
 mod validate;
 mod value;
+mod vector_score;
 mod version;
 mod wildcards;
 

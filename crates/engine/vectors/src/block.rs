@@ -1,10 +1,12 @@
 //! What a search does with a block, whichever kind of code it has.
 
+pub(crate) mod passages;
+
 use std::borrow::Cow;
 
 use tideline_kernels::Isa;
 
-use crate::{Probe, RotatedQueries, has_bit, passages, planar, whole};
+use crate::{Probe, RotatedQueries, has_bit, planar, whole};
 
 /// Up to [`crate::BLOCK_ROWS`] documents, numbered from 0.
 #[derive(Clone, Copy)]

@@ -8,6 +8,7 @@ use polyval::universal_hash::UniversalHash;
 use tideline_kernels::Isa;
 
 use crate::block::Rows;
+use crate::block::passages::Entries;
 use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, WHOLE_MAGIC, write_part};
 use crate::{Basis, Codes, PlaneBytes, planar, whole};
 

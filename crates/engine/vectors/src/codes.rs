@@ -5,8 +5,8 @@ use tideline_kernels::{Isa, LINE_BYTES};
 use tideline_model::{Error, Result};
 
 use crate::block::Rows;
+use crate::block::passages::{Entries, Passages};
 use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, Parts, WHOLE_MAGIC};
-use crate::passages::Passages;
 use crate::{Basis, Block, Planes, RotatedQueries, RowMap, planar, whole};
 
 /// What precedes the blocks. It is read apart from them, so that segments can share one copy of a basis.
@@ -139,12 +139,6 @@ impl Codes {
         }
     }
 
-    pub(crate) fn block_of_entries(&self, number: u32) -> Block<'_> {
-        let (start, first_row) = self.starts[number as usize];
-        self.read_block(number, first_row, &mut Parts(&self.blocks[start..]))
-            .expect("every block was read before")
-    }
-
     fn read_block<'a>(&'a self, number: u32, first_row: usize, parts: &mut Parts<'a>) -> Result<Block<'a>> {
         let documents = (self.documents - number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
         let count = if self.head.is_version_1 { documents } else { parts.take_count(documents)? };
@@ -169,5 +163,17 @@ impl<'a> Block<'a> {
         let firsts = parts.take(documents)?;
         let documents = (count < documents).then(|| parts.take(count)).transpose()?;
         Ok(Block { rows, presence, firsts, documents })
+    }
+}
+
+impl Entries for Codes {
+    fn block_of_entries(&self, number: u32) -> Block<'_> {
+        let (start, first_row) = self.starts[number as usize];
+        self.read_block(number, first_row, &mut Parts(&self.blocks[start..]))
+            .expect("every block was read before")
+    }
+
+    fn has_basis(&self) -> bool {
+        self.basis().is_some()
     }
 }

@@ -14,7 +14,6 @@ mod block;
 mod builder;
 mod codes;
 mod layout;
-mod passages;
 mod planar;
 mod prefix;
 mod row_map;

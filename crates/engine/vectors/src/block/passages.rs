@@ -19,8 +19,16 @@ use std::ops::Range;
 
 use tideline_kernels::Isa;
 
-use crate::{BLOCK_ROWS, Block, Codes, Request, RotatedQueries, RowMap};
+use crate::{BLOCK_ROWS, Block, Request, RotatedQueries, RowMap};
 use crate::{block, has_bit};
+
+/// The codes of a segment's entries.
+pub(crate) trait Entries: Sync {
+    /// The block that starts at entry `number * BLOCK_ROWS`.
+    fn block_of_entries(&self, number: u32) -> Block<'_>;
+
+    fn has_basis(&self) -> bool;
+}
 
 /// Which entries each of a segment's documents has.
 pub(crate) struct Passages {
@@ -34,7 +42,7 @@ pub(crate) struct Passages {
 /// One block of documents.
 #[derive(Clone, Copy)]
 pub struct Rows<'a> {
-    codes: &'a Codes,
+    codes: &'a dyn Entries,
     /// Each document's first entry, and then the end of the last one's.
     starts: &'a [u32],
 }
@@ -72,7 +80,7 @@ impl RowMap {
 }
 
 impl Passages {
-    pub fn new(map: &RowMap, codes: &Codes) -> Self {
+    pub fn new(map: &RowMap, codes: &dyn Entries) -> Self {
         let mut presence = vec![0; map.documents().div_ceil(64) as usize];
         for document in (0..map.documents()).filter(|&document| !map.rows_of(document).is_empty()) {
             set_bits(&mut presence, document..document + 1);
@@ -98,7 +106,7 @@ impl Passages {
         self.starts[document as usize]
     }
 
-    pub fn block<'a>(&'a self, codes: &'a Codes, number: u32) -> Block<'a> {
+    pub fn block<'a>(&'a self, codes: &'a dyn Entries, number: u32) -> Block<'a> {
         let (rows, first) = (self.rows(codes, number), (number * BLOCK_ROWS) as usize);
         let count = rows.documents() as usize;
         let (presence, firsts) =
@@ -106,7 +114,7 @@ impl Passages {
         Block { rows: block::Rows::Passages(rows), presence, firsts, documents: None }
     }
 
-    fn rows<'a>(&'a self, codes: &'a Codes, number: u32) -> Rows<'a> {
+    fn rows<'a>(&'a self, codes: &'a dyn Entries, number: u32) -> Rows<'a> {
         let starts = &self.starts[(number * BLOCK_ROWS) as usize..];
         Rows { codes, starts: &starts[..starts.len().min(BLOCK_ROWS as usize + 1)] }
     }
@@ -115,7 +123,7 @@ impl Passages {
 impl Rows<'_> {
     pub fn code_query(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> CodedQuery {
         let blocks = blocks_of(self.entries(0..self.documents()));
-        if self.codes.basis().is_none() {
+        if !self.codes.has_basis() {
             return CodedQuery {
                 isa,
                 query: query.to_vec(),
