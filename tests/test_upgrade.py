@@ -82,6 +82,7 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
                 refusal = f"needs cluster version 5: first upgrade or remove {waiting}"
                 with pytest.raises(tideline.Conflict, match=refusal):
                     upgraded.write(delete=["absent"], if_unchanged_since=0)
+                check_passages_and_groups_are_refused(upgraded, refusal)
 
             # Until the last node is upgraded, nothing that the others do closes the way back.
             before_patch = cases.describe()["snapshot"]
@@ -110,6 +111,22 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
 
         cluster.stop(0)
         assert [it.hits for it in searches(spread)] == [it.hits for it in answers]
+
+
+def check_passages_and_groups_are_refused(cases, refusal):
+    vector = [1] * SCHEMA["dimensions"]
+    similar, new = {"similar": {"vector": vector, "gte": 0}}, {"range": {"_written": {"gt": 0}}}
+    for request in [
+        lambda: cases.write([{"id": "long", "passages": [{"start": 0, "end": 0, "vector": vector}]}]),
+        lambda: cases.search(vector=vector, include=["passage"]),
+        lambda: cases.search(text="price", collapse="custodian"),
+        lambda: cases.search(text="price", filter=new),
+        lambda: cases.search_all([{"filter": similar}]),
+        lambda: cases.terms(["price"], filter=new),
+        lambda: cases.patch(similar, set={"privileged": True}),
+    ]:
+        with pytest.raises(tideline.Conflict, match=refusal):
+            request()
 
 
 def test_the_archive_from_before_an_upgrade_is_a_way_back_for_a_collection_that_was_made_again(

@@ -261,9 +261,9 @@ class Collection:
         match filter:
             case {"similar": {"sentence": str(sentence), **rest}} if "vector" not in rest:
                 return {**filter, "similar": rest | {"vector": packed(self.embed([sentence])[0])}}
-            case {"not": {**inner}}:
+            case {"not": inner} if isinstance(inner, Mapping):
                 return {**filter, "not": self._without_sentences(inner)}
-            case {"related": {"to": {**inner}, **rest}}:
+            case {"related": {"to": inner, **rest}} if isinstance(inner, Mapping):
                 return {**filter, "related": rest | {"to": self._without_sentences(inner)}}
         lists = filter.keys() & {"and", "or"}
         return {**filter, **{name: [self._without_sentences(it) for it in filter[name]] for name in lists}}

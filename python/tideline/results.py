@@ -119,13 +119,12 @@ class Hit:
         highlights = (
             None if spans is None else [Highlight(it["start"], it["end"], it["text"]) for it in spans]
         )
-        content = body.get("text"), body.get("attributes"), _vector(body)
         best = body.get("passage")
         passage = (
             None if best is None else BestPassage(best["index"], best["start"], best["end"], best["text"])
         )
-        details = highlights, body.get("sort"), passage, _passages(body)
-        return cls(body["id"], body["score"], body["score_bits"], *content, *details)
+        content = body.get("text"), body.get("attributes"), _vector(body), highlights, body.get("sort")
+        return cls(body["id"], body["score"], body["score_bits"], *content, passage, _passages(body))
 
 
 class _Hits(Iterable[Hit]):
