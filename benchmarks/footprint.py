@@ -3,8 +3,8 @@
 
 benchmarks/footprint.py --work FOLDER --documents 5000000 old/tideline target/release/tideline
 
-The heap is the process's anonymous memory less that of an empty node, after a restart and then some searches.
-A node with memory to spare pins more, so set TIDELINE_MEMORY_LIMIT to a third of the node that you plan for.
+The heap is the process's anonymous memory less that of an empty node, after a restart and again after searches.
+A node with memory to spare pins more, so set --restart-limit to a third of the node that you plan for.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import os
 import subprocess
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 from harness.rig import Node, Rig
 
@@ -44,20 +45,25 @@ def load(node: Node) -> dict[str, float]:
     }
 
 
-def measure(rig: Rig, folder: Path, cores: list[int], starts: int) -> dict[str, float]:
+def measure(rig: Rig, folder: Path, cores: list[int], starts: int, limit: str | None) -> dict[str, float]:
     with rig.serve(folder, cores) as node:
         empty_bytes = node.counter("status", "RssAnon") * 1024
         figures = load(node)
+    print("loaded:", figures, flush=True)
+    environment = {"TIDELINE_MEMORY_LIMIT": limit} if limit else {}
     for number in range(1, starts + 1):
+        # A node that knows that its limit has been lowered opens one file at a time.
+        (folder / "memory-limit").unlink(missing_ok=True)
         evict(list(folder.rglob("*.segment")))
         began = time.monotonic()
-        with rig.serve(folder, cores) as node:
+        with patch.dict(os.environ, environment), rig.serve(folder, cores) as node:
             assert node.documents() == rig.documents
             figures[f"cold start {number} s"] = time.monotonic() - began
             figures["start CPU s"] = node.cpu_seconds()
             if number == starts:
-                bench(node, *SEARCHES, "--seconds", 3, "--checks", 0)
                 figures["heap/document"] = (node.memory_bytes() - empty_bytes) / rig.documents
+                bench(node, *SEARCHES, "--seconds", 3, "--checks", 0)
+                figures["after searches"] = (node.memory_bytes() - empty_bytes) / rig.documents
     return figures
 
 
@@ -68,12 +74,15 @@ def main() -> None:
     parser.add_argument("--documents", type=int, default=1_000_000)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--starts", type=int, default=3)
+    parser.add_argument("--restart-limit", help="the memory limit after the load, such as 5GiB")
     arguments = parser.parse_args()
     allowed = sorted(os.sched_getaffinity(0))
     for program in arguments.programs:
         rig = Rig(arguments.work, program, None, arguments.documents, allowed[arguments.cores :] or allowed)
         with rig.scratch() as folder:
-            figures = measure(rig, folder / "data", allowed[: arguments.cores], arguments.starts)
+            figures = measure(
+                rig, folder / "data", allowed[: arguments.cores], arguments.starts, arguments.restart_limit
+            )
         print(program, *(f"{name} {value:.4g}" for name, value in figures.items()), sep="; ", flush=True)
 
 
