@@ -166,15 +166,23 @@ async fn replay(
     let mut sweep = Sweep::new(segments, &[Kind::Patch], after, through);
     let (batch_bytes, mut held) = (sweep.batch_bytes(settings.shelf_piece_bytes), pace.room.held());
     while let Some(batch) = sweep.next_batch(batch_bytes)? {
-        held.grow_to((sweep.bytes_of(&batch) + COPIES_OF_LOGS * heap_bytes(logs)) as usize)?;
+        let mut used_bytes = (COPIES_OF_LOGS * heap_bytes(logs)) as usize;
+        held.grow_to(used_bytes + sweep.bytes_of(&batch) as usize)?;
         let (last, mut patches) = (batch.through, vec![Vec::new(); segments.len()]);
+        let mut edits = foldhash::HashSet::default();
         for of_one in Vec::from_iter(batch.changes.chunk_by(|a, b| a.1 == b.1)) {
             let mut reader = segments[of_one[0].1 as usize].row_reader();
             for &(number, _, ordinal) in of_one {
                 pace.spend(PATCH_EFFORT).await;
                 let Some((holder, version)) = versions.at(reader.id(ordinal)?, number)? else { continue };
                 if logs[holder].as_ref().is_some_and(|it| it.through < number) {
-                    patches[holder].push((number, version, reader.patch(ordinal)?.0));
+                    let (edit, _) = reader.patch(ordinal)?;
+                    // The batch counts the mean size of a file's edits, and these may be its largest.
+                    if edits.insert(Arc::as_ptr(&edit).addr()) {
+                        used_bytes += edit.bytes();
+                        held.grow_to(used_bytes)?;
+                    }
+                    patches[holder].push((number, version, edit));
                 }
             }
         }
