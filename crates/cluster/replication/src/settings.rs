@@ -118,11 +118,8 @@ impl Settings {
     /// Settings for tests, under which a few dozen small writes reach every threshold.
     pub fn small() -> Self {
         Self {
-            // Each shelf is one piece, as it was when the simulation's seeds were pinned.
-            index: tideline_index::Settings {
-                shelf_piece_bytes: usize::MAX,
-                ..tideline_index::Settings::small()
-            },
+            // Each sweep is one batch, as it was when the simulation's seeds were pinned.
+            index: tideline_index::Settings { sweep_bytes: usize::MAX, ..tideline_index::Settings::small() },
             cores: 2,
             whole_part_bytes: 2048,
             piece_bytes: 1024,
@@ -153,7 +150,7 @@ impl Settings {
         self.piece_bytes = self.piece_bytes.min(limit_bytes / 128).max(1);
         self.whole_part_bytes = self.whole_part_bytes.min(limit_bytes / 512).max(self.piece_bytes);
         self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
-        self.index.shelf_piece_bytes = self.index.shelf_piece_bytes.min((limit_bytes / 64) as usize);
+        self.index.sweep_bytes = self.index.sweep_bytes.min((limit_bytes / 64) as usize);
         // A start lists every part in the files, needed or not, and the list can be as large as they are.
         self.part_file_bytes = self.part_file_bytes.min(limit_bytes / 32);
         self.checkpoint_after.bytes = self.checkpoint_after.bytes.min(limit_bytes / 64);

@@ -80,7 +80,7 @@ impl View {
     /// state.
     pub fn digest(&self) -> Result<Digest> {
         let mut sweep = self.changes_after(Snapshot(0));
-        let (bytes, mut chain) = (sweep.batch_bytes(self.settings().shelf_piece_bytes), Digest::default());
+        let (bytes, mut chain) = (sweep.batch_bytes(self.settings().sweep_bytes), Digest::default());
         while let Some(Batch { changes, .. }) = sweep.next_batch(bytes)? {
             let mut digests = Vec::with_capacity(changes.len());
             for of_one in changes.chunk_by(|a, b| a.1 == b.1) {
@@ -127,7 +127,7 @@ impl View {
 
     /// About how much memory a page of [`Self::history`] needs besides the page itself.
     pub fn memory_to_read_history(&self, after: Snapshot) -> u64 {
-        self.changes_after(after).bytes_left().min(self.settings().shelf_piece_bytes as u64)
+        self.changes_after(after).bytes_left().min(self.settings().sweep_bytes as u64)
     }
 
     fn writes_after(

@@ -164,7 +164,7 @@ async fn replay(
     let Some(after) = after.filter(|&after| after < through) else { return Ok(()) };
     let versions = Versions::new(segments);
     let mut sweep = Sweep::new(segments, &[Kind::Patch], after, through);
-    let (batch_bytes, mut held) = (sweep.batch_bytes(settings.shelf_piece_bytes), pace.room.held());
+    let (batch_bytes, mut held) = (sweep.batch_bytes(settings.sweep_bytes), pace.room.held());
     while let Some(batch) = sweep.next_batch(batch_bytes)? {
         let mut used_bytes = (COPIES_OF_LOGS * heap_bytes(logs)) as usize;
         held.grow_to(used_bytes + sweep.bytes_of(&batch) as usize)?;

@@ -22,7 +22,7 @@ pub struct Settings {
     /// A segment with fewer dead versions than this is never rewritten just to remove them.
     pub min_dead_versions: u32,
     /// Patches are replayed, and hash chains computed, in batches that take about this much memory.
-    pub shelf_piece_bytes: usize,
+    pub sweep_bytes: usize,
     /// An attribute's log keeps this many of its newest operations, and one more for each document of its
     /// segment, even if later ones have replaced them. Snapshots from before those are slower to search.
     pub recent_patches: usize,
@@ -51,7 +51,7 @@ impl Default for Settings {
             max_memory_merge_bytes: 4 << 20,
             min_vector_file_bytes: 16 << 20,
             min_dead_versions: 256,
-            shelf_piece_bytes: 16 << 20,
+            sweep_bytes: 16 << 20,
             recent_patches: 256,
             common_term_documents: 256,
             max_unfolded_patches: 256,
@@ -73,7 +73,7 @@ impl Settings {
             max_memory_merge_bytes: 8 << 10,
             min_vector_file_bytes: 512,
             min_dead_versions: 2,
-            shelf_piece_bytes: 200,
+            sweep_bytes: 200,
             recent_patches: 0,
             common_term_documents: 3,
             max_unfolded_patches: 2,

@@ -387,7 +387,7 @@ fn saved_patches_are_read_in_pieces_that_are_far_smaller_than_their_file() {
     for id_length in [4, 250] {
         let folder = tempfile::tempdir().unwrap();
         let disk = Arc::new(RealDisk::open(folder.path().to_owned()).unwrap());
-        let settings = Settings { shelf_piece_bytes: 1, ..Settings::default() };
+        let settings = Settings { sweep_bytes: 1, ..Settings::default() };
         let shard = ShardStore::open(disk, "shard", Schema::default(), settings).unwrap();
         let ids = Vec::from_iter((0..1000).map(|number| format!("{number:0id_length$}")));
         apply(&shard, &Vec::from_iter(ids.iter().map(|id| upsert(id, []))));

@@ -87,7 +87,7 @@ fn small_shard(schema: &Schema) -> (TempDir, ShardStore) {
     let folder = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(folder.path().into()).unwrap());
     let settings =
-        Settings { max_segment_bytes: 128 * MIB / 10, shelf_piece_bytes: 2 << 20, ..Settings::default() };
+        Settings { max_segment_bytes: 128 * MIB / 10, sweep_bytes: 2 << 20, ..Settings::default() };
     (folder, ShardStore::open(disk, "shard", schema.clone(), settings).unwrap())
 }
 
