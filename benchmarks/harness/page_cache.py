@@ -4,12 +4,13 @@ import contextlib
 import ctypes
 import mmap
 import os
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-# See crates/engine/index/src/segment/file.rs.
-FOOTER_BYTES = 72
+# See crates/engine/container/src/layout.rs.
+FOOTER_BYTES = {1: 72, 2: 20}
 EVICT_EVERY_SECONDS = 0.1
 # The same on every processor that Linux runs on.
 SYS_PROCESS_MADVISE = 440
@@ -69,12 +70,23 @@ def cached_share(folder):
 
 
 def vector_sections(folder):
-    """Each segment's file, and the size of its first section, which holds the f32 vectors."""
+    """Each segment's file, and the size of its first section, if that holds the f32 vectors."""
     for path in folder.rglob("*.segment"):
         with open(path, "rb") as file:
-            file.seek(-FOOTER_BYTES, os.SEEK_END)
-            if size := int.from_bytes(file.read(8), "little"):
+            if size := vector_bytes(file):
                 yield file, size
+
+
+def vector_bytes(file):
+    file.seek(-8, os.SEEK_END)
+    version = int.from_bytes(file.read(4), "little")
+    file.seek(-FOOTER_BYTES[version], os.SEEK_END)
+    if version == 1:
+        return int.from_bytes(file.read(8), "little")
+    file.seek(-FOOTER_BYTES[version] - int.from_bytes(file.read(4), "little"), os.SEEK_END)
+    # The number of sections, then the first one's name, offset and length. Numbers take seven bits a byte.
+    first = re.match(rb"[\x80-\xff]*[\0-\x7f]\x07vectors\0([\x80-\xff]*[\0-\x7f])", file.read(32))
+    return sum((byte & 0x7F) << 7 * place for place, byte in enumerate(first[1])) if first else 0
 
 
 def check(outcome):
