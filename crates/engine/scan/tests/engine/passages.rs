@@ -72,6 +72,8 @@ async fn a_document_with_the_best_passages_is_one_candidate_with_its_best_score(
         }
         check_search(&engines, &twin, search, SNAPSHOT, adversary, &format!("search {number}")).await;
     }
+    let zero = Search::top(10, Ranking::Vector(vec![0.0; vectors[0].len()]));
+    check_search(&engines, &twin, zero, SNAPSHOT, adversary, "all passages tie").await;
 }
 
 /// Its bound is some document's very score, or the next f32.

@@ -22,6 +22,9 @@ use tideline_kernels::Isa;
 use crate::{BLOCK_ROWS, Block, Request, RotatedQueries, RowMap};
 use crate::{block, has_bit};
 
+/// Further survivors are shown at once. Otherwise a query for which all passages tie would list them all.
+const MAX_WAITING: usize = 4096;
+
 /// The codes of a segment's entries.
 pub(crate) trait Entries: Sync {
     /// The block that starts at entry `number * BLOCK_ROWS`.
@@ -149,7 +152,7 @@ impl Rows<'_> {
                 let progress = &mut all[place];
                 uppers.closely_reaching(progress.threshold, |entry, bounds| {
                     let document = self.owner(number * BLOCK_ROWS + entry);
-                    if bounds[0] <= progress.threshold {
+                    if bounds[0] <= progress.threshold && progress.waiting.len() < MAX_WAITING {
                         progress.waiting.push((document, bounds));
                     } else if progress.take_unseen(document) {
                         let bounds = self.close_bounds(requests[place].coded.passages(), document);
