@@ -47,6 +47,11 @@ fn passages_groups_and_batches_keep_every_promise() {
     pass_first_seeds(Scenario::Passages);
 }
 
+#[test]
+fn a_node_that_has_just_started_asks_for_no_upgrade_of_one_that_never_has() {
+    [1030, 1037].into_par_iter().for_each(|seed| _ = run(seed, Scenario::Passages).unwrap());
+}
+
 fn pass_first_seeds(scenario: Scenario) {
     let failures: Vec<String> =
         (0..20).into_par_iter().filter_map(|seed| run(seed, scenario).err()).collect();

@@ -19,8 +19,13 @@ impl Log {
         if self.cluster_state().version() >= version {
             return Ok(());
         }
+        // A node that has just started may not know yet that the version has risen.
+        let cluster_state = self.read_index().await?;
+        if cluster_state.version() >= version {
+            return Ok(());
+        }
         // Checking first keeps commands that would only be refused out of the log.
-        self.read_index().await?.require_support_for(version).map_err(|error| error.within(feature))?;
+        cluster_state.require_support_for(version).map_err(|error| error.within(feature))?;
         let outcome = self.submit(vec![Command::RaiseVersion(version)]).await;
         // The raise may or may not have taken effect, but the feature itself has not been used. So the
         // client's outcome is not unknown.
