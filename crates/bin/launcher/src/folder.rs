@@ -14,10 +14,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
 use std::net::Ipv4Addr;
 use std::num::NonZeroUsize;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -26,6 +24,7 @@ use tideline_model::NodeId;
 use tideline_state::{NodeSpec, spread_votes};
 use tideline_transport::tls::Authority;
 
+use crate::durable::{ANYONE_READS, OWNER_ONLY, create_folder, replace};
 use crate::node_file::read;
 use crate::peers::{PEERS_FILE, peers_text};
 use crate::{Access, Member, NodeFile, SETUP_ID, Seed, setup_id};
@@ -35,8 +34,6 @@ use crate::{Access, Member, NodeFile, SETUP_ID, Seed, setup_id};
 pub const MAY_FOUND: &str = "may-found";
 const HTTPS_CERTIFICATE: &str = "https.pem";
 const LAST_NODE: &str = "last-node";
-const OWNER_ONLY: u32 = 0o600;
-pub(crate) const ANYONE_READS: u32 = 0o644;
 
 /// The host and ports on which a new node will run.
 #[derive(Clone, Debug)]
@@ -282,31 +279,6 @@ pub fn write_new_secret(path: &Path) -> Result<Secret> {
     let secret = Secret::generate();
     replace(path, &format!("{}\n", secret.expose()), OWNER_ONLY)?;
     Ok(secret)
-}
-
-/// Replaces a file atomically, so that a reader sees either the old contents or all of the new.
-pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let write = || {
-        let draft = path.with_added_extension("new");
-        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        sync_name(path)
-    };
-    write().with_context(|| format!("can't write {}", path.display()))
-}
-
-/// Makes a folder and its missing parents, so that they outlast a loss of power.
-fn create_folder(path: &Path) -> Result<()> {
-    let missing: Vec<&Path> = path.ancestors().take_while(|it| !it.exists()).collect();
-    let made = fs::create_dir_all(path).and_then(|()| missing.into_iter().try_for_each(sync_name));
-    made.with_context(|| format!("can't make {}", path.display()))
-}
-
-/// Syncs the folder that holds `path`. Until then a loss of power can undo a creation or a rename.
-pub fn sync_name(path: &Path) -> std::io::Result<()> {
-    std::path::absolute(path)?.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 //! [`LocalCluster`] runs the nodes of such a folder as processes on this machine.
 
 mod access;
+mod durable;
 mod embeddings;
 mod folder;
 mod local;
@@ -11,8 +12,9 @@ mod ports;
 mod setup_id;
 
 pub use access::Access;
+pub use durable::sync_name;
 pub use embeddings::EmbeddingSettings;
-pub use folder::{ClusterFolder, MAY_FOUND, Security, Site, sync_name, write_new_secret};
+pub use folder::{ClusterFolder, MAY_FOUND, Security, Site, write_new_secret};
 pub use local::{ClusterListing, LocalCluster, LocalNode, raise_open_file_limit};
 pub use node_file::{Member, NodeFile, Seed};
 pub use peers::read_peers;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tideline_client::Client;
 use tokio::time::{Instant, sleep};
 
-use crate::folder::{ANYONE_READS, replace};
+use crate::durable::{ANYONE_READS, replace};
 use crate::ports::Reservation;
 use crate::{ClusterFolder, Security};
 

@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use tideline_model::Digest;
 
-use crate::folder::{ANYONE_READS, replace};
+use crate::durable::{ANYONE_READS, replace};
 use crate::node_file::read;
 
 pub const SETUP_ID: &str = "setup-id";
