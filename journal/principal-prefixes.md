@@ -4,7 +4,7 @@ Large shards rotate their vectors onto principal axes, and a sweep stops reading
 length of the rest prove that it can't win. Sixteen rows share a register and each query leaves them at its own plane, so nothing is
 planned or sampled. It pays where the hits are rare, as on a full shard; where they are one row in a thousand it gains nothing.
 
-The proofs are in `crates/engine/vectors/src/prefix/bound.rs` and `crates/engine/vectors/src/basis/dual.rs`.
+[Planar codes](planar-codes.md) have since replaced this entry's codes and kernel. The basis stays, and its proof is in `crates/engine/vectors/src/basis/dual.rs`.
 [docs/explanation/vectors.md](../docs/explanation/vectors.md) has the figures through HTTP.
 
 ## The problem
