@@ -60,6 +60,9 @@ Each was planted in the first version, and `scan/tests/engine/passages.rs` faile
 3. Two documents are duplicates if their first passages are.
 4. Passages beyond the end of a block are left out. Only the test with 4,096 passages a document notices this.
 
+Three more were planted in the present version, and were caught too: a waiting document takes only its first survivor's bounds; it is shown again after having been shown; its survivors
+aren't merged.
+
 ## Left open
 
 A deep search reads four rows for each hit where one would do, and with a hundred passages that is 300 KB. The cure is to bound the rows again just before the read, and to skip those whose
