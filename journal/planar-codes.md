@@ -94,6 +94,22 @@ that its sums fit 16 bits, and at rank 200 over three times as many rows pass as
 
 Two ideas are left, each worth about a tenth by arithmetic. Sums could be shifted after the first plane, so that the query's weak dimensions get a finer unit. And a stripe with a survivor could go on in registers.
 
+## Whole searches
+
+These went through HTTP to one core of `43a0d134`, built without link-time optimisation. They are CPU ms a search, from three runs. The load average was 60 for the million, and 100 to 400 for the others.
+
+The top 10 of a million rows of the shape cost 1.0 to 1.8 ms with 96 in flight, and 10.9 to 12.5 alone. FAISS took 8.9 to 10.0 ms for a million real rows, right afterwards. **That is 5 to 10 times, and the target was 12.** The dense kernel had 42% of the time,
+the rest of the sweep 19%, the other work of the scan threads 19%, and HTTP with the receipt 20%. The target leaves 0.78 ms, of which the dense kernel, at over 80% of the core's peak, takes 0.5.
+
+| 120,000 documents | top 10: old | new | top 1,000: old | new | old is |
+|---|---|---|---|---|---|
+| `hard` | 0.36 to 0.54 | 0.37 to 0.39 | 1.7 to 2.1 | 1.5 to 1.7 | the last code with the old sweep, built alike |
+| A hundred copies of each vector | 0.49 to 0.60 | **0.61 to 0.90** | 1.8 to 2.3 | 1.3 to 2.1 | the same |
+| Gaussian, whose codes and kernel are unchanged | 0.73 to 0.82 | 0.75 to 0.92 | 1.8 to 2.6 | 1.9 to 3.1 | release 0.6.0, with link-time optimisation |
+
+Lone searches of these varied by a factor of two to four between runs, which shows nothing. So the target of at most 10% more is **not confirmed** for them or for Gaussian rows, and **the duplicates miss it**: a run under
+the profiler found 16%, with the sweep at 36% of the time in place of 30%. Two thirds of that sweep lay outside the dense kernel. We have not mended it.
+
 ## AMX
 
 The kernel is written against six instructions, and a twin in plain Rust carries them out on every machine. A node with AMX runs both on a trial when it starts, and uses VNNI unless all sums agree.
