@@ -73,9 +73,9 @@ def measure_empty_searches(program: str) -> None:
         body.write(b'{"text": "absent", "k": 10}')
         request = f"-d {body.name} -H content-type:application/json {node.url}/v1/collections/bench/search"
         for name, clients in EMPTY_CLIENTS.items():
-            before = cpu_seconds(node.pid)  # type: ignore[no-untyped-call]
+            before = cpu_seconds(node.pid)
             report = subprocess.check_output(on(CLIENT_CORES, f"h2load {clients} -n{EMPTY_SEARCHES} {request}"))
-            seconds = cpu_seconds(node.pid) - before  # type: ignore[no-untyped-call]
+            seconds = cpu_seconds(node.pid) - before
             find(f" {EMPTY_SEARCHES} 2xx", report.decode())
             print(f"no match, {name}: {1e6 * seconds / EMPTY_SEARCHES:.0f} µs")
 

@@ -65,7 +65,11 @@ def searches(query: np.ndarray, scores: np.ndarray, threads: np.ndarray) -> dict
     """Each kind's request, and its count or the scores of its hits."""
     order, vector = np.argsort(-scores), {"vector": packed(query)}
     ranked, text = scores[order], {"text": " ".join(f"w{word}" for word in np.argsort(-query)[:3])}
-    kinds = {"top 10": (vector, ranked[:10]), "top 1,000": (vector | {"k": 1000}, ranked[:1000]), "words": (text, None)}
+    kinds: dict[str, tuple[dict[str, Any], Any]] = {
+        "top 10": (vector, ranked[:10]),
+        "top 1,000": (vector | {"k": 1000}, ranked[:1000]),
+        "words": (text, None),
+    }
     firsts = np.sort(np.unique(threads[order[:1000]], return_index=True)[1])[:10]
     kinds["top 10 with the passage"] = vector | {"include": ["passage"]}, ranked[:10]
     kinds["collapsed top 10"] = vector | {"collapse": {"by": "thread"}}, ranked[firsts]
