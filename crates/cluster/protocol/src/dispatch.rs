@@ -537,6 +537,10 @@ impl Dispatch {
 
     fn refused(&mut self, number: u32, shard: ShardId, error: &Error) {
         match error.code {
+            // It asked for an older snapshot than the round has now, so the refusal may be out of date.
+            ErrorCode::SnapshotPurged if number < self.early_attempts && !self.is_early() => {
+                self.fail_over(number, shard, &AttemptFault::Lost);
+            }
             ErrorCode::InvalidRequest | ErrorCode::TooLarge | ErrorCode::SnapshotPurged => {
                 self.fatal = Some(error.clone());
             }

@@ -11,7 +11,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tideline_model::score::Bm25;
-use tideline_model::{NodeId, RankKey, RankingKind, Result, Score, ShardHits, ShardId, Snapshot, Statistics};
+use tideline_model::{
+    Error, ErrorCode, NodeId, RankKey, RankingKind, Result, Score, ShardHits, ShardId, Snapshot, Statistics,
+};
 use tideline_protocol::{
     AttemptId, Ending, Frame, Guess, NodeRequest, NodeScan, Order, Pruning, Ranked, Ranker, RankingGoal,
     Reply, Round, Scoring, ScoringBasis, ShardRequest, ShardTarget, TermRepeats, highest_exact_score,
@@ -108,6 +110,18 @@ impl Corpus {
         let mut hits = self.ranking(&SHARDS, SNAPSHOT, &sums);
         hits.truncate(self.k as usize);
         Ranked::Proven { hits, count: None, sums }
+    }
+
+    fn early_ranker(&self) -> Ranker {
+        let target = |shard: ShardId| ShardTarget {
+            request: ShardRequest { shard, needs: BEFORE, ids: Vec::new() },
+            replicas: vec![NodeId(shard.0)],
+        };
+        let goal = RankingGoal { k: self.k, sums: None, side: RankingKind::Text };
+        let mut ranker =
+            Ranker::new(plan(ROUND, BEFORE, SHARDS.map(target).into()), goal).guessing(repeats());
+        ranker.dispatch().begin_early();
+        ranker
     }
 
     /// A node's whole scan of its one shard.
@@ -307,14 +321,7 @@ impl Model for OneRound {
     fn init_states(&self) -> Vec<State> {
         let start = |seed| {
             let corpus = Arc::new(Corpus::new(seed));
-            let target = |shard: ShardId| ShardTarget {
-                request: ShardRequest { shard, needs: BEFORE, ids: Vec::new() },
-                replicas: vec![NodeId(shard.0)],
-            };
-            let goal = RankingGoal { k: corpus.k, sums: None, side: RankingKind::Text };
-            let mut ranker =
-                Ranker::new(plan(ROUND, BEFORE, SHARDS.map(target).into()), goal).guessing(repeats());
-            ranker.dispatch().begin_early();
+            let ranker = corpus.early_ranker();
             let faults_left = self.faults;
             State { corpus, ranker, in_flight: Vec::new(), is_confirmed: false, faults_left, outcome: None }
                 .advanced()
@@ -415,4 +422,23 @@ fn each_rule_of_one_round_is_needed() {
         println!("{rule:?}: {} states", checker.unique_state_count());
         assert!(checker.discovery(EXACT).is_some(), "no wrong answer is served without {rule:?}");
     }
+}
+
+/// A replica that is behind may apply a purge between the arrival of an early request and its scan.
+#[test]
+fn a_purge_that_the_snapshot_includes_fails_no_search_however_late_the_refusal_comes() {
+    let mut ranker = Corpus::new(0).early_ranker();
+    let first_order = |ranker: &mut Ranker| {
+        assert!(ranker.advance().is_none());
+        let (node, attempt, Order::Ask(ask)) = ranker.dispatch().take_orders().remove(0) else { panic!() };
+        (node, attempt, ask.snapshot)
+    };
+    let refusal = Reply::Refused(SHARDS[0], Error::new(ErrorCode::SnapshotPurged, "purged"));
+    let (node, early, _) = first_order(&mut ranker);
+    ranker.dispatch().confirm(SNAPSHOT, |_| SNAPSHOT);
+    ranker.receive(node, early, refusal.clone());
+    let (node, second, snapshot) = first_order(&mut ranker);
+    assert_eq!(snapshot, SNAPSHOT);
+    ranker.receive(node, second, refusal);
+    assert_eq!(ranker.advance().unwrap().unwrap_err().code, ErrorCode::SnapshotPurged, "that one is final");
 }
