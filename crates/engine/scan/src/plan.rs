@@ -3,6 +3,7 @@
 use tideline_index::{SegmentView, View};
 use tideline_model::{Error, Ranking, Result, ShardQuery, Sort};
 use tideline_postings::DocSet;
+use tideline_vectors::Codes;
 
 use crate::filtering::Passing;
 use crate::shards::Shards;
@@ -42,14 +43,15 @@ impl Slice {
 pub struct ScanPosition {
     angle: u32,
     segment_identity: usize,
+    first_document: u32,
 }
 
 impl ScanPosition {
-    /// The step is odd, so no two slices of a segment have one angle.
-    fn new(segment: &SegmentView, number: u32) -> Self {
+    /// The step is odd, so no two numbers of a segment have one angle. Short slices of passages may share a number.
+    fn new(segment: &SegmentView, number: u32, first_document: u32) -> Self {
         let angle =
             segment.rows().wrapping_mul(segment.rows()).wrapping_add(number).wrapping_mul(GOLDEN_STEP);
-        Self { angle, segment_identity: segment.identity() }
+        Self { angle, segment_identity: segment.identity(), first_document }
     }
 }
 
@@ -66,19 +68,42 @@ impl Plan {
         };
         let mut slices = Vec::new();
         for ((segment, reader), passing) in (0..).zip(shards.segments()?.iter()).zip(passing) {
-            // A slice has about as many vectors whether or not they are passages.
             let codes =
                 reader.codes().filter(|_| matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. }));
-            let span = codes.map_or(span, |codes| (span >> codes.entries_per_document().ilog2()).max(1));
-            slices.extend(passing.documents.cut(span).map(|passing| {
-                let position = ScanPosition::new(reader, passing.bounds().start / span);
-                Slice { segment, documents: passing.len(), passing, position }
-            }));
+            Slicer { segment, reader, codes, rows: span }.cut(&passing.documents, span, &mut slices);
         }
         // Ties are not broken by the segment's identity, since that is an address and the simulation must replay.
         slices.sort_by_key(|slice| slice.position.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
         Ok(Self { slices, documents })
+    }
+}
+
+/// Cuts one segment. Where it cuts doesn't depend on the filter, so searches can share their sweeps.
+struct Slicer<'a> {
+    segment: u32,
+    reader: &'a SegmentView,
+    /// If vectors are scanned, each passage counts as a row.
+    codes: Option<&'a Codes>,
+    /// A slice has less than twice this many rows, unless it is a single document.
+    rows: u32,
+}
+
+impl Slicer<'_> {
+    /// Long documents often lie side by side, so each span is halved by its own rows, and not by the segment's mean.
+    /// A sweep can't be interrupted, and holds the planes that it has streamed until its end.
+    fn cut(&self, documents: &DocSet, span: u32, slices: &mut Vec<Slice>) {
+        for passing in documents.cut(span) {
+            let first = passing.bounds().start / span * span;
+            let all = first..first.saturating_add(span);
+            let rows = self.codes.map_or(all.clone(), |codes| codes.entries_of(all));
+            if span > 1 && (rows.end - rows.start) / 2 >= self.rows {
+                self.cut(&passing, span / 2, slices);
+            } else {
+                let position = ScanPosition::new(self.reader, rows.start / self.rows, first);
+                slices.push(Slice { segment: self.segment, documents: passing.len(), passing, position });
+            }
+        }
     }
 }
 
@@ -88,4 +113,41 @@ fn check_shape(view: &View, query: &ShardQuery) -> Result<()> {
         return Err(Error::invalid("the statistics are not of this query's terms"));
     }
     view.schema().check_ranking(&query.ranking)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tideline_index::{Settings, ShardStore, prepare};
+    use tideline_model::{Change, Document, Passage, Schema, Snapshot};
+    use tideline_runtime::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn long_documents_that_lie_side_by_side_make_no_long_slice() {
+        const SLICE_ROWS: u32 = 64;
+        let schema = Schema { dimensions: Some(1), ..Schema::default() };
+        let disk = Arc::new(MemoryDisk::default());
+        let shard = ShardStore::open(disk, "shard", schema.clone(), Settings::small()).unwrap();
+        let passages_of = |id: &str| if id < "020" { 50 } else { 1 };
+        let upsert = |id: String| {
+            let passages = vec![Passage { start: 0, end: 0, vector: vec![1.0] }; passages_of(&id)];
+            Change::Upsert(Document { id: id.into(), passages, ..Document::default() })
+        };
+        let changes = Vec::from_iter((0..1000).map(|number| upsert(format!("{number:03}"))));
+        shard.apply(Snapshot(1), prepare(&schema, &changes)).unwrap();
+        let shards = Shards::new(vec![shard.view(Snapshot(1))]);
+        let segments = shards.segments().unwrap();
+        let all = segments.iter().map(|it| Passing { documents: it.visible().clone(), unconfirmed: None });
+        let (ranking, (statistics, filter, after, count)) = (Ranking::Vector(vec![1.0]), Default::default());
+        let query = ShardQuery { ranking, statistics, filter, after, limit: 1, count };
+        let plan = Plan::new(&shards, &query, SLICE_ROWS, all.collect()).unwrap();
+        assert_eq!(plan.documents, 1000);
+        for Slice { segment, passing, .. } in &plan.slices {
+            let rows: usize = passing.iter().map(|it| passages_of(segments[*segment as usize].id(it))).sum();
+            assert!(rows < 2 * SLICE_ROWS as usize, "a slice has {rows} passages");
+        }
+    }
 }

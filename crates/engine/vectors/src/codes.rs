@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -100,9 +101,10 @@ impl Codes {
         self.passages.as_ref().map_or(document, |passages| passages.first_entry(document))
     }
 
-    /// The mean, rounded down. It is at least 1.
-    pub fn entries_per_document(&self) -> u32 {
-        self.passages.as_ref().map_or(1, |passages| self.documents / passages.documents().max(1)).max(1)
+    /// The entries of some documents. The range may reach beyond the last document.
+    pub fn entries_of(&self, documents: Range<u32>) -> Range<u32> {
+        let all = self.passages.as_ref().map_or(self.documents, Passages::documents);
+        self.first_entry(documents.start)..self.first_entry(documents.end.min(all))
     }
 
     pub fn basis(&self) -> Option<&Arc<Basis>> {
