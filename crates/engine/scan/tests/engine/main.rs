@@ -1,6 +1,7 @@
 mod against_reference;
 mod cold;
 mod matching;
+mod odd_vectors;
 mod passages;
 mod prefixes;
 mod running;
