@@ -47,6 +47,8 @@ Letting all of them wait would leave the first slice without any threshold.
 
 That list had no bound at first. A review sent 256 zero vectors, for which all passages tie, to 250 neighbouring documents of 4,096 passages. The node peaked at 2.3 GB under a limit of 1 GiB.
 Beyond 4,096 survivors a document is now shown at once, and the peak is 0.42 GB.
+Those million passages were also one slice, since slices shrank by a segment's mean. Each slice is now halved until its own passages are few, which bounds a turn and the planes that it streams.
+The peak stayed at 0.41 GB. The gain in the length of a turn was not measured.
 
 A collection without passages pays one branch for each block that it asks for, and no function of this code was among the dozen hottest in its profile. That cost was not measured by itself.
 In the same turns, the program from before format 2 and the new codes took 0.71 (0.85) for a plain top 10, and 2.79 (2.82) for a top 1,000.
@@ -67,4 +69,3 @@ aren't merged.
 
 A deep search reads four rows for each hit where one would do, and with a hundred passages that is 300 KB. The cure is to bound the rows again just before the read, and to skip those whose
 upper bound is below the document's lower one. Deep searches that [score rows together](scoring-together.md) also leave out documents with passages.
-Slices shrink by a segment's mean number of passages, so a few neighbours with thousands make one long turn.
