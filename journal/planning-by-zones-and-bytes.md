@@ -20,7 +20,7 @@ With 0.6.0, twelve nodes whose third zone had been away for five minutes kept 3,
 | Do votes wait for the zone? | No. With two of five gone, the next restart of a voter stops the cluster, and a vote is cheap to move. | |
 | How does a pause end? | The leader commits what is left every 10 s. | A time of day would be the first rule that depends on a clock. |
 
-Only the chosen ways were built. The growing pause for nodes that had refused a shard is gone, since a node that is too small is no longer tried.
+Only the chosen ways were built. The growing pause for nodes that have refused a shard was removed at first, since a node that is too small is no longer tried. It is back, because that holds only where the size is known: with a fixed pause of 30 s, twelve nodes whose copies fail after 8 s would be tried in turn for ever.
 
 ## What the tests and runs corrected
 

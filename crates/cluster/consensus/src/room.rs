@@ -19,6 +19,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A node that ran out of room is left alone for this long. Deleting a half-made replica may give it room again,
 /// which the next try would only use up in the same way.
 const REFUSAL_LASTS: Duration = Duration::from_secs(30);
+/// That pause is multiplied by the number of nodes that have refused the shard, up to this. A node can seem to have
+/// room until its copy fails, as any does while the shard's size is unknown. A few such nodes could otherwise be
+/// tried in turn for ever, while one with room is never reached.
+const MOST_PAUSES: usize = 20;
 /// An erasure counts as stalled if its replica has reported no progress for this long. A move costs a copy of the
 /// shard, so a disk that is full only for a moment is waited for.
 const STALLED_AFTER: Duration = Duration::from_secs(30);
@@ -31,6 +35,7 @@ pub type Target = (NodeId, ShardRef);
 /// What the nodes have said, and when.
 #[derive(Default)]
 pub struct Room {
+    /// When each refusal ends.
     refusals: BTreeMap<Target, Instant>,
     spare: BTreeMap<NodeId, (Size, Instant)>,
 }
@@ -46,7 +51,7 @@ impl Room {
 
     /// Asks these replicas whether they have room.
     pub async fn inquire(&mut self, context: &Context, targets: Vec<Target>) {
-        self.refusals.retain(|_, at| at.elapsed() < REFUSAL_LASTS);
+        self.forget_old_refusals();
         let has_room = |&(node, shard): &Target| async move {
             !context.liveness.seems_alive(node)
                 || context.ask(node, LogRequest::HasRoom(shard), ASK_TIMEOUT).await.unwrap_or(true)
@@ -54,10 +59,22 @@ impl Room {
         for (&(node, shard), has_room) in targets.iter().zip(join_all(targets.iter().map(has_room)).await) {
             if has_room {
                 self.refusals.remove(&(node, shard));
-            } else if self.refusals.insert((node, shard), Instant::now()).is_none() {
-                tracing::warn!(%node, %shard, "the node's disk or memory has no room for a replica");
+            } else {
+                self.note_refusal((node, shard));
             }
         }
+    }
+
+    fn note_refusal(&mut self, (node, shard): Target) {
+        let others = self.refusals.keys().filter(|it| it.1 == shard && it.0 != node).count();
+        let ends = Instant::now() + REFUSAL_LASTS * MOST_PAUSES.min(1 + others) as u32;
+        if self.refusals.insert((node, shard), ends).is_none() {
+            tracing::warn!(%node, %shard, "the node's disk or memory has no room for a replica");
+        }
+    }
+
+    fn forget_old_refusals(&mut self) {
+        self.refusals.retain(|_, ends| *ends > Instant::now());
     }
 
     /// Measures the spare room of those targets of `commands` that have not been asked `since` then. Returns whether
@@ -123,5 +140,27 @@ fn target_of(command: &Command) -> Option<NodeId> {
     match *command {
         Command::MoveReplica { to, .. } | Command::AddReplica { to, .. } => Some(to),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_model::{CollectionId, ShardId};
+
+    use super::*;
+
+    /// Each node seems to have room until its copy has failed for some seconds. The planner prefers the first.
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_are_too_small_for_a_copy_do_not_hide_the_next_one_for_ever() {
+        let shard = ShardRef { collection: CollectionId(1), shard: ShardId(0) };
+        let mut room = Room::default();
+        for _ in 0..200 {
+            room.forget_old_refusals();
+            let mut too_small = (0..12).map(|node| (NodeId(node), shard));
+            let Some(target) = too_small.find(|it| !room.refusals().contains(it)) else { return };
+            tokio::time::sleep(Duration::from_secs(8)).await;
+            room.note_refusal(target);
+        }
+        panic!("the node with room is never tried");
     }
 }
