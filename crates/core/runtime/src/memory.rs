@@ -398,6 +398,19 @@ mod tests {
         assert_eq!((memory.reserved_bytes(Purpose::Write), memory.used_bytes()), (0, 900));
     }
 
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn backups_and_erasures_get_their_pool_if_the_process_has_room_whatever_is_charged() {
+        let memory = Memory::new(1 << 40);
+        let _overestimate = memory.charge(1 << 40);
+        let is_granted = || memory.reserve(100, Purpose::Retention).is_ok();
+        assert!(!is_granted(), "only the charges count until it is measured");
+        futures::FutureExt::now_or_never(memory.clone().keep_measuring(|| ()));
+        assert!(is_granted());
+        memory.set_limit(1000);
+        assert!(!is_granted());
+    }
+
     #[test]
     fn searches_take_what_is_free_and_a_twentieth_of_a_full_node() {
         let memory = Memory::new(1000 * MIB);

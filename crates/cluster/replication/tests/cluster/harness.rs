@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tideline_consensus::{Config, Log};
+use tideline_consensus::{Config, Log, Settings as LogSettings};
 use tideline_index::View;
 use tideline_model::{Change, Digest, Document, NodeId, Result, ShardId, Snapshot, VersionRange, Write};
 use tideline_replication::{ReplicaPhase, Replication, Settings};
@@ -130,7 +130,7 @@ impl Network for TestNetwork {
 pub struct Cluster {
     network_state: Arc<NetworkState>,
     settings: Settings,
-    concurrent_moves: usize,
+    log_settings: LogSettings,
     starts: AtomicU64,
     /// For the nodes that start from now on.
     pub versions: VersionRange,
@@ -153,25 +153,27 @@ impl Cluster {
     }
 
     pub async fn of_versions(versions: VersionRange, settings: Settings, replicas: u32) -> Self {
-        Self::found(versions, 0, settings, replicas).await
+        Self::found(LogSettings { versions, concurrent_moves: 0, ..Default::default() }, settings, replicas)
+            .await
+    }
+
+    /// Its leader doesn't redirect a move early because the shard has lost its majority.
+    pub async fn without_early_repairs(settings: Settings, replicas: u32) -> Self {
+        let log = LogSettings { concurrent_moves: 0, majority_wait: Duration::MAX, ..Default::default() };
+        Self::found(log, settings, replicas).await
     }
 
     /// Unlike the others, this cluster's leader begins moves by itself.
     pub async fn rebalancing(settings: Settings, replicas: u32) -> Self {
-        Self::found(VersionRange::SUPPORTED, 2, settings, replicas).await
+        Self::found(LogSettings { concurrent_moves: 2, ..Default::default() }, settings, replicas).await
     }
 
-    async fn found(
-        versions: VersionRange,
-        concurrent_moves: usize,
-        settings: Settings,
-        replicas: u32,
-    ) -> Self {
+    async fn found(log_settings: LogSettings, settings: Settings, replicas: u32) -> Self {
         let cluster = Self {
             network_state: Arc::default(),
             settings,
-            versions,
-            concurrent_moves,
+            versions: log_settings.versions,
+            log_settings,
             starts: 0.into(),
             memory_limit_bytes: u64::MAX,
             scheduler: None,
@@ -200,14 +202,7 @@ impl Cluster {
             network_state: self.network_state.clone(),
             is_dead: is_dead.clone(),
         });
-        let usual = tideline_consensus::Settings::default();
-        let settings = tideline_consensus::Settings {
-            // A test that stages its own moves must not have them redirected after a few seconds.
-            majority_wait: if self.concurrent_moves == 0 { Duration::MAX } else { usual.majority_wait },
-            concurrent_moves: self.concurrent_moves,
-            versions: self.versions,
-            ..usual
-        };
+        let settings = LogSettings { versions: self.versions, ..self.log_settings };
         let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
         let seeds = [(NodeId(VOTER), String::new())].into();
         let bootstrap_disk = Arc::new(marks.clone());

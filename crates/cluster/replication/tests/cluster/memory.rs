@@ -9,9 +9,9 @@ use tideline_model::{
 };
 use tideline_replication::{IdempotencyKey, ReplicaPhase, Settings};
 use tideline_runtime::{Charge, Disk};
-use tideline_state::{CollectionSpec, Command, Origin};
+use tideline_state::{Backlog, CollectionSpec, Command, Origin};
 use tideline_transport::Service;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, SPARE, VOTER, until};
 
@@ -79,6 +79,21 @@ async fn removals_of_absent_ids_never_reach_the_limit_and_others_go_on() {
         cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
         until("the memory is free", || used_bytes(&cluster) == 0).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unsaved_deletes_of_absent_ids_stop_before_the_limit_and_others_go_on() {
+    let mut settings = Settings { index: Default::default(), ..Settings::small() };
+    settings.fit_memory(LIMIT_BYTES);
+    settings.checkpoint_after = Backlog { writes: 1 << 20, bytes: 1 << 40 };
+    settings.checkpoint_age = Duration::from_secs(1 << 20);
+    let mut cluster = Cluster::with(settings, 3).await;
+    (1..=3).for_each(|node| cluster.node(node).env.memory.set_limit(LIMIT_BYTES));
+    cluster.try_write(batch(0, upsert), None).await.unwrap();
+    let delete = |id: String| Change::Delete(id.into());
+    timeout(Duration::from_secs(30), fill(&mut cluster, delete)).await.expect("none is refused");
+    cluster.try_write(batch(0, delete), None).await.unwrap();
+    cluster.try_write(batch(0, |id| Change::Purge(id.into())), None).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -128,7 +128,7 @@ async fn a_lost_replica_is_rebuilt_elsewhere_if_its_copy_does_not_fit_the_target
 /// Of two replicas, one is down and the other is moving to the spare node, which has its copy. Returns the one
 /// that moves. The move can't end, since the other has not reported all that came before it.
 async fn with_a_copy_on_the_target() -> (Cluster, u32) {
-    let mut cluster = Cluster::with(settings(), 2).await;
+    let mut cluster = Cluster::without_early_repairs(settings(), 2).await;
     let [moved, down] = holders(&cluster)[..] else { panic!("there are two replicas") };
     cluster.write(5).await;
     cluster.await_collection_of_parts().await;
