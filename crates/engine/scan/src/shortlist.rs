@@ -15,6 +15,8 @@ use tideline_model::Score;
 /// Tightening or pruning a shorter list would cost more than it saves.
 const MIN_TIGHTENED: usize = 8;
 const MIN_PRUNED: usize = 64;
+/// Very close bounds allow mostly for rounding, whose errors don't cancel. So an estimate is lowered by this share of itself.
+const ROUNDING_MARGIN: f32 = 1e-5;
 
 #[derive(Clone, Copy)]
 pub struct Survivor {
@@ -28,10 +30,12 @@ pub struct Survivor {
 }
 
 impl Survivor {
-    /// The point that lies this `share` of the way from its lower bound to its upper.
+    /// A score that it very likely reaches: the point this `share` of the way from its lower bound to its upper, less a
+    /// little for rounding.
     #[inline]
-    pub fn between(&self, share: f32) -> f32 {
-        ((1.0 - share) * self.lower + share * self.upper).min(self.upper)
+    pub fn estimate(&self, share: f32) -> f32 {
+        let point = (1.0 - share) * self.lower + share * self.upper;
+        (point - ROUNDING_MARGIN * point.abs()).max(self.lower)
     }
 }
 
@@ -136,8 +140,8 @@ impl Shortlist {
     pub fn push(&mut self, survivor: Survivor) {
         self.survivors.push(survivor);
         if let Some((leaders, share)) = &mut self.leaders
-            && survivor.between(*share) > self.threshold
-            && let Some(reached) = leaders.add([survivor.between(*share)]).filter(|&it| it > self.threshold)
+            && survivor.estimate(*share) > self.threshold
+            && let Some(reached) = leaders.add([survivor.estimate(*share)]).filter(|&it| it > self.threshold)
         {
             (self.threshold, self.speculative_up_to) = (reached, Some(reached));
         }
@@ -246,7 +250,11 @@ pub mod tests {
 
     #[test]
     fn a_point_lies_between_the_bounds() {
-        assert_eq!([0.0, 0.25, 1.0].map(|share| survivor(0, 4.0, 12.0).between(share)), [4.0, 6.0, 12.0]);
+        assert_eq!(
+            [0.0, 0.25, 1.0].map(|share| survivor(0, 4.0, 12.0).estimate(share).round()),
+            [4.0, 6.0, 12.0]
+        );
+        assert_eq!(survivor(0, 1.0, 1.000001).estimate(0.4), 1.0, "only rounding parts these bounds");
     }
 
     #[test]

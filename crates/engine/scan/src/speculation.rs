@@ -190,10 +190,10 @@ mod tests {
     #[test]
     fn an_estimate_is_nearer_the_middle_the_more_errors_cancel() {
         let estimates = [4, 121, 3025]
-            .map(|dimensions| survivor(0, 0.0, 100.0).between(estimate_share(dimensions)).round());
+            .map(|dimensions| survivor(0, 0.0, 100.0).estimate(estimate_share(dimensions)).round());
         assert_eq!(estimates, [0.0, 25.0, 45.0]);
         assert_eq!(
-            survivor(0, NO_CUTOFF, 1.0).between(estimate_share(768)),
+            survivor(0, NO_CUTOFF, 1.0).estimate(estimate_share(768)),
             NO_CUTOFF,
             "it may lie on an earlier page"
         );

@@ -180,7 +180,7 @@ impl Job {
     }
 
     pub(super) fn estimate(&self, survivor: &Survivor) -> f32 {
-        survivor.between(estimate_share(self.vector().len()))
+        survivor.estimate(estimate_share(self.vector().len()))
     }
 
     /// Sets a speculative cutoff before the first slice.
