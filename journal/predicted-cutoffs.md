@@ -3,7 +3,7 @@
 Each node sends only its likely share of the top k, called a quota, and the coordinator asks again in the rare case that
 this was too little. We also built cutoffs that are predicted from the start of a scan, and removed them, because they
 failed too often on real orders of documents. For the top 10,000 from 400 shards, quotas cut the hits that are sent from
-59,000 to under 20,000.
+59,000 to under 20,000. Predictions came back later, with the right variance: see [Early cutoffs](early-cutoffs.md).
 
 The first protocol streamed the k-th best so far. For the top 10,000 from 400 shards that brought 59,000
 hits in against a target of 20,000, and 4 million if the cutoff came late. The design's model said that
