@@ -93,6 +93,7 @@ struct World {
     schema: Schema,
     model: Model,
     twin: Twin,
+    stored: Vec<Vec<f32>>,
     rng: SeededRng,
 }
 
@@ -106,12 +107,13 @@ impl World {
         );
         let schema = Schema { dimensions: Some(dimensions), metric, ..Schema::default() };
         let (model, passages_percent) = (Model::new(dimensions as usize, &mut rng), *rng.pick(&[0, 0, 40]));
-        let mut world = Self { twin: Twin::new(&schema), schema, model, rng };
+        let mut world = Self { twin: Twin::new(&schema), stored: Vec::new(), schema, model, rng };
         for (numbers, odd_in_1000) in [(0..1200, 3), (1000..2000, 200), (1990..2020, 200)] {
             world.twin.reopen();
             while world.twin.shard.merge_once().unwrap() {}
             let changes = numbers.map(|it| Change::Upsert(world.document(it, passages_percent, odd_in_1000)));
             let write = Write { changes: changes.collect() };
+            world.stored.extend(write.changes.iter().filter_map(|it| it.document()?.vector.clone()));
             world.twin.write(&world.schema.validate_write(write).unwrap());
         }
         world
@@ -131,25 +133,32 @@ impl World {
         Document { vector: self.rng.percent(97).then(vector), ..document }
     }
 
+    /// Many are some document's own vector, since its bounds are tightest for that query.
+    fn query(&mut self) -> Vec<f32> {
+        match self.rng.percent(50) {
+            true => self.rng.pick(&self.stored).clone(),
+            false => self.model.vector(self.schema.metric, 800, &mut self.rng),
+        }
+    }
+
     fn search(&mut self) -> Search {
-        let rng = &mut self.rng;
-        let vector = self.model.vector(self.schema.metric, 500, rng);
+        let (vector, rng) = (self.query(), &mut self.rng);
         let weights = Weights { text: *rng.pick(&WEIGHTS), vector: *rng.pick(&WEIGHTS) };
         let ranking = match rng.percent(50) {
             true => Ranking::Vector(vector),
             false => Ranking::Sum { text: TextQuery::new(&words(4, rng)), vector, weights },
         };
         let search = Search::top(*rng.pick(&[1, 2, 10, 100, 900, 3000]), ranking);
-        let (count, filter) = (rng.percent(30), rng.percent(25).then(|| self.similar()));
+        let (count, filter) = (rng.percent(30), rng.percent(50).then(|| self.similar()));
         self.schema.validate_search(Search { count, filter, ..search }).unwrap()
     }
 
     /// Its bound is some document's very score, or the next f32.
     fn similar(&mut self) -> Filter {
-        let vector = self.model.vector(self.schema.metric, 500, &mut self.rng);
+        let vector = self.query();
         let search = self.schema.validate_search(Search::top(1, Ranking::Vector(vector.clone()))).unwrap();
         let ranking = self.twin.case(&search, Snapshot(WRITES)).unwrap().all.hits;
-        let score = ranking[*self.rng.pick(&[0, 2, 60, 1000, ranking.len() - 1])].score.value();
+        let score = ranking[*self.rng.pick(&[0, 0, 0, 2, 60, 1000, ranking.len() - 1])].score.value();
         let similar = Filter::similar(vector, Score::new(*self.rng.pick(&[score, score.next_up()])));
         if self.rng.percent(40) { Filter::Not(Box::new(similar)) } else { similar }
     }
