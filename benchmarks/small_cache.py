@@ -67,8 +67,9 @@ class Group:
         (self.disk / "blkio.throttle.read_iops_device").write_text(f"{self.device} {reads_a_second}")
 
 
-def evict(folder: Path) -> None:
-    """A cached page counts for the group that read it first."""
+def forget_earlier_runs(folder: Path) -> None:
+    """A cached page counts for the group that read it first, and a node notices if its limit has been lowered."""
+    (folder / "memory-limit").unlink(missing_ok=True)
     for path in folder.rglob("*"):
         if path.is_file():
             with open(path) as file:
@@ -82,9 +83,7 @@ def heap_bytes(pid: int) -> int:
 @contextlib.contextmanager
 def limited_node(arguments: argparse.Namespace, rig: Rig, group: Group, limit_bytes: int) -> Iterator[Node]:
     folder = arguments.work / "data"
-    evict(folder)
-    # The node is to count as having always had this limit.
-    (folder / "memory-limit").unlink(missing_ok=True)
+    forget_earlier_runs(folder)
     options = ["--data", folder, "--listen", "127.0.0.1:0", "--memory-limit", limit_bytes]
     with group.running(pinned(arguments.cores, rig.program, "serve", *options)) as process:
         assert process.stdout
@@ -101,7 +100,7 @@ def rates(arguments: argparse.Namespace, rig: Rig, group: Group) -> None:
             bench(arguments, node, *Stream(node, KINDS, 50).options(), "--clients", 64, "--seconds", 4, "--checks", 0)
             cache_bytes = limit_bytes - heap_bytes(node.pid)
             print(f"Of {limit_bytes >> 20} MiB, the heap takes {heap_bytes(node.pid) >> 20}", flush=True)
-    evict(folder)
+    forget_earlier_runs(folder)
     # Each step is one run without cutoffs and one with them. The first after a change lets the cache settle.
     steps = ["", *["cached"] * arguments.runs, "", *["small"] * arguments.runs, "", *["slow"] * arguments.runs]
     options = ["--cutoffs", "none,streamed", "--runs", len(steps), "--seconds", arguments.seconds, "--clients", 512]
@@ -111,11 +110,11 @@ def rates(arguments: argparse.Namespace, rig: Rig, group: Group) -> None:
     with group.running(pinned(arguments.cores, *warm, example, folder, *options)) as process:
         assert process.stdout
         print("memory", process.stdout.readline(), sep=",", end="")
-        for step, following in zip(steps, [*steps[1:], ""], strict=True):
-            if (step, following) == ("", "small"):
+        for place, step in enumerate(steps):
+            if place > arguments.runs:
                 # The example also holds all the searches and their answers, so it is given the same page cache.
                 group.limit_memory(heap_bytes(process.pid) + cache_bytes)
-            elif (step, following) == ("", "slow"):
+            if place == 2 * (arguments.runs + 1):
                 group.limit_disk(arguments.reads)
             lines = [process.stdout.readline() for _ in range(2)]
             assert all(lines), "the example has failed"
