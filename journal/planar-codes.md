@@ -110,6 +110,32 @@ the rest of the sweep 19%, the other work of the scan threads 19%, and HTTP with
 Lone searches of these varied by a factor of two to four between runs, which shows nothing. So the target of at most 10% more is **not confirmed** for them or for Gaussian rows, and **the duplicates miss it**: a run under
 the profiler found 16%, with the sweep at 36% of the time in place of 30%. Two thirds of that sweep lay outside the dense kernel. We have not mended it.
 
+## Small searches
+
+A search of about 2,000 documents costs up to a fifth more than in 0.6.0, and two attempts did not mend that. These are CPU µs for a top 10 of 200,000 real rows, in process, with VNNI and all planes in memory.
+Both programs are `scan_cost` with more searches, the same allocator and no link-time optimisation. Each cell has the median and the range of five runs in turn, with new queries each time, on one core at a load average of 8.
+
+| | `c7f73982` | `67e3c9eb` | with a shorter first plan | and with reserved lists |
+|---|---|---|---|---|
+| One matter, alone | 84 (79 to 97) | 90 (88 to 108) | 103 (93 to 123) | 100 (88 to 106) |
+| One matter, 96 at a time | 85 (79 to 121) | 91 (90 to 126) | 96 (91 to 104) | 98 (89 to 104) |
+| A sum there, alone | 119 (110 to 178) | 136 (129 to 151) | 155 (135 to 173) | 152 (130 to 191) |
+| A sum there, 96 at a time | 122 (110 to 178) | 137 (133 to 154) | 138 (127 to 177) | 149 (129 to 172) |
+| 1% by date, alone | 229 (193 to 303) | 234 (230 to 318) | 245 (219 to 264) | 253 (222 to 286) |
+| 120,000 rows, about a hundred copies of each, 96 at a time | 307 (276 to 316) | 269 (243 to 375) | 268 (244 to 294) | 287 (223 to 309) |
+
+By the medians a vector search in one matter is 7% dearer, a sum 12 to 14% and the date filter 2%. By the best runs they are 11 to 14%, 17 to 21% and 19% dearer. **So the sum misses the limit of 10%, and the other two may.**
+Single runs that were not held to one core were worse: up to 35%, 50% and 32%, and 42% for the date filter in company. The duplicates were not dearer here, which leaves their loss through HTTP unexplained.
+Nor was the unfiltered top 10 in company, at 277 to 323 against 352 to 453, in three runs not held to one core.
+
+We had guessed at the cost of rotating and coding the query, but the profile shows no rise there, and a top 10 takes no sample. Then we tried two changes, and kept neither, since neither gained:
+
+- **A shorter first plan.** A query's first plan has no threshold, so 512 rows go through all planes. We ended it after the groups that hold 48 wanted rows.
+- **Reserved lists.** Allocation had risen in the profile, so each list of pairs began with room for 192.
+
+In one matter the profile is flat, with no function above 8%. A sum has one new cost: `least_enough` bisects whenever the threshold rises, for about 4 µs a search.
+With the date filter most of the scan's time is in the three functions that fetch and multiply scattered lines. They ask for those in bursts, and spreading the fetches, as the dense part does, is untried.
+
 ## AMX
 
 The kernel is written against six instructions, and a twin in plain Rust carries them out on every machine. A node with AMX runs both on a trial when it starts, and uses VNNI unless all sums agree.
