@@ -35,3 +35,6 @@ My first version read each file's postings whole for that check. On many threads
 A replica that one step of the hashing would cover, 16 MiB, is still hashed first. So is one that has met damage, or it would serve again at once from the same files.
 
 The hash chain is still recomputed from every change's digest, on one thread, and the ids of later history are looked up in the older live segments. So a start reads about 50 bytes for each old version, though it keeps none.
+
+At first `/readyz` didn't wait for the hashing. But a ready node is the promise that another disk may be lost, and a node with a flipped bit was ready until the hashing reached it.
+So readiness waits too. The node answers searches meanwhile, but a load balancer or a rolling upgrade waits about twice the time that the disk needs to read the files.

@@ -280,7 +280,7 @@ impl Replication {
     }
 
     /// Whether this start of the node is registered, and every replica that the cluster counts on is serving,
-    /// and has on its disk all that it caught up with. Only then may another disk be lost.
+    /// has hashed its files, and has on its disk all that it caught up with. Only then may another disk be lost.
     pub fn is_ready(&self) -> bool {
         let cluster_state = self.log.cluster_state();
         let replica_table = self.replica_table.borrow();
@@ -290,7 +290,11 @@ impl Replication {
                 .shard(shard_ref)
                 .is_some_and(|shard| shard.replicas.iter().any(|each| each.node == self.me()))
         };
-        let is_back = |replica: &Replica| replica.phase().takes_searches() && !replica.owes_a_checkpoint();
+        let is_back = |replica: &Replica| {
+            replica.phase().takes_searches()
+                && !replica.owes_a_checkpoint()
+                && replica.index().is_none_or(|index| index.is_verified())
+        };
         let is_fine = |replica: &Arc<Replica>| is_back(replica) || !is_owed(replica.shard_ref);
         replica_table.placed_at.is_some() && replica_table.replicas.values().all(is_fine)
     }

@@ -40,7 +40,7 @@ pub fn waiting_for(node: &Node) -> Option<Error> {
         Some(reason) => Error::new(ErrorCode::NoQuorum, reason),
         None => Error::new(
             ErrorCode::ShardRejoining,
-            "some replicas on this node are catching up, or wait for room on its disk",
+            "some replicas on this node are catching up, are checking their files, or wait for room on its disk",
         ),
     })
 }

@@ -294,3 +294,24 @@ async fn a_large_replica_is_hashed_behind_its_start_and_reports_nothing_if_it_is
     cluster.check().await;
     until("the sound copy has been hashed", || reported().is_some()).await;
 }
+
+/// An operator may lose another disk as soon as this node is ready. Tiny steps make the hashing take a while.
+#[tokio::test(start_paused = true)]
+async fn a_node_is_never_ready_on_files_that_were_damaged_before_its_start() {
+    let never = Duration::from_secs(1 << 20);
+    let cluster =
+        with_checkpoints(Settings { scrub_interval: never, chunk_bytes: 1, ..Settings::small() }, 3).await;
+    let disk = cluster.kill(1);
+    let files = disk.files().into_iter().filter(|(path, _)| path.starts_with(&folder(&cluster, 0)));
+    disk.flip_bit(&files.max_by_key(|&(_, length)| length).unwrap().0, 0);
+    cluster.hold(1, [2, 3], Copy);
+    cluster.start(1, disk);
+    let (node, mut has_served) = (cluster.node(1), false);
+    for _ in 0..10_000 {
+        let replicas = node.replication.status().replicas;
+        has_served |= !replicas.is_empty() && replicas.iter().all(|it| it.phase == ReplicaPhase::Serving);
+        assert!(!node.replication.is_ready());
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(has_served, "searches don't wait for the hashing");
+}
