@@ -16,6 +16,10 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.
 - [Many shards on one node](many-shards.md): views without futures, endings in batches, and cache misses that remain.
 - [The CPU of the default mix](cpu-of-the-default-mix.md): a profile, too many threads, the price of HTTP/2, and why the benchmark did not rise.
+- [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.
+- [Hubs and epochs](hubs-and-epochs.md): half the packets saved only a fifth of the CPU.
+- [Large fetches](large-fetches.md): they leave the async threads.
+- [Collapse and batches](collapse.md): groups from pages of the ordinary ranking, with no new proof.
 
 ## Scanning one shard
 
@@ -32,6 +36,12 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Boolean search](boolean-search.md): positions as bitsets, confirmed only for contenders, in steps that can pause.
 - [What a hit costs](cost-of-a-hit.md): inline ids, a radix sort, and many small passes that added up.
 - [Tokens that never move](analyzer.md): pinned Unicode, the rule for CJK, and `match` expressions.
+- [Planar codes](planar-codes.md): a step for each dimension, planned depths, and the kernels' roofline.
+- [Deep searches score together](scoring-together.md): shared reads of f32 rows, beside FAISS.
+- [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
+- [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.
+- [Passages](passages.md): hidden inside the block of codes, so that no floor can count them.
+- [The filters `similar` and `_written`](similar.md): proven bounds in the index, and a vector search as the short cut.
 
 ## Storage
 
@@ -40,7 +50,9 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Lists, dates and texts](attribute-types.md): where a string gets its type, and adding attributes without telling the replicas.
 - [Checksums](checksums.md): why a flipped bit can't change an answer, even under a memory map.
 - [Loading, and what a document takes](loading-and-size.md): memory, the rate of a load, and searches beside it.
-- [Segment format 2](segment-format-2.md): the design of sections that are read apart, codes with one step for each dimension, passages and a sample.
+- [Segment format 2](segment-format-2.md): named sections with checked pages halve the heap, and old versions take none.
+- [Vector files](vector-files.md): merges adopt files of f32 vectors, and what else loading costs.
+- [Quick starts](quick-starts.md): a replica serves after reading what it pins, and hashes the rest before it reports.
 
 ## Writes and the cluster
 
@@ -90,6 +102,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Loading without overwriting](loads.md): the server compares, skips and replaces, so that no client has to.
 - [Erasure by a move](erasure-by-a-move.md): a replica that has no room to erase a purge leaves its node.
 - [Purges of kept data](purges-of-kept-data.md): erasing from a lost history, by the collection's uid.
+- [Going on after a power cut](going-on-after-a-power-cut.md): when voters may do without some nodes, and what the model found.
+- [Planning by zones and bytes](planning-by-zones-and-bytes.md): the rule of the spread, sizes in the log, and room for writes.
 
 ## Custody and access
 
