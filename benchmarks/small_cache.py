@@ -132,14 +132,14 @@ def hostile_vectors(name: str) -> np.ndarray:
         vectors = np.tile(vectors[:20], (len(vectors) // 20, 1)) + 1e-4 * vectors * (
             dice.random((len(vectors), 1)) < 0.5
         )
-    return (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).astype(np.float32)
+    return np.asarray(vectors / np.linalg.norm(vectors, axis=1, keepdims=True), np.float32)
 
 
 def hostile(arguments: argparse.Namespace, rig: Rig, group: Group) -> None:
     collections = {name: hostile_vectors(name) for name in ("gaussian", "two-models", "duplicates")}
     with rig.serve(arguments.work / "data", arguments.cores + rig.spare_cores) as node:
-        for name, vectors in collections.items():
-            upload(node, name, vectors)
+        for name in collections:
+            upload(node, name, collections[name])
     limit_bytes = int(BYTES_A_DOCUMENT * (arguments.documents + 2 * len(collections) * HOSTILE_DOCUMENTS))
     with limited_node(arguments, rig, group, limit_bytes) as node:
         ordinary = [*Stream(node, KINDS, 50).options(), "--seconds", arguments.seconds, "--checks", 0]
@@ -196,7 +196,9 @@ def keep_searching(
             continue
         outcomes.append((time.monotonic() - began, answer["profile"].get("disk_reads", 0)))
         answers.append((query, [hit["score"] for hit in answer["hits"]]))
-    for query, scores in answers[:8] if vectors is not None else []:
+    if vectors is None:
+        return outcomes
+    for query, scores in answers[:8]:
         assert np.allclose(scores, np.sort(vectors @ query)[:-11:-1], rtol=0, atol=2e-6), "WRONG ANSWER"
     return outcomes
 
