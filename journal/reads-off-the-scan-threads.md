@@ -76,3 +76,9 @@ The cure for that is fewer vectors for each search: closer bounds, or the later 
 | 20 vectors, each with 2,500 copies and 2,500 near copies | 5.8 s, 1,791 | 92 and 336 | 0 |
 
 None was refused. For the last three, the scores of each client's first eight answers were those that NumPy gives.
+
+## A simulated disk that looked like a collapse
+
+Simulated files now miss the cache one time in four. `an_overload_is_served_at_capacity_refused_promptly_and_leaves_no_trace` then served 0.57 of its capacity at five times the load, and 1.05 at twice.
+We suspected admission, the guessed statistics and the new order of passes, and switching each off changed nothing. But five times the load by itself gave 1.00 to 1.08. The test measures its capacity before the first
+checkpoint, and its second overload comes after it, when reads take up to 40 ms and a turn each. Those runs are about cores, so their files are all cached again, as they had been. An overload of a slow disk has no such test yet.

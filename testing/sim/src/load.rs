@@ -8,6 +8,7 @@ use tideline_corpus::{Corpus, Kind, Mix, SeededRng, Shape};
 use tideline_model::{ErrorCode, NodeId, RankKey, Result, Search, Snapshot};
 use tideline_node::{Node, Settings};
 use tideline_reference::History;
+use tideline_runtime::SimulatedCache;
 use tideline_scan::Engine;
 use tideline_scheduler::{Account, RequestContext, Scheduler};
 use tideline_search::Options;
@@ -89,6 +90,9 @@ impl BusyCluster {
         let network = SimulatedNetwork::new(SeededRng::new(&[seed, 2]));
         let cluster =
             Cluster::of(NODES, NODES, network, Settings::default(), engine, SeededRng::new(&[seed, 0]));
+        // All files are cached. Otherwise the capacity that a test has measured would halve at the first checkpoint.
+        let cache = SimulatedCache { hit_rate: 1.0, longest_read: Duration::ZERO };
+        cluster.machines.values().for_each(|machine| machine.disk.set_cache(cache));
         let mut busy = Self { cluster, rng: SeededRng::new(&[seed, 1]), searches: Default::default() };
         let settings = tideline_corpus::Settings {
             seed,
