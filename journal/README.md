@@ -16,6 +16,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.
 - [Many shards on one node](many-shards.md): views without futures, endings in batches, and cache misses that remain.
 - [The CPU of the default mix](cpu-of-the-default-mix.md): a profile, too many threads, the price of HTTP/2, and why the benchmark did not rise.
+- [Early cutoffs](early-cutoffs.md): what the nodes have scanned predicts a cutoff for any k, and vectors are read last.
 - [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.
 - [Hubs and epochs](hubs-and-epochs.md): half the packets saved only a fifth of the CPU.
 - [Large fetches](large-fetches.md): they leave the async threads.
@@ -37,6 +38,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [What a hit costs](cost-of-a-hit.md): inline ids, a radix sort, and many small passes that added up.
 - [Tokens that never move](analyzer.md): pinned Unicode, the rule for CJK, and `match` expressions.
 - [Planar codes](planar-codes.md): a step for each dimension, planned depths, and the kernels' roofline.
+- [Fuller passes](fuller-passes.md): a busy node spends a quarter of the latency goal on gathering searches.
 - [Deep searches score together](scoring-together.md): shared reads of f32 rows, beside FAISS.
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
 - [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.
@@ -52,6 +54,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Loading, and what a document takes](loading-and-size.md): memory, the rate of a load, and searches beside it.
 - [Segment format 2](segment-format-2.md): named sections with checked pages halve the heap, and old versions take none.
 - [Vector files](vector-files.md): merges adopt files of f32 vectors, and what else loading costs.
+- [Reads off the scan threads](reads-off-the-scan-threads.md): parking, handing a core over, and reading vectors past the cache.
+- [Work in bounded pieces](work-in-bounded-pieces.md): parts, history and erasures in pieces, and pools of memory.
 - [Quick starts](quick-starts.md): a replica serves after reading what it pins, and hashes the rest before it reports.
 
 ## Writes and the cluster
@@ -527,7 +531,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: an HTTP/2 write that had been sent whole was dropped at a hang-up or a reset](bug-e-http2-write-dropped-at-a-hang-up.md)
 - [E: purges of absent ids stayed in memory](bug-e-idle-purges-fill-memory.md)
 - [E: a full node stays closed if its first start after an upgrade is interrupted](bug-e-interrupted-upgrade-stays-closed.md)
-- [E: A backup of one very large write of patches passes a full node's memory limit (open)](bug-e-large-write-of-patches-is-read-whole.md)
+- [E: A backup of one very large write of patches passes a full node's memory limit](bug-e-large-write-of-patches-is-read-whole.md)
 - [E: the `like` of an access filter could not pause](bug-e-like-of-an-access-filter.md)
 - [E: a limit that is lowered as a node is upgraded goes unnoticed](bug-e-limit-lowered-in-an-upgrade.md)
 - [E: a load took a very small node past its memory limit](bug-e-load-on-a-very-small-node.md)
@@ -535,7 +539,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [E: a long sort value in `after` took memory that was not reserved](bug-e-long-after.md)
 - [E: four long highlightings blocked all others, and went on after a cancel](bug-e-long-highlights.md)
 - [E: a start ignores a lowered memory limit](bug-e-lowered-limit.md)
-- [E: a move just after a large write takes a small node past its memory limit (open)](bug-e-move-after-a-large-write.md)
+- [E: a move just after a large write takes a small node past its memory limit](bug-e-move-after-a-large-write.md)
 - [E: moving the parts of a file passes a lowered memory limit](bug-e-moved-parts-fill-memory.md)
 - [E: building a patched column could not pause](bug-e-patched-column-cannot-pause.md)
 - [E: After a read error, a replica never looked at its files again](bug-e-read-error-is-final.md)
@@ -577,7 +581,7 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: A move to a full disk was never planned anew](bug-f-move-to-a-full-disk.md)
 - [F: A move waited for ever for a target that lacked memory](bug-f-move-to-a-node-without-memory.md)
 - [F: A move never ended once its new set had lost its majority](bug-f-move-without-a-majority.md)
-- [F: A full node with a very small limit lacks the memory to erase a purge (open)](bug-f-no-memory-to-erase.md)
+- [F: A full node with a very small limit lacks the memory to erase a purge](bug-f-no-memory-to-erase.md)
 - [F: The simulated operator put no logs back beside an empty learner](bug-f-operator-misreads-a-count.md)
 - [F: Peers kept purged text for a replica whose disk was full](bug-f-peers-keep-purged-parts.md)
 - [F: A cluster below version 4 waits for good after a power cut just after a drain](bug-f-power-cut-after-an-early-drain.md)
