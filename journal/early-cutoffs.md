@@ -20,7 +20,7 @@ With six planes in memory a shard reads 14 to 16 rows for its own top 3.
 
 | option | cost | the cutoff's rank at 400 shards, by arithmetic: top 10; top 10,000 |
 |---|---|---|
-| A copy of a thirty-second of the codes, chosen by the ids' hashes, as [the format](segment-format-2.md#the-sample) planned | 13 pinned bytes a document. A second scan of those rows, with no cutoff, which needs company of its own. | about 13 k; 1.2 k |
+| A copy of a thirty-second of the codes, chosen by the ids' hashes, as [the format](segment-format-2.md) planned | 13 pinned bytes a document. A second scan of those rows, with no cutoff, which needs company of its own. | about 13 k; 1.2 k |
 | **What has been scanned, as a cluster sample** | Nothing | after a thirty-second, about 13 k; 2 k. It then rises. |
 
 The second rests on the same hash. It deals the winners to the nodes at random. If a node begins at a random slice, each of its

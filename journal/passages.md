@@ -9,7 +9,7 @@ A model reads only the beginning of a text. In a trial with 77 long contracts, w
 passages for 63. Passages as documents of their own break Boolean search, counts and tags.
 
 The danger is a false floor. A shortlist raises its threshold once `limit + 1` candidates surely reach it. If 300 passages of one contract count as 300
-candidates, true hits are dropped, and `prove` can't notice. [The design of the format](segment-format-2.md#passages) lists four such errors.
+candidates, true hits are dropped, and `prove` can't notice. [The design of the format](segment-format-2.md) lists four such errors.
 
 ## The options
 

@@ -11,7 +11,7 @@ codes and removed the [old kernel](principal-prefixes.md). Unless it says otherw
 ## The problem
 
 The sweep took 55% of a full shard's CPU, and was 4.5 to 5 times from its roofline on a Xeon. Each row had a step for each plane, so every plane's sums went through `f32` and a test.
-A trial in C, with the design of [segment format 2](segment-format-2.md#codes), was 2.2 times faster on that Xeon with VNNI. It had no proof, no filters and no outliers.
+A trial in C, with the design of [segment format 2](segment-format-2.md), was 2.2 times faster on that Xeon with VNNI. It had no proof, no filters and no outliers.
 
 ## Whose units?
 
