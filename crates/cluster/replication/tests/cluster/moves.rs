@@ -127,16 +127,27 @@ async fn a_lost_replica_is_rebuilt_elsewhere_if_its_copy_does_not_fit_the_target
 
 /// Of two replicas, one is down and the other is moving to the spare node, which has its copy. Returns the one
 /// that moves. The move can't end, since the other has not reported all that came before it.
-async fn with_a_copy_on_the_target() -> (Cluster, u32) {
-    let mut cluster = Cluster::without_early_repairs(settings(), 2).await;
+async fn with_a_copy_on_the_target(repairs_early: bool) -> (Cluster, u32) {
+    let mut cluster = if repairs_early {
+        Cluster::with(settings(), 2).await
+    } else {
+        Cluster::without_early_repairs(settings(), 2).await
+    };
     let [moved, down] = holders(&cluster)[..] else { panic!("there are two replicas") };
     cluster.write(5).await;
     cluster.await_collection_of_parts().await;
     cluster.write(1).await;
     cluster.kill(down);
     move_to_spare(&cluster, moved).await;
-    sleep(Duration::from_secs(20)).await;
-    assert!(cluster.collection("cases").shards[0].moving.is_some_and(|it| it.to.durable == Some(it.through)));
+    let has_copy =
+        || cluster.collection("cases").shards[0].moving.is_some_and(|it| it.to.durable == Some(it.through));
+    // An early repair would soon put the target in the place of the replica that is down.
+    if repairs_early {
+        until("the target has its copy", has_copy).await
+    } else {
+        sleep(Duration::from_secs(20)).await
+    }
+    assert!(has_copy());
     (cluster, moved)
 }
 
@@ -152,43 +163,49 @@ async fn await_every_write_on(cluster: &Cluster, node: u32) {
 
 #[tokio::test(start_paused = true)]
 async fn a_drained_target_keeps_the_last_copy_until_a_replica_has_it_again() {
-    let (cluster, moved) = with_a_copy_on_the_target().await;
-    cluster.kill(moved);
-    sleep(Duration::from_secs(20)).await;
-    drain(&cluster, SPARE, true).await;
-    sleep(Duration::from_secs(20)).await;
-    cluster.start(moved, MemoryDisk::default());
-    await_every_write_on(&cluster, moved).await;
-    await_no_move(&cluster).await;
+    for repairs_early in [false, true] {
+        let (cluster, moved) = with_a_copy_on_the_target(repairs_early).await;
+        cluster.kill(moved);
+        sleep(Duration::from_secs(20)).await;
+        drain(&cluster, SPARE, true).await;
+        sleep(Duration::from_secs(20)).await;
+        cluster.start(moved, MemoryDisk::default());
+        await_every_write_on(&cluster, moved).await;
+        await_no_move(&cluster).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_target_keeps_the_last_copy_for_when_it_returns() {
-    let (cluster, moved) = with_a_copy_on_the_target().await;
-    let disk = cluster.kill(SPARE);
-    cluster.kill(moved);
-    cluster.start(moved, MemoryDisk::default());
-    sleep(tideline_consensus::Settings::default().dead_after + Duration::from_secs(20)).await;
-    cluster.start(SPARE, disk);
-    await_every_write_on(&cluster, moved).await;
+    for repairs_early in [false, true] {
+        let (cluster, moved) = with_a_copy_on_the_target(repairs_early).await;
+        let disk = cluster.kill(SPARE);
+        cluster.kill(moved);
+        cluster.start(moved, MemoryDisk::default());
+        sleep(tideline_consensus::Settings::default().dead_after + Duration::from_secs(20)).await;
+        cluster.start(SPARE, disk);
+        await_every_write_on(&cluster, moved).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_target_keeps_the_last_copy_while_a_replica_with_an_empty_disk_has_yet_to_register() {
-    let (cluster, moved) = with_a_copy_on_the_target().await;
-    cluster.kill(moved);
-    // The node follows the log, but a disk that it can't read holds up its registration.
-    let disk = MemoryDisk::default();
-    disk.set_fault(DiskFault::NoDescriptors);
-    cluster.start(moved, disk);
-    sleep(Duration::from_secs(20)).await;
-    assert!(cluster.node(VOTER).log.seems_alive(NodeId(moved)));
-    assert!(cluster.collection("cases").shards[0].holder(NodeId(moved)).unwrap().durable.is_some());
-    drain(&cluster, SPARE, true).await;
-    sleep(Duration::from_secs(20)).await;
-    cluster.kill(moved);
-    cluster.start(moved, MemoryDisk::default());
-    await_every_write_on(&cluster, moved).await;
+    for repairs_early in [false, true] {
+        let (cluster, moved) = with_a_copy_on_the_target(repairs_early).await;
+        cluster.kill(moved);
+        // The node follows the log, but a disk that it can't read holds up its registration.
+        let disk = MemoryDisk::default();
+        disk.set_fault(DiskFault::NoDescriptors);
+        cluster.start(moved, disk);
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.node(VOTER).log.seems_alive(NodeId(moved)));
+        assert!(cluster.collection("cases").shards[0].holder(NodeId(moved)).unwrap().durable.is_some());
+        drain(&cluster, SPARE, true).await;
+        sleep(Duration::from_secs(20)).await;
+        cluster.kill(moved);
+        cluster.start(moved, MemoryDisk::default());
+        await_every_write_on(&cluster, moved).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
