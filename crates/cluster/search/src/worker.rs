@@ -1,6 +1,8 @@
 //! Works on this node's shards for any coordinator. An attempt is one task and one scan, however
 //! many shards it is for.
 
+mod answers;
+
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -13,8 +15,8 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_index::View;
 use tideline_model::{
-    CollectionId, Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardQuery, ShardTerms,
-    Statistics, TallyQuery, TextQuery, run_steps,
+    CollectionId, Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardQuery, Statistics,
+    TextQuery, run_steps,
 };
 use tideline_protocol::{
     AttemptId, Frame, Guess, NodeRequest, NodeScan, Order, Reply, RunningTask, Scoring, ScoringBasis,
@@ -38,13 +40,11 @@ use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::routes::Route;
 use crate::shelves::Shelves;
 use crate::turns::in_turns;
-use crate::{Settings, fetch, guessing, hidden, hit_details, last_versions, past, report, tally};
+use crate::{Settings, guessing, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
 const QUICK_TERMS: usize = 32;
-/// Likewise, looking up no more ids than this.
-const QUICK_IDS: usize = 32;
 /// A decoded task takes about this many times its encoded size, unless its values are short.
 const DECODING_FACTOR: usize = 2;
 /// What a scan takes for each hit that it may return: among its best so far, as a key, and in a frame.
@@ -307,113 +307,6 @@ impl LeafTask {
         if let Origin { node, route: Route::Via(relay), .. } = self.channel.coordinator {
             self.worker.log.pull_through(relay, node, needs).await;
         }
-    }
-
-    async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
-        let worker = &self.worker;
-        let view = match task {
-            Task::Lifetimes | Task::Presence(None) | Task::WriteSize | Task::Chain => {
-                self.bare_view(part).await?
-            }
-            _ => self.view(part).await?,
-        };
-        Ok(match task {
-            Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
-            Task::StatisticsWithin(text, filter) => {
-                encode(&worker.statistics_within(&view, text, filter, Pacer::within(&self.room)).await?)
-            }
-            Task::Lifetimes => {
-                let (ids, room) = (part.ids.clone(), self.room.clone());
-                let lifetimes = move || {
-                    let changes = ids.iter().map(|id| view.supersessions(id)).sum::<Result<usize>>()?;
-                    let _held = room.hold(changes * past::LISTED_CHANGE_BYTES)?;
-                    ids.iter()
-                        .map(|id| view.lifetimes(id))
-                        .collect::<Result<Vec<_>>>()
-                        .map(|all| encode(&all))
-                };
-                worker.env.compute(0, lifetimes).await?
-            }
-            Task::Presence(_) | Task::Standings(..) | Task::LastVersions => {
-                self.look_up(view, part, task).await?
-            }
-            Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
-            Task::HidesAnyOf(earlier, filter) => {
-                worker.shelves.replay(&view, *earlier, &self.room).await?;
-                encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
-            }
-            Task::MayHaveDeleted(sought, access) => {
-                let _held = self.room.hold(view.bytes_to_judge_deletions())?;
-                encode(&hidden::may_have_deleted(&worker.env, view, sought.clone(), access.clone()).await?)
-            }
-            Task::Chain if view.is_chain_in_memory() => encode(&view.chain()?),
-            Task::Chain => encode(&worker.env.compute(0, move || view.chain()).await?),
-            Task::Salvage(query) => encode(
-                &past::scan_remains(
-                    &worker.env,
-                    &worker.engine.clone().within(self.room.clone()),
-                    view,
-                    query.clone(),
-                )
-                .await?,
-            ),
-            &Task::Fetch(include) => {
-                let ids = part.ids.clone();
-                let bytes = worker.settings.fetch_bytes;
-                encode(&worker.env.compute_parking(fetch::page(view, ids, include, bytes)).await?)
-            }
-            Task::Groups(by) => {
-                let (ids, by, bytes) = (part.ids.clone(), by.clone(), worker.settings.fetch_bytes);
-                worker.env.compute_parking(hit_details::groups(view, ids, by, bytes)).await?
-            }
-            Task::BestPassages(query) => {
-                let (ids, query, bytes) = (part.ids.clone(), query.clone(), worker.settings.fetch_bytes);
-                worker.env.compute_parking(hit_details::best_passages(view, ids, query, bytes)).await?
-            }
-            Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
-            Task::Tally(_) | Task::Terms(_) => unreachable!("shards share one copy of these"),
-        })
-    }
-
-    /// Answers a question that a write asks about its ids before it is committed.
-    async fn look_up(&self, view: View, part: &ShardRequest, task: &Task) -> Result<Bytes> {
-        let worker = &self.worker;
-        Ok(match task {
-            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids)?),
-            Task::Presence(None) => {
-                let ids = part.ids.clone();
-                encode(&worker.env.compute(0, move || view.presence(&ids)).await?)
-            }
-            Task::Presence(Some(filter)) => {
-                let ids = part.ids.clone();
-                let filter = filter.clone();
-                let mut pace = Pacer::within(&self.room);
-                let look_up = async move { view.presence_within(&ids, &filter, &mut pace).await };
-                encode(&in_turns(&worker.env, look_up).await?)
-            }
-            Task::Standings(since, filter) => {
-                let (ids, since, filter) = (part.ids.clone(), *since, filter.clone());
-                let mut pace = Pacer::within(&self.room);
-                let look_up = async move { view.standings(&ids, since, filter.as_ref(), &mut pace).await };
-                encode(&in_turns(&worker.env, look_up).await?)
-            }
-            Task::LastVersions => {
-                let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
-                encode(&worker.env.compute(0, move || last_versions::page(&view, &ids, bytes)).await?)
-            }
-            _ => unreachable!("no write asks this"),
-        })
-    }
-
-    async fn tally(&self, part: &ShardRequest, query: &Arc<TallyQuery>) -> Result<(Bytes, Held)> {
-        let (tallies, held) =
-            tally::tally(&self.worker.env, &self.room, self.view(part).await?, query.clone()).await?;
-        Ok((encode(&tallies), held))
-    }
-
-    async fn terms(&self, part: &ShardRequest, asked: &Arc<ShardTerms>) -> Result<(Bytes, Held)> {
-        let answer = report::count_terms(&self.worker.env, self.view(part).await?, asked.clone()).await?;
-        Ok((encode(&answer), Held::default()))
     }
 
     /// The shards that can be scanned. The others are refused at once.
