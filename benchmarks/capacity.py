@@ -10,9 +10,11 @@ each number comes from, and how well the model has predicted.
 
 import argparse
 
-# The CPU that a search takes on each node, on a Zen 5 that is fully loaded, is
-# MS_AT_A_MILLION x (millions of documents in a shard) ^ GROWTH.
-MS_AT_A_MILLION = 1.83
+# The CPU that a search takes on each node, at its highest rate on a Zen 3 and without cutoffs, is
+# FULL_SHARD_MS x (documents in a shard / FULL_SHARD_DOCUMENTS) ^ GROWTH.
+FULL_SHARD_DOCUMENTS = 5_000_000
+# This is measured by full_shard.py. GROWTH and USABLE were fitted to clusters of an earlier release.
+FULL_SHARD_MS = 5.17
 # A larger shard's hits are rarer, so more of its documents are ruled out early.
 GROWTH = 0.65
 # The nodes' share of their machines at the highest rate. Bursts, the network and the slowest machine take the rest.
@@ -22,13 +24,14 @@ PLANNED = 0.7
 
 REPLICAS = 3
 FILE_BYTES = 5_200
-HEAP_BYTES = 1_150
+HEAP_BYTES = 573
+PROCESS_GB = 0.15
 # Merges and the log of recent writes need room beside the files.
 DISK_HEADROOM = 1.5
 
 
 def search_ms(documents_each):
-    return MS_AT_A_MILLION * (documents_each / 1e6) ** GROWTH
+    return FULL_SHARD_MS * (documents_each / FULL_SHARD_DOCUMENTS) ** GROWTH
 
 
 def highest_rate(documents_each, cores):
@@ -43,9 +46,10 @@ def main():
     options = parser.parse_args()
     each = options.documents / options.nodes
     held_gb = each * REPLICAS / 1e9
+    heap_gb = PROCESS_GB + held_gb * HEAP_BYTES
     print(f"Each of {options.nodes} nodes needs, for {options.rate:,.0f} searches a second:")
     print(f"  cores   {options.rate / PLANNED / highest_rate(each, 1):.1f}, at {search_ms(each):.2f} ms a search")
-    print(f"  memory  {held_gb * (HEAP_BYTES + FILE_BYTES):.1f} GB, of which {held_gb * HEAP_BYTES:.1f} are not cache")
+    print(f"  memory  {heap_gb + held_gb * FILE_BYTES:.1f} GB, of which {heap_gb:.1f} are not cache")
     print(f"  disk    {held_gb * FILE_BYTES * DISK_HEADROOM:.1f} GB")
 
 

@@ -49,3 +49,31 @@ A lone search that matches nothing cost 300 µs on a node of two threads, and on
 | Boxing the search's future, which each layer of the router copied | Kept. Within the noise of the busy machine. |
 | A lone leader answers a read without waking Raft's task | 236 to 306 µs against 288 to 331 (2037a537). It took a group of one for this node's own, so a former leader served stale reads, which the tests of moving votes caught. b33ccf59 mended that, but a second rule for reads isn't worth 30 µs, and it was removed. |
 | Fewer async threads than cores | Not tried further: short searches run on those threads, so their highest rate would fall. |
+
+## Three runs in turn
+
+`benchmarks/cheap_searches.py` ran release builds on an AMD EPYC Zen 3, [with other benchmarks on other cores](full-shard-measured-again.md#the-method). The third runs had the busiest neighbours. All answers that were checked were right.
+
+| CPU of a search that matches nothing, µs | `c7f73982` | `67e3c9eb` | ratio of medians |
+|---|---|---|---|
+| Alone | 354, 360, 442 | 329, 356, 365 | 0.99 |
+| Among 64, HTTP/1.1 | 212, 178, 283 | 191, 173, 264 | 0.90 |
+| Among 64, HTTP/2 | 181, 165, 240 | 170, 151, 200 | 0.94 |
+
+The target was half. In the overloads, "in time" is a percentage of that run's closed loop, and "late" of what was sent.
+
+| | `c7f73982`: in time | late | `67e3c9eb`: in time | late |
+|---|---|---|---|---|
+| **Keywords:** closed loop, a second | 3,382, 4,438, 3,796 | | 4,401, 4,334, 3,956 | |
+| HTTP/2, 1.25 times | 91, 76, 80 | 5.0, 19.3, 7.4 | 80, 102, 71 | 0, 0, 0 |
+| HTTP/2, twice | 97, 76, 46 | 7.8, 3.2, 4.4 | 80, 71, 70 | 0, 1.2, 0.5 |
+| HTTP/1.1, 1.25 times | 80, 68, 56 | 14.3, 4.7, 5.0 | **19**, 71, 68 | 2.7, 0.5, 4.1 |
+| HTTP/1.1, twice | 67, 47, 36 | 3.8, 2.3, 3.9 | **4**, 52, 56 | **26.8**, 1.2, 1.5 |
+| **Default mix:** closed loop, a second | 1,400, 1,662, 1,075 | | 1,552, 1,545, 1,394 | |
+| HTTP/2, 1.25 times | 112, 83, 105 | 1.7, 9.4, 3.8 | 86, 104, 113 | 0, 0, 0 |
+| HTTP/2, twice | 100, 97, 134 | 4.7, 1.5, 5.1 | 69, 106, 94 | 0, 0, 0 |
+| HTTP/1.1, 1.25 times | 84, 81, 122 | 5.7, 7.2, 0 | 61, 84, 85 | 8.0, 4.8, 5.9 |
+| HTTP/1.1, twice | 61, 74, 116 | 2.1, 2.4, 5.6 | 79, 93, 79 | 1.8, 2.1, 3.4 |
+
+Over HTTP/2 late answers are nearly gone, but no more are in time than before. By medians, only the default mix over HTTP/2 reaches the target of 90%, as it did before.
+Over HTTP/1.1 some are still late, and the new program's first run of keywords collapsed, which no run of the old one did. We don't know why.
