@@ -42,8 +42,10 @@ It holds every answer against the shard's own without quota or cutoff.
 For the top 10, streaming costs **1.23 times** the final cutoff's CPU, where the target was 1.1. It reads 1.1 times the rows, which meets the target of 1.5. No search needed a repair.
 
 **The example did not finish.** That process printed nothing after the figures above, and was ended after ten minutes. Two more ran beside it on the default mix, with `--cutoffs streamed,none` and `--cutoffs lost,final`,
-and printed no figure in the same ten minutes. The lines had no times, and no stack was taken, so we don't know whether they were slow or stuck. The example waits for each reply without a deadline,
-so one request that the node never answers would look like this. So the mix with cutoffs, the top 10,000 and weighted sums by themselves are **not measured** on a full shard.
+and printed no figure in the same ten minutes. So the mix with cutoffs, the top 10,000 and weighted sums by themselves are **not measured** on a full shard.
+
+The likely cause is in the example, though we have only read the code and taken no stack. A node silently drops an attempt whose coordinator has said nothing for 2.4 s.
+The example never renews that lease with a probe, as a real coordinator does, and it waits for each reply without a deadline. With 512 in flight, the steps that did finish had a p99 of up to 2.0 s.
 
 ## Small shards
 
