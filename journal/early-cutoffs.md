@@ -104,3 +104,8 @@ A filtered scan is over before any cutoff but the last can arrive.
 
 The next thing to try is a scout: sweep some 2,000 rows on arrival, report, and join the pass only when the first cutoff has come.
 That would use the time for which a search is held anyway. We estimate that it saves under half of the gap.
+
+## Nine tenths are too many for three nodes
+
+Waiting for nine tenths of the shards before the last cutoff meant, on three nodes, waiting for all of them. One late node then kept the other two waiting, so it no longer stood out, and later searches met it again.
+`a_node_that_answers_probes_but_is_behind_gets_no_searches` caught that. The quorum now rises above four fifths only as far as one node can still be missing.

@@ -13,7 +13,8 @@ use crate::quota::winners_among_scanned;
 /// A cutoff costs a frame for each node, so there is one for each milestone. It is sent when this share of the
 /// milestone's reports is in, so that it doesn't wait for the slowest nodes.
 const QUORUM: f64 = 0.8;
-/// The last cutoff decides what is read and sent, so it waits for more of the shards.
+/// The last cutoff decides what is read and sent, so it waits for more of the shards, unless one slow node could
+/// then keep all others waiting.
 const LAST_QUORUM: f64 = 0.9;
 
 /// Collects the progress reports of one scan.
@@ -81,7 +82,9 @@ impl CutoffEstimator {
         if self.is_over || self.most_shards == 0 {
             return None;
         }
-        let is_last = self.swept >= ((LAST_QUORUM * f64::from(self.shards)) as u64).max(1);
+        let [usual, last] = [QUORUM, LAST_QUORUM].map(|share| (share * f64::from(self.shards)) as u64);
+        let all_but_one_node = u64::from(self.shards.saturating_sub(self.most_shards));
+        let is_last = self.swept >= all_but_one_node.clamp(usual, last).max(1);
         let is_passed = |&&it: &&u16| self.scanned as f64 >= QUORUM * f64::from(it) * f64::from(self.shards);
         let milestones = ScanProgress::MILESTONES.iter().filter(is_passed).count();
         if !is_last && milestones <= self.milestones {
