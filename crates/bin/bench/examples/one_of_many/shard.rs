@@ -19,9 +19,12 @@ use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tideline_transport::{LocalHub, Network, decode, encode};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, interval_at};
 
 const NODE: NodeId = NodeId(1);
 const COORDINATOR: NodeId = NodeId(2);
+/// A node drops a request whose coordinator stays silent.
+const RENEW_EVERY: Duration = Duration::from_millis(500);
 
 type Inboxes = Mutex<BTreeMap<AttemptId, mpsc::UnboundedSender<Reply>>>;
 
@@ -111,8 +114,17 @@ impl Shard {
         self.inboxes.lock().insert(attempt, sender);
         self.node.searcher.frame(COORDINATOR, encode(&Frame::Order(attempt, Order::Ask(request))));
         let mut scanned = Scanned::default();
+        let mut renewals = interval_at(Instant::now() + RENEW_EVERY, RENEW_EVERY);
         loop {
-            match inbox.recv().await.context("the inbox is open")? {
+            let reply = tokio::select! {
+                reply = inbox.recv() => reply.context("the inbox is open")?,
+                _ = renewals.tick() => {
+                    self.node.searcher.frame(COORDINATOR, encode(&Frame::Order(attempt, Order::Probe)));
+                    continue;
+                }
+            };
+            match reply {
+                Reply::Running(shards) if shards.is_empty() => bail!("the node has dropped a request"),
                 Reply::Progress(_, report) => {
                     advise(&report)
                         .into_iter()
