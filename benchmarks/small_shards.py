@@ -23,7 +23,9 @@ CASES = list(itertools.product(["vector", "sum"], [0, 100], [1, 64]))
 
 
 def bench(node: Node, *options: object) -> str:
-    return output(node.rig.bench_command(node.url, "--shape", "embedding", "--writes", 0, "--class-ms", 0, *options))
+    return str(
+        output(node.rig.bench_command(node.url, "--shape", "embedding", "--writes", 0, "--class-ms", 0, *options))
+    )
 
 
 def compare(arguments: argparse.Namespace, nodes: dict[str, Node], kind: str, in_one_matter: int, clients: int) -> str:
