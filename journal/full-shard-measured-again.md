@@ -85,3 +85,17 @@ So the others' p99 shows no gain. Their p99 without the greedy user was not meas
 
 The model gave a full shard 5.2 ms a search, on a Zen 5. It now takes the 5.17 ms measured here, on a Zen 3, so its cores stay as they were. We did not scale that to a Zen 5 or take off the cutoffs' sixth,
 since neither was measured for the mix. Four cores would need 375 searches a second each before any reserve, which is 2.2 times what was measured.
+
+## The mix with cutoffs
+
+`one_of_many` had never renewed its leases. Once it did, it ran to its end. These are three runs of 8 s in turn at `6db333d7`, on four cores of an idle AMD EPYC without AVX-512, after a load of five million documents.
+It is a closed loop of 512 searches, as frames, with no writes and no TLS, so the rates don't compare with those above. Every answer was checked down to its floor, against the shard's own without cutoffs.
+
+| cutoffs | searches a second and core | CPU ms | p99 ms | f32 rows | repaired |
+|---|---|---|---|---|---|
+| None | 284, 311, 324 | 3.40, 3.18, 3.08 | 1,002, 1,002, 905 | 4.8 | 0.2% |
+| Streamed | 338, 368, 362 | 2.93, 2.67, 2.72 | 870, 756, 762 | 1.2 | 0.15% |
+| Lost | 277, 304, 295 | 3.45, 3.12, 3.26 | 1,009, 982, 1,038 | 4.8 | 0.2% |
+| The final one, at the start | 430, 449, 434 | 2.28, 2.17, 2.24 | 619, 609, 611 | 0.9 | 0.05% |
+
+Without cutoffs a search costs 3.2 ms here, and 5.2 in `full_shard.py`. That run had HTTP, writes, an open loop and busy neighbours. We have not found how much each of those explains.
