@@ -139,7 +139,7 @@ impl Adversary {
                 });
             }
         }
-        self.schema.validate_write(Write { changes }).expect("the adversary keeps to the limits")
+        self.schema.validate_write(Write::new(changes)).expect("the adversary keeps to the limits")
     }
 
     /// A search without a snapshot. It has any ranking, and any filter that a shard can evaluate by

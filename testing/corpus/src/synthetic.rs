@@ -173,7 +173,7 @@ impl Corpus {
     }
 
     pub fn write(&self, numbers: Range<u64>) -> Write {
-        Write { changes: numbers.map(|number| Change::Upsert(self.document(number))).collect() }
+        Write::new(numbers.map(|number| Change::Upsert(self.document(number))).collect())
     }
 
     /// New content for one of the [revisable](Self::is_revisable) documents. `revision` must be

@@ -97,7 +97,7 @@ fn the_sample_case_is_searchable_by_meaning() {
     let schema = litigation::schema();
     let mut history = History::default();
     let changes = (0..3_000).map(|number| Change::Upsert(litigation::document(number))).collect();
-    history.apply(Snapshot(1), &schema.validate_write(Write { changes }).unwrap());
+    history.apply(Snapshot(1), &schema.validate_write(Write::new(changes)).unwrap());
     let search = Search::top(5, Ranking::Vector(litigation::embed("dumping toxic waste")));
     for hit in history.search(&schema.validate_search(search).unwrap(), Snapshot(1)).hits {
         let document = history.document(&hit.id, Snapshot(1)).unwrap();

@@ -38,7 +38,7 @@ pub fn writes() -> [Write; 4] {
             {"id": "3", "set": {"hot": false}, "unset": ["date"], "remove": {"tags": ["a"]}, "add": {"tags": ["b"]}},
         ]})),
         write(json!({"upsert": [document(1)], "delete": ["2", "absent"]})),
-        Write { changes: vec![Change::Purge("2".into())] },
+        Write::new(vec![Change::Purge("2".into())]),
     ]
 }
 

@@ -208,7 +208,7 @@ impl RetentionClient {
             Step::Upsert => Request::Write(self.upserts(), count),
             Step::Patch => Request::Write(self.patch(), count),
             Step::Repeat => Request::Write(self.writes[count - 1].1.clone(), count - 1),
-            Step::Purge => Request::Write(Write { changes: vec![Change::Purge(memo(self.purged))] }, count),
+            Step::Purge => Request::Write(Write::new(vec![Change::Purge(memo(self.purged))]), count),
             Step::SearchBeforePurge => Request::Search(self.writes[count - 2].0),
             Step::Search => Request::Search(at),
             Step::Salvage => {
@@ -233,12 +233,12 @@ impl RetentionClient {
                 passages: Vec::new(),
             })
         };
-        Write { changes: numbers.into_iter().map(upsert).collect() }
+        Write::new(numbers.into_iter().map(upsert).collect())
     }
 
     fn patch(&mut self) -> Write {
         let edit = Edit::new([("note".to_owned(), Operation::Set(Value::Keyword(note(self.purged))))].into());
-        let mut write = Write { changes: vec![Change::Patch(Patch::new(memo(self.purged), edit))] };
+        let mut write = Write::new(vec![Change::Patch(Patch::new(memo(self.purged), edit))]);
         write.salt(self.rng.next_u64().into());
         write
     }
@@ -292,8 +292,8 @@ impl RetentionClient {
             false => change.clone(),
         };
         let within = self.writes.iter().filter(|(number, _)| after < *number && *number <= page.through);
-        let expected = within
-            .map(|(number, write)| (*number, Write { changes: write.changes.iter().map(stored).collect() }));
+        let expected =
+            within.map(|(number, write)| (*number, Write::new(write.changes.iter().map(stored).collect())));
         expected
             .eq(page.writes.iter().cloned())
             .then_some(())

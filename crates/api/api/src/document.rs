@@ -88,7 +88,7 @@ impl WriteRequest {
             let located = |error| tideline_model::Error::invalid(format!("patch[{place}].{error}"));
             changes.push(Change::Patch(patch.into_patch().map_err(located)?));
         }
-        Ok((Write { changes }, self.idempotency_key))
+        Ok((Write::new(changes), self.idempotency_key))
     }
 }
 

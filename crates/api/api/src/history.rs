@@ -13,8 +13,8 @@ use utoipa::ToSchema;
 
 use crate::json::object;
 use crate::{
-    ArchivedPatches, Attribute, CollectionSettings, DocumentBody, FilterBody, KeyEndBody, SealedKeyEnds,
-    Vector,
+    ArchivedPatches, Attribute, AuthorBody, CollectionSettings, DocumentBody, FilterBody, KeyEndBody,
+    SealedKeyEnds, Vector,
 };
 
 /// The documents to erase from every snapshot, past ones included.
@@ -161,6 +161,8 @@ object!(SealFiles);
 pub struct ArchivedWrite {
     #[schema(value_type = u64)]
     pub number: Snapshot,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub author: Option<AuthorBody>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub upsert: Vec<DocumentBody>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -242,7 +244,8 @@ impl HistoryBody {
                 self.writes.push(piece);
                 continue;
             };
-            let ArchivedWrite { number: _, upsert, delete, purge, erased, patch, erased_patch } = piece;
+            let ArchivedWrite { number: _, author: _, upsert, delete, purge, erased, patch, erased_patch } =
+                piece;
             write.upsert.extend(upsert);
             write.delete.extend(delete);
             write.purge.extend(purge);
@@ -384,7 +387,7 @@ impl Seal {
 
 impl From<(Snapshot, Write)> for ArchivedWrite {
     fn from((number, mut write): (Snapshot, Write)) -> Self {
-        let mut archived = Self { number, ..Self::default() };
+        let mut archived = Self { number, author: write.author.take().map(Into::into), ..Self::default() };
         archived.patch =
             PatchGroup::extract(&mut write.changes).into_iter().map(ArchivedPatches::new).collect();
         for change in write.changes {
@@ -419,6 +422,7 @@ impl ArchivedWrite {
         for Erased { id, content, .. } in self.erased_patch {
             changes.push(Change::ErasedPatch { id, content: content.parse()? });
         }
-        Ok((self.number, Write { changes }))
+        let author = self.author.map(AuthorBody::into_author).transpose()?;
+        Ok((self.number, Write { changes, author }))
     }
 }

@@ -8,6 +8,7 @@
 
 mod answer;
 mod attribute;
+mod author;
 mod batch;
 mod cluster;
 mod collection;
@@ -40,6 +41,7 @@ mod vector;
 
 pub use answer::{Highlight, HitBody, SearchResponse};
 pub use attribute::Attribute;
+pub use author::AuthorBody;
 pub use batch::{BatchRequest, BatchResponse};
 pub use cluster::{
     ClusterBody, Done, GoOnWithout, LocalReplica, MoveBody, NodeBody, NodeUsageBody, PauseRepairs,

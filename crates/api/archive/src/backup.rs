@@ -369,7 +369,7 @@ impl PurgeNotes {
 
     fn erased(&self, number: Snapshot, write: Write, cluster_by: Option<&str>) -> Write {
         let erased = |change| if self.erase(number, &change) { change.erased(cluster_by) } else { change };
-        Write { changes: write.changes.into_iter().map(erased).collect() }
+        Write { changes: write.changes.into_iter().map(erased).collect(), ..write }
     }
 
     fn erase(&self, number: Snapshot, change: &Change) -> bool {

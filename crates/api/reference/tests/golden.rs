@@ -32,7 +32,7 @@ fn answer(metric: Metric, query: impl Into<Query>, snapshot: u64) -> String {
     let schema = Schema { dimensions: Some(37), metric, ..Schema::default() };
     let mut history = History::default();
     for (number, changes) in [(1, first), (2, second)] {
-        history.apply(Snapshot(number), &schema.validate_write(Write { changes }).unwrap());
+        history.apply(Snapshot(number), &schema.validate_write(Write::new(changes)).unwrap());
     }
     let hits =
         history.search(&schema.validate_search(Search::top(10, query)).unwrap(), Snapshot(snapshot)).hits;

@@ -190,7 +190,7 @@ mod tests {
         for number in 1..=60 {
             let document = corpus.revision(number);
             revisions.insert(document.id.clone(), number);
-            let write = schema.validate_write(Write { changes: vec![Change::Upsert(document)] }).unwrap();
+            let write = schema.validate_write(Write::new(vec![Change::Upsert(document)])).unwrap();
             history.apply(Snapshot(number), &write);
             let search = schema.validate_search(corpus.search(&Mix::default(), number).1).unwrap();
             samples.push(Sample {

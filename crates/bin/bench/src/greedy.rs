@@ -94,7 +94,7 @@ impl Greedy {
             }
             GreedyWorkload::WildcardCounts => search(wildcard_count(number)).await.map(drop),
             GreedyWorkload::SmallWrites => {
-                write(&Write { changes: vec![Change::Upsert(corpus.revision(number))] }).await.map(drop)
+                write(&Write::new(vec![Change::Upsert(corpus.revision(number))])).await.map(drop)
             }
             GreedyWorkload::BulkLoad => {
                 write(&self.bulk_writes[number as usize % self.bulk_writes.len()]).await.map(drop)

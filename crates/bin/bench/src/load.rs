@@ -39,7 +39,7 @@ pub async fn load(
         let document = document.clone();
         tokio::spawn(async move {
             let changes = batch.clone().map(move |number| Change::Upsert(document(number)));
-            let write = tokio::task::spawn_blocking(|| Write { changes: changes.collect() }).await?;
+            let write = tokio::task::spawn_blocking(|| Write::new(changes.collect())).await?;
             let key = format!("load-{}", write.digest());
             let sent = target
                 .with_retries(batch.start / size, |node| node.write(&target.collection, &write, Some(&key)));

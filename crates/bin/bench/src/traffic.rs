@@ -187,7 +187,7 @@ impl Traffic {
         let turn = self.take_number();
         let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| corpus.revision(self.take_number()));
         let distinct: BTreeMap<_, _> = revisions.map(|document| (document.id.clone(), document)).collect();
-        let write = Write { changes: distinct.into_values().map(Change::Upsert).collect() };
+        let write = Write::new(distinct.into_values().map(Change::Upsert).collect());
         // No idempotency key is needed. If the write takes effect twice, the check still finds out
         // what each snapshot holds.
         let sent = target.fail_over(turn, |node| node.write(&target.collection, &write, None));

@@ -136,7 +136,7 @@ impl Upgrade {
         if self.old_version == NEW_VERSION {
             return Ok(true);
         }
-        let write = Write { changes: vec![Change::Delete("never-written".into())] };
+        let write = Write::new(vec![Change::Delete("never-written".into())]);
         match client.write_if_unchanged(&self.collections[0], &write, Snapshot(0), None).await {
             Err(failure) if failure.code() == Some(ErrorCode::Conflict) => Ok(true),
             Err(failure) if failure.is_retryable() => Ok(false),

@@ -131,9 +131,9 @@ async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
             |id: u64| Document { id: id.to_string().into(), text: "bid".into(), ..Document::default() };
         let changes = (0..=rng.below(4)).map(|_| Change::Upsert(document(rng.next_u64()))).collect();
         let node = rng.pick(nodes).clone();
-        writes.spawn(timed(
-            async move { node.replication.write("cases", Write { changes }, None).await.is_ok() },
-        ));
+        writes.spawn(timed(async move {
+            node.replication.write("cases", Write::new(changes), None).await.is_ok()
+        }));
         if number % WRITES_A_SEARCH == 0 {
             let node = rng.pick(nodes).clone();
             let search = Search::top(10, Ranking::Text(TextQuery::new("bid")));

@@ -466,7 +466,7 @@ impl<'a> Loader<'a> {
         planned_at: Snapshot,
         key: Option<IdempotencyKey<'_>>,
     ) -> Result<Snapshot> {
-        let write = Write { changes: documents.map(Change::Upsert).collect() };
+        let write = Write::new(documents.map(Change::Upsert).collect());
         let validated_for = Some(self.collection.id);
         let demands = Demands { unchanged_since: Some(planned_at), validated_for, ..Demands::default() };
         self.node.commit_write(self.target, write, key, demands).await

@@ -26,7 +26,7 @@ impl Node {
         }
         // The log would refuse it too, but only after its parts had been stored.
         self.collection(collection).await?.require_no_hold()?;
-        let write = Write { changes: ids.into_iter().map(Change::Purge).collect() };
+        let write = Write::new(ids.into_iter().map(Change::Purge).collect());
         self.replication.write(collection, write, None).await
     }
 

@@ -156,7 +156,7 @@ impl Node {
                 return Err(too_large(format!("their ids take over {} MiB", MAX_PATCHED_ID_BYTES >> 20)));
             }
             let changes = ids.into_iter().map(|id| Change::Patch(Patch::new(id, patch.edit.clone())));
-            let mut write = Write { changes: changes.collect() };
+            let mut write = Write::new(changes.collect());
             write.salt(seed);
             Ok((write, Choice { collection: before.id, after: before.last_write }, memory))
         };

@@ -7,7 +7,7 @@ use futures::stream::FuturesOrdered;
 use serde::de::DeserializeOwned;
 use tideline_index::View;
 use tideline_model::{
-    Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Version, Write,
+    Author, Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Version, Write,
 };
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Lane, RequestContext};
@@ -39,6 +39,7 @@ type Place = (Snapshot, Option<DocId>);
 struct JoinedPages {
     /// Each change with its size, by the place just after it.
     changes: BTreeMap<Place, (Change, u64)>,
+    authors: BTreeMap<Snapshot, Author>,
     bytes: u64,
     end: Place,
     purged: BTreeSet<Snapshot>,
@@ -172,8 +173,8 @@ fn bytes_of(write: &Write) -> u64 {
 
 impl JoinedPages {
     fn new(through: Snapshot, may_divide: bool) -> Self {
-        let (changes, bytes, purged) = Default::default();
-        Self { changes, bytes, end: (through, None), purged, may_divide }
+        let (changes, authors, bytes, purged) = Default::default();
+        Self { changes, authors, bytes, end: (through, None), purged, may_divide }
     }
 
     /// The last write of which the page may hold anything.
@@ -187,6 +188,7 @@ impl JoinedPages {
         self.purged.extend(page.purged);
         for (number, share) in page.writes {
             let bytes = bytes_of(&share) / share.changes.len().max(1) as u64;
+            self.authors.extend(share.author.map(|author| (number, author)));
             for change in share.changes {
                 self.changes.insert((Snapshot(number.0 - 1), Some(change.id().clone())), (change, bytes));
                 self.bytes += bytes;
@@ -223,6 +225,7 @@ impl JoinedPages {
         for ((before, _), (change, _)) in self.changes {
             writes.entry(Snapshot(before.0 + 1)).or_default().changes.push(change);
         }
+        writes.iter_mut().for_each(|(number, write)| write.author = self.authors.remove(number));
         let (through, through_id) = self.end;
         HistoryPage { writes: writes.into_iter().collect(), through, through_id, purged: self.purged }
     }

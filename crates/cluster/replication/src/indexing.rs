@@ -173,9 +173,9 @@ impl Replication {
         let part_bytes = part.size();
         let work = move || {
             let (mut memory, mut writes) = (budget.memory.charge(0), Vec::<PreparedWrite>::new());
-            let restores = part.decode_in_pieces(piece_bytes as usize, &mut |Piece { share, changes }| {
+            let shares = part.decode_in_pieces(piece_bytes as usize, &mut |Piece { share, changes }| {
                 schema.check_changes(&changes)?;
-                let piece = [ShardChanges { restores: None, changes }];
+                let piece = [ShardChanges { changes, ..ShardChanges::default() }];
                 let _working = budget.reserve(&schema, &piece)?;
                 let mut prepared = prepare(&schema, &piece[0].changes);
                 drop(piece);
@@ -187,8 +187,10 @@ impl Replication {
                 writes[share].add_piece(prepared);
                 Ok(())
             })?;
-            writes.resize_with(restores.len(), PreparedWrite::default);
-            let shares = ReadyChanges::Indexed(restores.into_iter().zip(writes).collect());
+            writes.resize_with(shares.len(), PreparedWrite::default);
+            let indexed =
+                shares.into_iter().zip(writes).map(|(it, write)| (it.restores, write.by(it.author)));
+            let shares = ReadyChanges::Indexed(indexed.collect());
             Ok(ReadyPart { shares, memory, request })
         };
         self.run_limited(&self.work_limits.large_parts, part_bytes, work).await
@@ -208,7 +210,7 @@ impl Replication {
         let DecodedPart { schema, shares, part_bytes, mut memory } = decoded;
         let index_share = move |share: ShardChanges| {
             schema.check_changes(&share.changes)?;
-            Ok((share.restores, prepare(&schema, &share.changes)))
+            Ok((share.restores, prepare(&schema, &share.changes).by(share.author)))
         };
         let request = RequestContext::current();
         let index = move || {

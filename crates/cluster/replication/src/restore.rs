@@ -57,6 +57,9 @@ impl Replication {
         if writes.iter().any(|(_, write)| write.has_passages()) {
             self.log.require_version(Version::V5, "passages").await?;
         }
+        if writes.iter().any(|(_, write)| write.author.is_some()) {
+            self.log.require_version(Version::V5, "the authors of writes").await?;
+        }
         let after = collection.chain;
         let split_bytes = writes.iter().map(|(_, write)| memory_to_split(&collection, write)).sum();
         let _memory = self.reserve_to_split(split_bytes)?;
@@ -143,6 +146,7 @@ impl ArchivedWrites {
     fn add(&mut self, collection: &Collection, number: Snapshot, write: Write) {
         self.head = ChainLink { number, chain: self.head.chain.then(number, write.digest()) };
         self.purges |= write.purges();
+        let author = write.author.clone();
         for (shard, changes) in by_shard(collection, write) {
             let start = || (collection.shards[shard.0 as usize].head(), Vec::new());
             let (head, shares) = self.shards.entry(shard).or_insert_with(start);
@@ -150,7 +154,7 @@ impl ArchivedWrites {
                 number,
                 chain: head.chain.then(number, Digest::of_set(changes.iter().map(Change::digest))),
             };
-            shares.push(ShardChanges { restores: Some(self.head), changes });
+            shares.push(ShardChanges { restores: Some(self.head), author: author.clone(), changes });
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Snapshot, Value};
+use crate::{Author, Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Snapshot, Value};
 
 /// One version of a document: its id, and the text, vector and attributes by which it is found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub enum Change {
 #[serde(from = "PackedWrite", into = "PackedWrite")]
 pub struct Write {
     pub changes: Vec<Change>,
+    /// It is recorded from version 5 of the cluster on.
+    pub author: Option<Author>,
 }
 
 /// The serialized form of a write, in which an edit that many patches share appears only once.
@@ -61,18 +63,20 @@ pub struct Write {
 struct PackedWrite {
     changes: Vec<Change>,
     patches: Vec<PatchGroup>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    author: Option<Author>,
 }
 
 impl From<Write> for PackedWrite {
-    fn from(Write { mut changes }: Write) -> Self {
-        Self { patches: PatchGroup::extract(&mut changes), changes }
+    fn from(Write { mut changes, author }: Write) -> Self {
+        Self { patches: PatchGroup::extract(&mut changes), changes, author }
     }
 }
 
 impl From<PackedWrite> for Write {
-    fn from(PackedWrite { mut changes, patches }: PackedWrite) -> Self {
+    fn from(PackedWrite { mut changes, patches, author }: PackedWrite) -> Self {
         changes.extend(patches.into_iter().flat_map(PatchGroup::into_changes));
-        Self { changes }
+        Self { changes, author }
     }
 }
 
@@ -196,6 +200,10 @@ impl Change {
 }
 
 impl Write {
+    pub fn new(changes: Vec<Change>) -> Self {
+        Self { changes, author: None }
+    }
+
     /// About how large a message with this write is.
     pub fn total_bytes(&self) -> usize {
         let bytes = |change: &Change| match change {

@@ -6,6 +6,7 @@
 //! JSON that clients see is defined separately, in `tideline-api`.
 
 pub mod analyzer;
+mod author;
 mod counts;
 mod date;
 mod digest;
@@ -41,6 +42,7 @@ mod version;
 mod wildcards;
 
 pub use analyzer::TokenRule;
+pub use author::Author;
 pub use counts::{Counts, partition_point};
 pub use date::Date;
 pub use digest::Digest;

@@ -101,7 +101,7 @@ fn digests() {
         document.digest().to_string(),
         "d3b796970a99100d4353010f9fc0f1493746b2d773a806d0d5789dcf9ef551e5"
     );
-    let write = Write { changes: vec![Change::Upsert(document), Change::Delete("ABC-002".into())] };
+    let write = Write::new(vec![Change::Upsert(document), Change::Delete("ABC-002".into())]);
     let chain = Digest::default().then(Snapshot(42), write.digest());
     assert_eq!(chain.to_string(), "56be95ffe0849e271d640c5ff4feaccf162dcf64c3055b97ce02fd07c7b6f557");
 }

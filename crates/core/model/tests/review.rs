@@ -195,7 +195,7 @@ fn an_edit_is_refused_under_the_name_of_its_field() {
 fn equal_edits_of_a_write_are_validated_and_stored_once() {
     let patch = |id: &str, tag| Change::Patch(Patch::new(id.into(), edit("tags", amend(&[], &[tag]))));
     let patches = [patch("a", "hot"), patch("b", "hot"), patch("c", "cold")];
-    let write = Write { changes: [&patches[..], &[Change::Delete("d".into())]].concat() };
+    let write = Write::new([&patches[..], &[Change::Delete("d".into())]].concat());
     let mut changes = schema().validate_write(write.clone()).unwrap().changes;
     assert_eq!(changes, write.changes);
     assert!(Arc::ptr_eq(&changes[0].patch().unwrap().edit, &changes[1].patch().unwrap().edit));

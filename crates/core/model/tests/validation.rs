@@ -22,7 +22,7 @@ fn assert_refused<T: std::fmt::Debug>(outcome: tideline_model::Result<T>, start:
 
 #[test]
 fn cosine_scales_and_dot_does_not() {
-    let write = |vector: &[f32]| Write { changes: vec![upsert("a", vector)] };
+    let write = |vector: &[f32]| Write::new(vec![upsert("a", vector)]);
     assert_eq!(schema().validate_write(write(&[3.0, 4.0])), Ok(write(&[0.6, 0.8])));
     assert_eq!(schema().validate_write(write(&[1e-45, 0.0])), Ok(write(&[1.0, 0.0])));
     let dot = Schema { metric: Metric::Dot, ..schema() };
@@ -56,10 +56,7 @@ fn a_refused_write_names_the_place() {
         ),
     ];
     for (change, start) in cases {
-        assert_refused(
-            schema().validate_write(Write { changes: vec![upsert("a", &[1.0, 0.0]), change] }),
-            start,
-        );
+        assert_refused(schema().validate_write(Write::new(vec![upsert("a", &[1.0, 0.0]), change])), start);
     }
 }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use tideline_model::{Change, Digest, DocId, Document, HistoryPage, Result, Snapshot, Write};
+use tideline_model::{Author, Change, Digest, DocId, Document, HistoryPage, Result, Snapshot, Write};
 
 use crate::purge::ChangeRef;
-use crate::segment::{CHAINS, Kind, PARTS, Segment};
+use crate::segment::{AuthorReader, CHAINS, Kind, PARTS, Segment};
 use crate::sweep::{Batch, CHANGE_BYTES, Sweep};
 use crate::{View, purge};
 
@@ -145,7 +145,7 @@ impl View {
             return self.piece_of(first_write, after_id, piece_bytes);
         }
         let (mut page, mut size) = (HistoryPage { through, ..HistoryPage::default() }, 0);
-        let mut readers = BTreeMap::new();
+        let (mut readers, mut authors) = (BTreeMap::new(), BTreeMap::new());
         for &(number, place, ordinal) in &changes {
             match page.writes.last() {
                 Some(_) if number == first_write[0].0 && size >= piece_bytes => {
@@ -156,7 +156,11 @@ impl View {
                 Some(_) if size >= bytes => {
                     return Ok(HistoryPage { through: Snapshot(number.0 - 1), ..page });
                 }
-                _ => page.writes.push((number, Write::default())),
+                _ => {
+                    let open = || AuthorReader::new(&self.all_segments()[place as usize].sections);
+                    let author = authors.entry(place).or_insert_with(open).of_write(number)?;
+                    page.writes.push((number, Write { author, ..Write::default() }));
+                }
             }
             let segment = &self.all_segments()[place as usize];
             let reader = readers.entry(place).or_insert_with(|| segment.row_reader());
@@ -180,6 +184,7 @@ impl View {
             .process_results(|all| all.filter(|it| Some(&it.0) > after_id.as_ref()).k_smallest(enough))?;
         let (mut page, mut piece, mut size) =
             (HistoryPage { through: number, ..HistoryPage::default() }, Write::default(), 0);
+        piece.author = self.author_of(write[0])?;
         for (_, place, ordinal) in lowest {
             if let Some(last) = piece.changes.last().filter(|_| size >= bytes) {
                 (page.through, page.through_id) = (Snapshot(number.0 - 1), Some(last.id().clone()));
@@ -191,6 +196,10 @@ impl View {
         }
         page.writes.extend((!piece.changes.is_empty()).then_some((number, piece)));
         Ok(page)
+    }
+
+    pub(crate) fn author_of(&self, (number, place, _): ChangeRef) -> Result<Option<Author>> {
+        AuthorReader::new(&self.all_segments()[place as usize].sections).of_write(number)
     }
 
     fn erased_if_purged(&self, change: Change, number: Snapshot) -> Result<Change> {

@@ -276,7 +276,7 @@ fn deletes_that_remove_nothing_leave_their_ids_on_the_disk() {
         shard.checkpoint().unwrap();
         while shard.merge_once().unwrap() {}
     }
-    let numbered = (1..).map(Snapshot).zip(writes.into_iter().map(|changes| Write { changes }));
+    let numbered = (1..).map(Snapshot).zip(writes.into_iter().map(Write::new));
     let numbered = Vec::from_iter(numbered);
 
     let region = Region::new(HEAP);
@@ -339,7 +339,7 @@ fn purges_that_erase_something_still_do_among_many_that_do_not() {
         let mut chain = Digest::default();
         for (place, changes) in writes.iter().enumerate() {
             apply(&shard, changes);
-            chain = chain.then(shard.applied(), Write { changes: changes.clone() }.digest());
+            chain = chain.then(shard.applied(), Write::new(changes.clone()).digest());
             if saves >> place & 1 == 1 {
                 shard.checkpoint().unwrap();
                 while shard.merge_once().unwrap() {}

@@ -178,7 +178,7 @@ impl Ledger {
         let key = format!("key {}", self.sent);
         if rng.percent(8) {
             let id = rng.pick(if old_ids.is_empty() { ids } else { old_ids }).clone();
-            return (key, Write { changes: vec![Change::Purge(id)] });
+            return (key, Write::new(vec![Change::Purge(id)]));
         }
         let ids = BTreeSet::from_iter((0..=rng.below(3)).map(|_| rng.pick(ids).clone()));
         let change = |id: DocId| {
@@ -194,7 +194,7 @@ impl Ledger {
             }
         };
         let changes = ids.into_iter().map(change).collect();
-        (key, Write { changes })
+        (key, Write::new(changes))
     }
 
     fn changed_by(&self, change: &Change) -> Option<Document> {

@@ -65,7 +65,7 @@ impl ExpectedCollection {
                     self.history.search(&listing, listing.snapshot.context("a patch of no snapshot")?);
                 let patches =
                     chosen.hits.into_iter().map(|hit| Change::Patch(Patch::new(hit.id, edit.clone())));
-                Write { changes: patches.collect() }
+                Write::new(patches.collect())
             }
         };
         Ok(self.schema.validate_write(write)?)

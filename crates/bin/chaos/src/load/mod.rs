@@ -274,7 +274,7 @@ impl Collection {
     }
 
     pub fn keyed(&self, changes: Vec<Change>, key: &str) -> ApiCall {
-        let body = WriteRequest::new(Write { changes }, Some(key.to_owned()));
+        let body = WriteRequest::new(Write::new(changes), Some(key.to_owned()));
         ApiCall::Write { collection: self.name.clone(), body }
     }
 }

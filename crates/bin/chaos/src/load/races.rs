@@ -67,7 +67,7 @@ impl VirtualUser<'_> {
             2..4 => Change::Patch(Patch::new(id.clone(), self.collection.adversary.lock().edit())),
             _ => marker(id.as_str()),
         };
-        let write = Write { changes: vec![change, marker(&self.label)] };
+        let write = Write::new(vec![change, marker(&self.label)]);
         let body = WriteRequest::new(write, Some(self.label.clone()));
         let body = WriteRequest { if_unchanged_since: Some(since), ..body };
         let request = ApiCall::Write { collection: self.collection.name.clone(), body };

@@ -74,7 +74,7 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, connection 
                 "--families and --withhold go with a filter, such as --where _id=ID"
             );
             let patches = ids.iter().map(|id| Change::Patch(Patch::new(id.as_str().into(), edit.clone())));
-            let write = &Write { changes: patches.collect() };
+            let write = &Write::new(patches.collect());
             let number = remote.nodes.change(|node| async move { node.write(name, write, Some(key)).await });
             (ids.len() as u64, number.await?)
         }

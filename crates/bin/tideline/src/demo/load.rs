@@ -20,7 +20,7 @@ pub async fn load(nodes: &[Client], collection: &str, documents: u64) -> Result<
     let write_batch = async |(first, node): (u64, &Client)| {
         let numbers = first..documents.min(first + BATCH_DOCUMENTS);
         let changes = numbers.map(|number| Change::Upsert(litigation::document(number)));
-        let write = tokio::task::spawn_blocking(|| Write { changes: changes.collect() }).await?;
+        let write = tokio::task::spawn_blocking(|| Write::new(changes.collect())).await?;
         // The idempotency key makes it safe to send a batch again.
         let key = format!("load-{first}");
         retry(|_| node.write(collection, &write, Some(&key)), |failures, _| failures < MAX_RETRIES)

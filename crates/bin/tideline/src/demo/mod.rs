@@ -104,7 +104,7 @@ async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
 fn reference(documents: u64) -> Result<History> {
     let changes = (0..documents).map(|number| Change::Upsert(litigation::document(number))).collect();
     let mut history = History::new(litigation::schema().token_rule);
-    history.apply(Snapshot(0), &litigation::schema().validate_write(Write { changes })?);
+    history.apply(Snapshot(0), &litigation::schema().validate_write(Write::new(changes))?);
     Ok(history)
 }
 

@@ -63,7 +63,7 @@ async fn a_condition_counts_the_writes_that_changed_a_document_and_no_others() {
     let late_tag =
         json!({"patch": [{"id": "deleted", "set": {"privileged": true}}], "if_unchanged_since": since});
     assert_eq!(post(&serve, "write", late_tag).await.body["error"]["ids"], json!(["deleted"]));
-    let delete = Write { changes: vec![Change::Delete("patched".into())] };
+    let delete = Write::new(vec![Change::Delete("patched".into())]);
     let refused = serve.client.write_if_unchanged("cases", &delete, Snapshot(since), None).await;
     let Err(tideline_client::Failure::Refused(error)) = refused else { panic!("{refused:?}") };
     assert_eq!((error.code, error.ids), (ErrorCode::Conflict, vec!["patched".into()]));

@@ -188,13 +188,11 @@ async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
     // With the small thresholds an answer may hold 32 MiB. The last text is small, but its
     // highlights are not.
     for (id, text) in (0..9).map(|id| (id, " ".repeat(4 << 20))).chain([(9, "a ".repeat(600_000))]) {
-        let write = Write {
-            changes: vec![Change::Upsert(Document {
-                id: id.to_string().as_str().into(),
-                text,
-                ..Document::default()
-            })],
-        };
+        let write = Write::new(vec![Change::Upsert(Document {
+            id: id.to_string().as_str().into(),
+            text,
+            ..Document::default()
+        })]);
         with_retries(|| serve.client.write("cases", &write, None)).await.unwrap();
     }
     for body in [json!({"include": ["text"]}), json!({"text": "a", "include": ["highlights"]})] {

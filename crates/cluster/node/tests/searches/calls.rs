@@ -26,7 +26,7 @@ fn is_forwarded(call: &Call) -> bool {
 async fn write(cluster: &Cluster, bytes: usize) -> Result<Snapshot> {
     let text = "bid ".repeat(bytes / 400);
     let document = |n| Document { id: format!("w{n}").into(), text: text.clone(), ..Document::default() };
-    let write = Write { changes: (0..100).map(document).map(Change::Upsert).collect() };
+    let write = Write::new((0..100).map(document).map(Change::Upsert).collect());
     cluster.nodes[COORDINATOR].replication.write(CASES, write, None).await
 }
 

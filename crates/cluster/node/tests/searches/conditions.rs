@@ -119,7 +119,7 @@ async fn race(
             1 => tagging(&id, &key),
             _ => Change::Upsert(document(&id, &key)),
         };
-        let write = Write { changes: ids.into_iter().map(change).collect() };
+        let write = Write::new(ids.into_iter().map(change).collect());
         let began = acknowledged.get();
         let since = if rng.percent(70) { began } else { *rng.pick(&known) };
         let send =
@@ -215,8 +215,7 @@ async fn keep_tagging(
 ) {
     loop {
         let (id, tag) = (rng.pick(ids), rng.next_u64().to_string());
-        let send =
-            async |node: &Node| node.write(target(&tag), Write { changes: vec![tagging(id, &tag)] }).await;
+        let send = async |node: &Node| node.write(target(&tag), Write::new(vec![tagging(id, &tag)])).await;
         if settled(cluster, &mut rng, send).await.is_ok() {
             tags.borrow_mut().push((id.clone(), tag));
         }
@@ -277,7 +276,7 @@ async fn a_large_conditional_write_gets_through_beside_writes_and_purges_of_othe
     cluster.tamper(|packet| packet.after(Duration::from_millis(500)));
     let batch = |name: &str, count| {
         let upsert = |number| Change::Upsert(document(&format!("{name}-{number}").into(), ""));
-        Write { changes: (0..count).map(upsert).collect() }
+        Write::new((0..count).map(upsert).collect())
     };
     let rounds = Cell::new(0);
     let others = async {

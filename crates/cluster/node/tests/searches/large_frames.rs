@@ -29,7 +29,7 @@ async fn cluster_of(nodes: u32, shards: u32, replicas: u32) -> Cluster {
         (0..40).map(|id| Document { id: id.to_string().as_str().into(), ..Document::default() }),
     );
     documents[0].attributes.insert("note".to_owned(), Value::Keyword("x".repeat(LARGE_BYTES)));
-    let write = Write { changes: documents.into_iter().map(Change::Upsert).collect() };
+    let write = Write::new(documents.into_iter().map(Change::Upsert).collect());
     cluster.nodes[0].replication.write(MAIL, write, None).await.unwrap();
     cluster
 }

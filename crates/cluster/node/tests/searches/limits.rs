@@ -36,7 +36,7 @@ pub async fn cluster_with_mail() -> (Cluster, Arc<Node>) {
 async fn add(node: &Node, documents: impl IntoIterator<Item = Document>) -> Snapshot {
     let mut changes = documents.into_iter().map(Change::Upsert).peekable();
     while changes.peek().is_some() {
-        let write = Write { changes: changes.by_ref().take(10_000).collect() };
+        let write = Write::new(changes.by_ref().take(10_000).collect());
         node.replication.write(MAIL, write, None).await.unwrap();
     }
     node.collection(MAIL).await.unwrap().last_write
@@ -149,7 +149,7 @@ async fn what_is_erased_without_a_purge_is_refused_with_its_cure() {
     add(&node, [empty("kept"), empty("purged")]).await;
     node.purge(MAIL, ["purged".into()].into()).await.unwrap();
     let erased = Change::Erased { id: "a".into(), content: Digest::default(), scope: Default::default() };
-    node.replication.write(MAIL, Write { changes: vec![erased] }, None).await.unwrap();
+    node.replication.write(MAIL, Write::new(vec![erased]), None).await.unwrap();
     let search = || node.searcher.search(MAIL, Search::top(9, Ranking::Listing), Options::default());
     let document = node.searcher.document(MAIL, "a".into(), None).await;
     for error in

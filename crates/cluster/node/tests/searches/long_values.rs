@@ -25,7 +25,7 @@ fn document(text: &str, note: &str) -> Document {
 }
 
 async fn write(node: &Node, document: Document) -> Result<(), ErrorCode> {
-    let write = Write { changes: vec![Change::Upsert(document)] };
+    let write = Write::new(vec![Change::Upsert(document)]);
     node.replication.write(MAIL, write, None).await.map(drop).map_err(|error| error.code)
 }
 
@@ -92,7 +92,7 @@ async fn the_like_of_an_access_filter_gives_way_to_other_tasks_while_it_tests_a_
         access_filter: Some(&access_filter),
     };
     let changes = vec![Change::Upsert(document("", &"a".repeat(200_000)))];
-    let mut work = pin!(node.write(target, Write { changes }));
+    let mut work = pin!(node.write(target, Write::new(changes)));
     let mut polls = 0;
     let outcome = poll_fn(|context| {
         polls += 1;

@@ -119,7 +119,7 @@ async fn a_purge_that_the_coordinator_has_not_heard_of_neither_shows_nor_fails()
     let best = cluster.check(FOLLOWER, &search).await.hits.remove(0).key.id;
     keep_the_log_from_the_follower(&cluster).await;
     let number = cluster.nodes[0].purge(CASES, [best.clone()].into()).await.unwrap();
-    cluster.history.apply(number, &Write { changes: vec![Change::Purge(best)] });
+    cluster.history.apply(number, &Write::new(vec![Change::Purge(best)]));
     cluster.snapshots.push(number);
     with_a_late_log(&cluster, &asks, cluster.check(FOLLOWER, &search)).await;
 }

@@ -63,7 +63,7 @@ async fn write(
     target: WriteTarget<'_>,
     changes: impl Into<Vec<Change>>,
 ) -> Result<Snapshot, ErrorCode> {
-    node.write(target, Write { changes: changes.into() }).await.map_err(|error| error.code)
+    node.write(target, Write::new(changes.into())).await.map_err(|error| error.code)
 }
 
 async fn patch_m1(
@@ -288,7 +288,7 @@ async fn tag_beside_purges(fatal: Option<u32>) -> (Result<(), ErrorCode>, u32) {
     let changes = ids().map(|id| Change::Patch(Patch::new(id.into(), edit.clone()))).collect();
     let outcome = tokio::select! {
         biased;
-        outcome = node.write(ANYONE, Write { changes }) => outcome,
+        outcome = node.write(ANYONE, Write::new(changes)) => outcome,
         () = purges => unreachable!("the purges never end"),
     };
     assert!(outcome.iter().zip(purged_at.get()).all(|(&patched_at, purged_at)| patched_at < purged_at));

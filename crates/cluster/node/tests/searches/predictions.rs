@@ -30,7 +30,7 @@ async fn search(shape: Shape, change: impl Fn(u64, &mut Document)) -> Vec<Profil
         change(number, &mut document);
         Change::Upsert(document)
     };
-    let write = Write { changes: (0..DOCUMENTS).map(upsert).collect() };
+    let write = Write::new((0..DOCUMENTS).map(upsert).collect());
     let snapshot = node.replication.write("lopsided", write.clone(), None).await.unwrap();
     let mut history = History::default();
     history.apply(snapshot, &schema.validate_write(write).unwrap());

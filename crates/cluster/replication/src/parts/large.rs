@@ -8,9 +8,9 @@ use tideline_codec::DecodeError;
 use tideline_codec::incremental::Decoder;
 use tideline_model::{Change, Digest, Edit, Error, ErrorCode, Patch, Result};
 use tideline_runtime::OpenFile;
-use tideline_state::{ChainLink, ShardRef};
+use tideline_state::ShardRef;
 
-use super::Part;
+use super::{Part, ShardChanges};
 
 const WINDOW_BYTES: usize = 256 << 10;
 /// What a change counts for in a piece, besides its content. Without it, a piece of bare ids would take a
@@ -62,20 +62,20 @@ impl PartInFile {
         Ok((Digest(input.get_ref().hasher.finalize().into()) == self.name).then_some(result))
     }
 
-    /// Gives `take` the changes in pieces of about `piece_bytes`, and returns what each share restores. Damage
+    /// Gives `take` the changes in pieces of about `piece_bytes`, and returns the shares without them. Damage
     /// shows only at the end, so nothing that was made of the pieces may be used unless this succeeds.
     pub fn decode_in_pieces(
         &self,
         piece_bytes: usize,
         take: &mut dyn FnMut(Piece) -> Result<()>,
-    ) -> Result<Vec<Option<ChainLink>>> {
-        let mut cutter = Cutter { piece_bytes, take, restores: Vec::new(), changes: Vec::new(), bytes: 0 };
+    ) -> Result<Vec<ShardChanges>> {
+        let mut cutter = Cutter { piece_bytes, take, shares: Vec::new(), changes: Vec::new(), bytes: 0 };
         let decoded = self.read_checked(|input| match Decoder::new(input)? {
             Some(mut decoder) => cutter.read_content(&mut decoder),
             None => cutter.read_whole(self),
         });
         match decoded.map_err(|cause| Error::disk("reading a part", &cause))? {
-            Some(Ok(())) => Ok(cutter.restores),
+            Some(Ok(())) => Ok(cutter.shares),
             Some(Err(Failure(error))) => Err(error.within(format_args!("part {}", self.name))),
             // The part was intact when it was opened. The next try finds the damage, and asks a peer.
             None => Err(Error::new(ErrorCode::ShardUnavailable, format!("part {} is damaged", self.name))),
@@ -95,8 +95,8 @@ impl From<DecodeError> for Failure {
 struct Cutter<'a> {
     piece_bytes: usize,
     take: &'a mut dyn FnMut(Piece) -> Result<()>,
-    /// It has an entry for each share that has been begun.
-    restores: Vec<Option<ChainLink>>,
+    /// Each share that has been begun, without its changes.
+    shares: Vec<ShardChanges>,
     changes: Vec<Change>,
     bytes: usize,
 }
@@ -113,11 +113,12 @@ impl Cutter<'_> {
     }
 
     fn read_share(&mut self, input: &mut Decoder<impl Read>) -> Result<(), Failure> {
-        let share = self.restores.len();
-        self.restores.push(None);
+        let share = self.shares.len();
+        self.shares.push(ShardChanges::default());
         for _ in 0..input.fields()? {
             match &*input.value::<String>()? {
-                "restores" => self.restores[share] = input.value()?,
+                "restores" => self.shares[share].restores = input.value()?,
+                "author" => self.shares[share].author = input.value()?,
                 "changes" => (0..input.members()?).try_for_each(|_| self.add(input.value()?))?,
                 "patches" => (0..input.members()?).try_for_each(|_| self.read_patches(input))?,
                 _ => input.skip()?,
@@ -147,9 +148,10 @@ impl Cutter<'_> {
     fn read_whole(&mut self, part: &PartInFile) -> Result<(), Failure> {
         let bytes = part.file.read(part.range.clone()).map_err(|cause| Error::disk("reading it", &cause));
         let decoded = bytes.and_then(|bytes| Part { shard: part.shard, name: part.name, bytes }.decode());
-        for share in decoded.map_err(Failure)?.shares {
-            self.restores.push(share.restores);
-            share.changes.into_iter().try_for_each(|change| self.add(change))?;
+        for mut share in decoded.map_err(Failure)?.shares {
+            let changes = std::mem::take(&mut share.changes);
+            self.shares.push(share);
+            changes.into_iter().try_for_each(|change| self.add(change))?;
             self.end_piece()?;
         }
         Ok(())
@@ -164,7 +166,7 @@ impl Cutter<'_> {
 
     fn end_piece(&mut self) -> Result<(), Failure> {
         self.bytes = 0;
-        let piece = Piece { share: self.restores.len() - 1, changes: std::mem::take(&mut self.changes) };
+        let piece = Piece { share: self.shares.len() - 1, changes: std::mem::take(&mut self.changes) };
         if piece.changes.is_empty() { Ok(()) } else { (self.take)(piece).map_err(Failure) }
     }
 }

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
 use tideline_model::{
-    Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Version, Write,
+    Author, Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Version,
+    Write,
 };
 use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
 
@@ -72,21 +73,23 @@ pub(crate) struct DecodedContent {
 #[derive(Serialize, Deserialize)]
 struct StoredChanges {
     restores: Option<ChainLink>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    author: Option<Author>,
     changes: Vec<Change>,
     #[serde(default)]
     patches: Vec<PatchGroup>,
 }
 
 impl From<ShardChanges> for StoredChanges {
-    fn from(ShardChanges { restores, mut changes }: ShardChanges) -> Self {
-        Self { restores, patches: PatchGroup::extract(&mut changes), changes }
+    fn from(ShardChanges { restores, author, mut changes }: ShardChanges) -> Self {
+        Self { restores, author, patches: PatchGroup::extract(&mut changes), changes }
     }
 }
 
 impl From<StoredChanges> for ShardChanges {
-    fn from(StoredChanges { restores, mut changes, patches }: StoredChanges) -> Self {
+    fn from(StoredChanges { restores, author, mut changes, patches }: StoredChanges) -> Self {
         changes.extend(patches.into_iter().flat_map(PatchGroup::into_changes));
-        Self { restores, changes }
+        Self { restores, author, changes }
     }
 }
 
@@ -96,10 +99,12 @@ impl Stored for Content {
 
 /// One write's changes to one shard. A part normally holds one of these, but a part of a restore holds one
 /// for each archived write.
+#[derive(Default)]
 pub(crate) struct ShardChanges {
     /// For a restored write, its original number and the collection's hash chain after it. A new write gets
     /// both from the log.
     pub restores: Option<ChainLink>,
+    pub author: Option<Author>,
     pub changes: Vec<Change>,
 }
 
@@ -125,11 +130,13 @@ impl Split {
         let mut parts = Vec::new();
         let mut all_digests = Vec::new();
         let patched = patched_attributes(&write);
+        let author = write.author.clone().filter(|_| version >= Version::V5);
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
             let bits = (!has_hashes).then(|| IdBits::of(changes.iter().map(Change::id)));
-            let part = Part::new(collection, shard, salt, vec![ShardChanges { restores: None, changes }]);
+            let share = ShardChanges { restores: None, author: author.clone(), changes };
+            let part = Part::new(collection, shard, salt, vec![share]);
             parts.push((part, (Digest::of_set(digests), bits)));
         }
         Self { digest: Digest::of_set(all_digests), ids, purges, patched, parts, ..Self::default() }
@@ -193,13 +200,12 @@ impl Part {
     pub fn without(&self, ids: &BTreeSet<DocId>) -> Result<Self> {
         let content = self.content()?;
         let erase = |change: Change| if ids.contains(change.id()) { change.erased(None) } else { change };
-        let shares =
-            content.shares.into_iter().map(ShardChanges::from).map(|ShardChanges { restores, changes }| {
-                StoredChanges::from(ShardChanges {
-                    restores,
-                    changes: changes.into_iter().map(erase).collect(),
-                })
-            });
+        let shares = content.shares.into_iter().map(ShardChanges::from).map(|share| {
+            StoredChanges::from(ShardChanges {
+                changes: share.changes.into_iter().map(erase).collect(),
+                ..share
+            })
+        });
         let first_name = content.first_name.or(Some(self.name));
         Ok(Self::of(self.shard, &Content { shares: shares.collect(), first_name, ..content }))
     }

@@ -94,7 +94,13 @@ impl ApplyBatch {
             match part.shares {
                 ReadyChanges::Small(shares) => small.extend(shares.into_iter().map(|share| {
                     let ChainLink { number, chain } = share.restores.unwrap_or(logged);
-                    CommittedWrite { number, chain, part: Some(write.part), changes: share.changes }
+                    CommittedWrite {
+                        number,
+                        chain,
+                        part: Some(write.part),
+                        author: share.author,
+                        changes: share.changes,
+                    }
                 })),
                 ReadyChanges::Indexed(shares) => {
                     index.apply_run(schema, &std::mem::take(&mut small))?;

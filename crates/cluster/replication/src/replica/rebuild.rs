@@ -160,6 +160,7 @@ fn apply_next_writes(source: &View, index: &Index, bytes: u64, memory: &Memory) 
         number,
         chain,
         part: parts.get(&number).copied(),
+        author: write.author,
         changes: write.changes,
     });
     index.apply_run(schema, &Vec::from_iter(committed))?;

@@ -48,7 +48,7 @@ async fn a_busy_replica_applies_small_writes_at_once_and_then_serves_their_sende
     let coordinator = cluster.node(SPARE).replication.clone();
     let write = async |number: u32| {
         let document = Document { id: number.to_string().as_str().into(), ..Document::default() };
-        let write = Write { changes: vec![Change::Upsert(document)] };
+        let write = Write::new(vec![Change::Upsert(document)]);
         let request = request_of(if number < 2 { "few" } else { "many" });
         (request.scope(coordinator.write("cases", write.clone(), None)).await.unwrap(), write)
     };

@@ -17,13 +17,11 @@ use crate::harness::{Cluster, SPARE, VOTER, until};
 /// A document whose text doesn't compress.
 fn upsert(id: u64) -> Write {
     let text = (0..100).map(|place| format!("{} ", Digest::of(&(id * 100 + place).to_le_bytes()))).collect();
-    Write {
-        changes: vec![Change::Upsert(Document { id: format!("d{id}").into(), text, ..Document::default() })],
-    }
+    Write::new(vec![Change::Upsert(Document { id: format!("d{id}").into(), text, ..Document::default() })])
 }
 
 fn purge(id: u64) -> Write {
-    Write { changes: vec![Change::Purge(format!("d{id}").into())] }
+    Write::new(vec![Change::Purge(format!("d{id}").into())])
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,10 +75,7 @@ async fn a_purge_does_not_take_the_room_of_its_own_small_erasure() {
     }
     cluster.try_write(upsert(0), None).await.unwrap();
     cluster.await_collection_of_parts().await;
-    cluster
-        .try_write(Write { changes: (0..2000).flat_map(|id| purge(id).changes).collect() }, None)
-        .await
-        .unwrap();
+    cluster.try_write(Write::new((0..2000).flat_map(|id| purge(id).changes).collect()), None).await.unwrap();
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
 }
 
@@ -91,7 +86,7 @@ async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_nee
     let mut cluster = Cluster::with(Settings { index, reserve_bytes: 100_000, ..Settings::small() }, 3).await;
     cluster.create("other", 16, 3).await;
     let changes = (0..100).flat_map(|id| upsert(id).changes).collect();
-    cluster.try_write(Write { changes }, None).await.unwrap();
+    cluster.try_write(Write::new(changes), None).await.unwrap();
     cluster.await_collection_of_parts().await;
     let disk = cluster.node(3).disk.clone();
     disk.set_capacity(Some(2 * disk.used_bytes() + 200_000));
@@ -112,7 +107,7 @@ async fn a_replica_that_has_no_room_to_erase_a_purge_is_moved_to_a_node_that_has
         let mut cluster = Cluster::rebalancing(settings, replicas).await;
         cluster.open_spare().await;
         cluster
-            .try_write(Write { changes: (0..100).flat_map(|id| upsert(id).changes).collect() }, None)
+            .try_write(Write::new((0..100).flat_map(|id| upsert(id).changes).collect()), None)
             .await
             .unwrap();
         sleep(Duration::from_secs(60)).await;
@@ -202,7 +197,7 @@ async fn files_that_alone_have_the_writes_before_a_purge_outlast_a_passing_fault
     cluster.hold(lagging, 1..=VOTER, Service::Log);
     sleep(Duration::from_secs(1)).await;
     let changes = (0..10).flat_map(|id| upsert(id).changes).collect();
-    cluster.try_write(Write { changes }, None).await.unwrap();
+    cluster.try_write(Write::new(changes), None).await.unwrap();
     cluster.try_write(purge(0), None).await.unwrap();
     cluster.kill(lagging);
     cluster.release(lagging, 1..=VOTER, Service::Log);
@@ -274,7 +269,7 @@ async fn purge_after_filling_the_disks(filled: &str) {
     let mut cluster = Cluster::with(Settings { index, reserve_bytes: 100_000, ..Settings::small() }, 3).await;
     cluster.create("other", 16, 3).await;
     let changes = (0..100).flat_map(|id| upsert(id).changes).collect();
-    cluster.try_write(Write { changes }, None).await.unwrap();
+    cluster.try_write(Write::new(changes), None).await.unwrap();
     cluster.await_collection_of_parts().await;
     for disk in [1, 2, 3].map(|node| cluster.node(node).disk.clone()) {
         disk.set_capacity(Some(2 * disk.used_bytes() + 200_000));

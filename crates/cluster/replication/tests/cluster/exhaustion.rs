@@ -17,11 +17,11 @@ fn with_lasting_parts() -> Settings {
 }
 
 fn upsert(id: &str, text: String) -> Write {
-    Write { changes: vec![Change::Upsert(Document { id: id.into(), text, ..Document::default() })] }
+    Write::new(vec![Change::Upsert(Document { id: id.into(), text, ..Document::default() })])
 }
 
 fn purge(id: &str) -> Write {
-    Write { changes: vec![Change::Purge(id.into())] }
+    Write::new(vec![Change::Purge(id.into())])
 }
 
 #[tokio::test(start_paused = true)]
@@ -102,7 +102,7 @@ fn with_small_disks() -> Settings {
 fn bulky(documents: u64) -> Write {
     let word = |number: u64| format!("{} ", tideline_model::Digest::of(&number.to_le_bytes()));
     let text = |document| (0..10).map(|place| word(document * 10 + place)).collect();
-    Write { changes: (0..documents).flat_map(|it| upsert(&format!("d{it}"), text(it)).changes).collect() }
+    Write::new((0..documents).flat_map(|it| upsert(&format!("d{it}"), text(it)).changes).collect())
 }
 
 async fn with_bulky_shards() -> Cluster {
@@ -116,7 +116,7 @@ async fn with_bulky_shards() -> Cluster {
 fn purge_in_both_shards() -> Write {
     let ids = || (0..).map(|number| tideline_model::DocId::from(format!("d{number}")));
     let first_in = |shard| Change::Purge(ids().find(|id| id.shard(2).0 == shard).unwrap());
-    Write { changes: vec![first_in(0), first_in(1)] }
+    Write::new(vec![first_in(0), first_in(1)])
 }
 
 fn has_failed(cluster: &Cluster, node: u32, task: &'static str, code: ErrorCode) -> bool {
@@ -255,7 +255,7 @@ async fn past_its_memory_a_node_refuses_only_new_documents() {
     (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
     cluster.check().await;
     assert_eq!(cluster.try_write(sample(99), None).await.unwrap_err().code, ErrorCode::MemoryFull);
-    cluster.try_write(Write { changes: vec![Change::Delete("d1".into())] }, None).await.unwrap();
+    cluster.try_write(Write::new(vec![Change::Delete("d1".into())]), None).await.unwrap();
     cluster.check().await;
     cluster.await_collection_of_parts().await;
     cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;

@@ -51,7 +51,7 @@ async fn force(cluster: &Cluster) {
 fn given_up() -> Write {
     let document =
         |id: u32| Document { id: format!("d{id}").into(), text: "lost".into(), ..Document::default() };
-    Write { changes: (0..10).map(document).map(Change::Upsert).collect() }
+    Write::new((0..10).map(document).map(Change::Upsert).collect())
 }
 
 fn start_with_empty_peers(cluster: &Cluster, disk: &MemoryDisk) {
@@ -110,7 +110,7 @@ async fn a_purge_reaches_the_files_that_are_kept_after_a_force() {
     force(&cluster).await;
     (1..).zip(disks.clone()).for_each(|(node, disk)| cluster.start(node, disk));
     cluster.await_ready().await;
-    cluster.try_write(Write { changes: vec![Change::Purge("d1".into())] }, None).await.unwrap();
+    cluster.try_write(Write::new(vec![Change::Purge("d1".into())]), None).await.unwrap();
     sleep(Duration::from_secs(60)).await;
     let erasing = cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
     assert!(erasing.is_empty(), "the kept files are still to be erased");
@@ -154,7 +154,7 @@ async fn a_rebuild_goes_on_after_full_disks_and_losses_of_power() {
 async fn what_a_lost_purge_has_erased_is_refused_until_the_purge_is_repeated() {
     let mut cluster = cluster().await;
     let id = DocId::from("d30");
-    let purge = Write { changes: vec![Change::Purge(id.clone())] };
+    let purge = Write::new(vec![Change::Purge(id.clone())]);
     let [disk, ..] = lose(&mut cluster, purge.clone()).await;
     force(&cluster).await;
     start_with_empty_peers(&cluster, &disk);
@@ -265,13 +265,13 @@ async fn a_rebuild_keeps_patches_and_purges_as_they_were() {
     let patches = |round: u32| {
         let set = Operation::Set(Value::Keyword(format!("note {round}")));
         let edit = Arc::new(Edit::new([("note".to_owned(), set)].into()));
-        Write { changes: ids(0..70).map(|id| Change::Patch(Patch::new(id, edit.clone()))).collect() }
+        Write::new(ids(0..70).map(|id| Change::Patch(Patch::new(id, edit.clone()))).collect())
     };
     for round in 0..60 {
         cluster.try_write(patches(round), None).await.unwrap();
         if round % 20 == 10 {
             let changes = ids(round..round + 25).step_by(4).map(Change::Purge).collect();
-            cluster.try_write(Write { changes }, None).await.unwrap();
+            cluster.try_write(Write::new(changes), None).await.unwrap();
             cluster.write(2).await;
         }
     }
@@ -307,7 +307,7 @@ async fn a_replica_is_rebuilt_from_files_that_have_made_way_for_a_copy() {
 async fn replicas_that_begin_to_rebuild_together_after_a_lost_purge_do_not_wait_for_each_other() {
     let mut cluster = cluster().await;
     let id = DocId::from("d30");
-    let purge = Write { changes: vec![Change::Purge(id.clone())] };
+    let purge = Write::new(vec![Change::Purge(id.clone())]);
     let [first, second, _] = lose(&mut cluster, purge.clone()).await;
     let disks = [first, second];
     let segments = disks.each_ref().map(|disk| contents(disk, ".segment"));

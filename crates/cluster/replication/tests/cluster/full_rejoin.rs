@@ -138,7 +138,7 @@ async fn a_move_does_not_end_while_the_new_replica_has_a_write_only_in_memory() 
     cluster.commit(Command::MoveReplica { shard, placed_at, from, to }).await;
     let text = (0..30_000).map(|word| format!("w{word} ")).collect::<String>();
     let changes = vec![Change::Upsert(Document { id, text, ..Document::default() })];
-    cluster.try_write(Write { changes }, None).await.unwrap();
+    cluster.try_write(Write::new(changes), None).await.unwrap();
 
     // The new disk has room for the checkpoint, but not for that write.
     let disk = MemoryDisk::default();

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, SPARE, until};
 
 fn one_document(id: &str, text: &str) -> Write {
     let document = Document { id: id.into(), text: text.into(), ..Document::default() };
-    Write { changes: vec![Change::Upsert(document)] }
+    Write::new(vec![Change::Upsert(document)])
 }
 
 /// A cluster with the default settings, because the small ones allow only a few writes to be under way at once.

@@ -403,7 +403,7 @@ pub fn sample(seed: usize) -> Write {
     let id = |offset| format!("d{}", (seed * 5 + offset) % 60).into();
     let upsert =
         |offset| Document { id: id(offset), text: format!("bid {seed} {offset}"), ..Document::default() };
-    Write { changes: (0..12).map(upsert).map(Change::Upsert).chain([Change::Delete(id(40))]).collect() }
+    Write::new((0..12).map(upsert).map(Change::Upsert).chain([Change::Delete(id(40))]).collect())
 }
 
 /// Waits until `is_so` holds. The time limit is in simulated time, so the speed of the machine doesn't matter.

@@ -35,7 +35,7 @@ fn erasing(cluster: &Cluster) -> BTreeSet<NodeId> {
 }
 
 async fn purge(cluster: &mut Cluster, ids: impl IntoIterator<Item = DocId>) {
-    cluster.try_write(Write { changes: ids.into_iter().map(Change::Purge).collect() }, None).await.unwrap();
+    cluster.try_write(Write::new(ids.into_iter().map(Change::Purge).collect()), None).await.unwrap();
 }
 
 async fn await_erasure(cluster: &Cluster) {
@@ -56,10 +56,10 @@ fn neighbours() -> impl Iterator<Item = DocId> {
 async fn lose_two(cluster: &mut Cluster, is_saved: bool) -> DocId {
     let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
     let changes = vec![upsert("a", "harmless"), upsert(other.as_str(), SECRET)];
-    let number = cluster.try_write(Write { changes: changes.clone() }, None).await.unwrap();
+    let number = cluster.try_write(Write::new(changes.clone()), None).await.unwrap();
     // The next history uses the number again.
     cluster.history.remove(&number);
-    cluster.history.insert(Default::default(), Write { changes });
+    cluster.history.insert(Default::default(), Write::new(changes));
     until("all have the write", || holders(cluster) == 3).await;
     if is_saved {
         cluster.await_collection_of_parts().await;
@@ -143,7 +143,7 @@ async fn a_lost_write_that_is_erased_for_lack_of_its_note_hides_no_acknowledged_
     cluster.hold(3, [1, 2], Service::Replication);
     let (coordinator, unanswered) = (cluster.node(SPARE).replication.clone(), upsert("a", "unanswered"));
     let key = IdempotencyKey::for_request("key", Default::default());
-    coordinator.write_if("cases", Write { changes: vec![unanswered] }, Some(key), None).await.unwrap_err();
+    coordinator.write_if("cases", Write::new(vec![unanswered]), Some(key), None).await.unwrap_err();
     cluster.lose_stores_for([]);
     coordinator.first_answer("cases", key).await.unwrap().unwrap_err();
     let number = cluster.collection("cases").last_write;
@@ -167,10 +167,10 @@ async fn a_lost_write_that_is_erased_beside_its_note_shows_a_purge_that_the_disk
     let cluster = with_a_redacted_document().await;
     let (old_log, stale) = (cluster.node(VOTER).disk.copy(), cluster.node(1).disk.copy());
     let coordinator = || cluster.node(SPARE).replication.clone();
-    coordinator().write("cases", Write { changes: vec![upsert("a", "lost")] }, None).await.unwrap();
+    coordinator().write("cases", Write::new(vec![upsert("a", "lost")]), None).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     go_on_with_log(&cluster, old_log).await;
-    coordinator().write("cases", Write { changes: vec![Change::Purge("a".into())] }, None).await.unwrap();
+    coordinator().write("cases", Write::new(vec![Change::Purge("a".into())]), None).await.unwrap();
     await_erasure(&cluster).await;
     let kept = cluster.node(2).disk.copy();
     for (path, _) in kept.files().into_iter().filter(|(path, _)| !path.ends_with(".kept")) {
@@ -254,7 +254,7 @@ async fn a_purge_among_many_that_find_nothing_reaches_kept_data_on_a_node_that_w
 #[tokio::test(start_paused = true)]
 async fn the_rest_of_a_kept_part_keeps_its_place_among_the_others() {
     async fn lose(cluster: &Cluster, text: &str) {
-        let (old_log, write) = (cluster.node(VOTER).disk.copy(), Write { changes: vec![upsert("a", text)] });
+        let (old_log, write) = (cluster.node(VOTER).disk.copy(), Write::new(vec![upsert("a", text)]));
         cluster.node(SPARE).replication.write("cases", write, None).await.unwrap();
         go_on_with_log(cluster, old_log).await;
     }

@@ -35,7 +35,7 @@ fn used_bytes(cluster: &Cluster) -> u64 {
 
 /// A write with one change for each of 500 long ids.
 fn batch(number: usize, change: fn(String) -> Change) -> Write {
-    Write { changes: (0..500).map(|place| change(format!("{number:0100}{place:0100}"))).collect() }
+    Write::new((0..500).map(|place| change(format!("{number:0100}{place:0100}"))).collect())
 }
 
 fn upsert(id: String) -> Change {
@@ -110,7 +110,7 @@ async fn a_full_node_has_room_to_delete_all_its_documents() {
 #[tokio::test(start_paused = true)]
 async fn repeats_of_a_small_write_fill_only_the_cache_of_prepared_parts() {
     let mut cluster = with_little_memory().await;
-    let write = Write { changes: (0..1000).map(|id| Change::Delete(id.to_string().into())).collect() };
+    let write = Write::new((0..1000).map(|id| Change::Delete(id.to_string().into())).collect());
     for _ in 0..60 {
         cluster.try_write(write.clone(), Some("same")).await.unwrap();
     }
@@ -127,7 +127,7 @@ fn long_patches(count: u32) -> Write {
     let set = Operation::Set(Value::Keyword("x".repeat(256 << 10)));
     let edit = Arc::new(Edit::new([("note".to_owned(), set)].into()));
     let patch = |id: u32| Change::Patch(Patch::new(id.to_string().into(), edit.clone()));
-    Write { changes: (0..count).map(patch).collect() }
+    Write::new((0..count).map(patch).collect())
 }
 
 #[tokio::test(start_paused = true)]
@@ -269,7 +269,7 @@ async fn an_unsaved_write_that_is_too_large_for_a_lowered_limit_waits_for_a_high
     let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
     let mut cluster = Cluster::with(settings, 3).await;
     let document = Document { id: "a".into(), text: "word ".repeat(1 << 19), ..Document::default() };
-    cluster.try_write(Write { changes: vec![Change::Upsert(document)] }, None).await.unwrap();
+    cluster.try_write(Write::new(vec![Change::Upsert(document)]), None).await.unwrap();
     cluster.check().await;
     cluster.memory_limit_bytes = LIMIT_BYTES;
     cluster.start(1, cluster.kill(1));
@@ -340,7 +340,7 @@ async fn an_upgraded_node_replays_a_write_that_only_an_earlier_program_would_hav
     let settings = Settings { checkpoint_age: Duration::from_secs(3600), ..Settings::default() };
     let mut cluster = Cluster::with(settings, 3).await;
     let document = Document { id: "a".into(), text: "a ".repeat(600_000), ..Document::default() };
-    cluster.try_write(Write { changes: vec![Change::Upsert(document)] }, None).await.unwrap();
+    cluster.try_write(Write::new(vec![Change::Upsert(document)]), None).await.unwrap();
     cluster.check().await;
     cluster.memory_limit_bytes = LIMIT_BYTES;
     let disk = cluster.kill(1);
@@ -355,7 +355,7 @@ async fn backups_and_lists_of_chains_reserve_the_memory_for_saved_patches() {
     let spec = CollectionSpec { shards: Some(1), ..wide_collection() };
     cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
     let coordinator = &cluster.node(SPARE).replication;
-    coordinator.write("wide", Write { changes: vec![upsert("0".into())] }, None).await.unwrap();
+    coordinator.write("wide", Write::new(vec![upsert("0".into())]), None).await.unwrap();
     for _ in 0..2 {
         coordinator.write("wide", long_patches(1), None).await.unwrap();
     }
@@ -425,7 +425,7 @@ async fn full_with(patches: Write) -> (Cluster, [Charge; 3]) {
     let spec = CollectionSpec { shards: Some(1), ..wide_collection() };
     cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
     let documents = patches.changes.iter().map(|patch| upsert(patch.id().to_string())).collect();
-    for write in [Write { changes: documents }, patches] {
+    for write in [Write::new(documents), patches] {
         cluster.node(SPARE).replication.write("wide", write, None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
@@ -467,14 +467,14 @@ async fn full_with_one_large_write_of_patches() -> (Cluster, [Charge; 3]) {
         let set = Operation::Set(Value::Keyword(id.to_string().repeat(256 << 10)));
         Change::Patch(Patch::new(id.to_string().into(), Edit::new([("note".to_owned(), set)].into())))
     };
-    full_with(Write { changes: (0..4).map(patch).collect() }).await
+    full_with(Write::new((0..4).map(patch).collect())).await
 }
 
 /// With more memory the erasure ends, so nothing else holds it up.
 #[tokio::test(start_paused = true)]
 async fn a_full_node_erases_a_purged_document_from_a_large_file_of_patches() {
     let (cluster, _full) = full_with_one_large_write_of_patches().await;
-    let purge = Write { changes: vec![Change::Purge("0".into())] };
+    let purge = Write::new(vec![Change::Purge("0".into())]);
     cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
     let is_erased_in_time = async || {
         tokio::time::sleep(std::time::Duration::from_secs(60)).await;

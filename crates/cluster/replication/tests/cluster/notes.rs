@@ -21,7 +21,7 @@ async fn cluster() -> Cluster {
 }
 
 fn one(id: &str) -> Write {
-    Write { changes: vec![upsert(id, "text")] }
+    Write::new(vec![upsert(id, "text")])
 }
 
 /// How many of the replicas' disks give all the acknowledged documents by themselves, after a loss of power.

@@ -33,11 +33,11 @@ fn mixed() -> Write {
         (1, id) => Change::Delete(id),
         (_, id) => Change::Patch(Patch::new(id, Edit::new([].into()))),
     };
-    Write { changes: (0..600).map(change).collect() }
+    Write::new((0..600).map(change).collect())
 }
 
 fn upserts() -> Write {
-    Write { changes: (0..600).map(upsert).collect() }
+    Write::new((0..600).map(upsert).collect())
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,8 +84,7 @@ async fn a_large_part_that_was_fetched_in_pieces_is_a_copy_that_others_can_recov
 #[tokio::test(start_paused = true)]
 async fn history_comes_in_bounded_pages_that_add_up_to_the_writes() {
     let mut cluster = cluster().await;
-    for write in [Write { changes: vec![upsert(0)] }, upserts(), mixed(), Write { changes: vec![upsert(1)] }]
-    {
+    for write in [Write::new(vec![upsert(0)]), upserts(), mixed(), Write::new(vec![upsert(1)])] {
         cluster.try_write(write, None).await.unwrap();
     }
     let (node, last) = (cluster.node(SPARE), cluster.collection("cases").last_write);

@@ -40,7 +40,7 @@ pub fn upsert(id: &str, text: &str) -> Change {
 
 pub async fn write(cluster: &mut Cluster, changes: impl IntoIterator<Item = Change>) {
     for change in changes {
-        cluster.try_write(Write { changes: vec![change] }, None).await.unwrap();
+        cluster.try_write(Write::new(vec![change]), None).await.unwrap();
     }
 }
 
@@ -182,7 +182,7 @@ async fn the_parts_of_a_node_that_died_earlier_undo_no_later_write() {
 #[tokio::test(start_paused = true)]
 async fn a_part_that_is_dropped_for_a_saved_purge_leaves_its_id_in_doubt() {
     let mut cluster = cluster().await;
-    let secret = Write { changes: vec![upsert("a", "secret")] };
+    let secret = Write::new(vec![upsert("a", "secret")]);
     cluster.hold(SPARE, [1, 2], Service::Replication);
     cluster.try_write(secret, None).await.unwrap_err();
     cluster.release(SPARE, [1, 2], Service::Replication);
@@ -204,9 +204,9 @@ async fn a_refused_write_or_purge_is_listed_and_changes_nothing() {
     cluster
         .commit(Command::PlaceHold { collection: cluster.collection("cases").id, label: "x".into() })
         .await;
-    cluster.try_write(Write { changes: vec![Change::Purge("a".into())] }, None).await.unwrap_err();
+    cluster.try_write(Write::new(vec![Change::Purge("a".into())]), None).await.unwrap_err();
     cluster.lose_stores_for([1, 2]);
-    cluster.try_write(Write { changes: vec![upsert("a", "refused")] }, None).await.unwrap_err();
+    cluster.try_write(Write::new(vec![upsert("a", "refused")]), None).await.unwrap_err();
     assert_eq!(salvage(&disks(&cluster)), (acknowledged(&cluster), vec![]));
     let found = doubts(&disks(&cluster));
     let [(_, Doubt::Unconfirmed { changes, is_applied: false, .. })] = &found[..] else {
@@ -257,7 +257,7 @@ async fn a_write_that_is_repeated_twice_counts() {
 async fn parts_keep_their_order_when_a_drop_has_them_moved() {
     let mut cluster = cluster().await;
     cluster.create("other", 1, 3).await;
-    let write_other = Write { changes: vec![upsert("x", "")] };
+    let write_other = Write::new(vec![upsert("x", "")]);
     cluster.node(SPARE).replication.write("other", write_other, None).await.unwrap();
     write(&mut cluster, (0..20).map(|number| upsert("a", &number.to_string()))).await;
     cluster.commit(Command::DropCollection(cluster.collection("other").id)).await;
@@ -286,7 +286,7 @@ async fn purged_content_comes_neither_from_an_old_disk_nor_from_a_write_that_was
     let mut cluster = cluster().await;
     write(&mut cluster, [upsert("a", "saved")]).await;
     cluster.await_collection_of_parts().await;
-    let secret = Write { changes: vec![upsert("a", "secret")] };
+    let secret = Write::new(vec![upsert("a", "secret")]);
     cluster.try_write(secret.clone(), Some("key")).await.unwrap();
     let old = disks(&cluster);
     write(&mut cluster, [Change::Purge("a".into())]).await;
@@ -334,7 +334,7 @@ async fn a_resend_from_before_version_5_undoes_no_later_write() {
     let versions = VersionRange { newest: Version::V4, ..VersionRange::SUPPORTED };
     let mut cluster = Cluster::of_versions(versions, settings(), 3).await;
     sleep(Duration::from_millis(2500)).await;
-    let first = Write { changes: vec![upsert("a", "first"), upsert("b", "first")] };
+    let first = Write::new(vec![upsert("a", "first"), upsert("b", "first")]);
     cluster.try_write(first.clone(), Some("key")).await.unwrap();
     write(&mut cluster, [upsert("a", "second"), Change::Delete("b".into())]).await;
     cluster.try_write(first, Some("key")).await.unwrap();
@@ -663,7 +663,7 @@ async fn a_repeat_that_is_stored_before_the_last_saved_write_and_committed_after
     write(&mut cluster, [upsert("a", "privileged")]).await;
     sleep(CHECKPOINT_AGE - Duration::from_millis(500)).await;
     // The repeat has its part stored, and then can't reach the log.
-    let [repeat, other] = ["privileged", ""].map(|text| Write { changes: vec![upsert("a", text)] });
+    let [repeat, other] = ["privileged", ""].map(|text| Write::new(vec![upsert("a", text)]));
     let (coordinator, sent) = (cluster.node(SPARE).replication.clone(), repeat.clone());
     cluster.hold(SPARE, [1, 2, 3], Service::Replication);
     let repeating = tokio::spawn(async move { coordinator.write("cases", sent, None).await });
@@ -722,7 +722,7 @@ async fn a_purged_document_that_is_written_again_counts_although_its_node_missed
 async fn a_deleted_document_that_comes_back_beside_a_purged_one_counts() {
     let mut cluster = cluster().await;
     let neighbour = neighbour_of("a");
-    let both = Write { changes: vec![upsert("a", "again"), upsert(neighbour.as_str(), "again")] };
+    let both = Write::new(vec![upsert("a", "again"), upsert(neighbour.as_str(), "again")]);
     cluster.try_write(both.clone(), None).await.unwrap();
     write(&mut cluster, [Change::Delete(neighbour), Change::Purge("a".into())]).await;
     cluster.await_collection_of_parts().await;
@@ -754,11 +754,11 @@ async fn stall(cluster: &Cluster, write: Write) -> JoinHandle<Result<Snapshot, E
 /// Commits `meanwhile` while a write of the document is stalled. One disk has saved all but that write, one
 /// has only its part, and one has its note too.
 async fn repeat_that_overlaps(cluster: &mut Cluster, meanwhile: Vec<Change>) -> Vec<MemoryDisk> {
-    let repeat = Write { changes: vec![upsert("a", "again")] };
+    let repeat = Write::new(vec![upsert("a", "again")]);
     let repeating = stall(cluster, repeat.clone()).await;
     let early = cluster.node(3).disk.copy();
     for change in meanwhile {
-        cluster.node(1).replication.write("cases", Write { changes: vec![change] }, None).await.unwrap();
+        cluster.node(1).replication.write("cases", Write::new(vec![change]), None).await.unwrap();
     }
     sleep(Duration::from_millis(100)).await;
     let furthest = cluster.node(1).disk.copy();
@@ -962,7 +962,7 @@ async fn salvage_amid_repeats(seed: u64) {
         let some: Vec<_> = all.into_iter().filter(|_| roll(3) == 0).collect();
         let is_purge = |change: &Change| matches!(change, Change::Purge(_));
         let per_write = if some.iter().any(is_purge) { 1 } else { 1 + roll(2) as usize };
-        let writes = Vec::from_iter(some.chunks(per_write).map(|it| Write { changes: it.to_vec() }));
+        let writes = Vec::from_iter(some.chunks(per_write).map(|it| Write::new(it.to_vec())));
         let coordinator = cluster.node(SPARE).replication.clone();
         let numbers = join_all(writes.iter().map(|it| coordinator.write("cases", it.clone(), None))).await;
         cluster.history.extend(numbers.into_iter().map(Result::unwrap).zip(writes));

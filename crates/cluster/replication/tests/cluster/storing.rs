@@ -46,7 +46,7 @@ async fn a_replay_saves_sooner_if_memory_is_short() {
     let mut cluster = Cluster::with(settings, 3).await;
     for _ in 0..20 {
         let changes = (0..250).map(|id| Change::Delete(id.to_string().into())).collect();
-        cluster.try_write(Write { changes }, None).await.unwrap();
+        cluster.try_write(Write::new(changes), None).await.unwrap();
         sleep(Duration::from_millis(100)).await;
     }
     for (limit_bytes, saves) in [(u64::MAX, false), (1, true)] {

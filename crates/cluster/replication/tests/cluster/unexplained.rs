@@ -105,7 +105,7 @@ async fn a_replica_of_another_history_is_set_aside_and_reached_by_a_purge() {
     cluster.check().await;
     assert_kept(&disk, &segments);
 
-    cluster.try_write(Write { changes: vec![Change::Purge("d1".into())] }, None).await.unwrap();
+    cluster.try_write(Write::new(vec![Change::Purge("d1".into())]), None).await.unwrap();
     let erasing = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"));
     sleep(Duration::from_secs(20)).await;
     assert_eq!(erasing(), [].into());
@@ -157,7 +157,7 @@ async fn a_disk_from_very_many_starts_ago_still_gives_up_what_was_purged() {
         cluster.replace_disk(1, cluster.node(1).disk.copy()).await;
     }
     let purges = (0..60).map(|number| Change::Purge(format!("d{number}").into())).collect();
-    cluster.try_write(Write { changes: purges }, None).await.unwrap();
+    cluster.try_write(Write::new(purges), None).await.unwrap();
     cluster.await_collection_of_parts().await;
     cluster.replace_disk(1, old.clone()).await;
     sleep(Duration::from_secs(20)).await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tideline_container::{Format, Section};
 use tideline_kernels::Isa;
-use tideline_model::{Change, Digest, Document, Schema, Snapshot, TokenRule, Value};
+use tideline_model::{Author, Change, Digest, Document, Schema, Snapshot, TokenRule, Value};
 use tideline_postings::Postings;
 use tideline_vectors::Builder;
 
@@ -24,6 +24,7 @@ pub struct PreparedWrite {
     pub(super) segments: Vec<Segment>,
     chain: Digest,
     part: Option<Digest>,
+    author: Option<Author>,
 }
 
 /// One shard's part of a write that the log has numbered, and that has not been indexed yet.
@@ -33,6 +34,7 @@ pub struct CommittedWrite {
     pub chain: Digest,
     /// The name of the part that brought it, if that is known.
     pub part: Option<Digest>,
+    pub author: Option<Author>,
     pub changes: Vec<Change>,
 }
 
@@ -51,6 +53,7 @@ pub(crate) fn build_run(schema: &Schema, writes: &[CommittedWrite]) -> Option<Se
     let mut rows = RowList::new(schema.dimensions);
     let effective = writes.iter().filter(|write| !write.changes.is_empty());
     rows.chains = effective.clone().map(|write| (write.number, write.chain)).collect();
+    rows.authors = effective.clone().filter_map(|it| Some((it.number, it.author.clone()?))).collect();
     rows.parts = effective.filter_map(|write| Some((write.number, write.part?))).collect();
     build(schema, numbered.collect(), rows).map(Segment::with_upserts)
 }
@@ -89,6 +92,11 @@ impl PreparedWrite {
         Self { part: Some(name), ..self }
     }
 
+    /// Attaches the write's author, which [`crate::View::history`] later returns.
+    pub fn by(self, author: Option<Author>) -> Self {
+        Self { author, ..self }
+    }
+
     /// Takes in another piece of the same write, which must have none of its ids.
     pub fn add_piece(&mut self, piece: Self) {
         self.segments.extend(piece.segments);
@@ -101,6 +109,9 @@ impl PreparedWrite {
     pub(crate) fn numbered(self, number: Snapshot) -> Vec<Segment> {
         let numbered = |mut segment: Segment| {
             segment.rows.number_all(&mut segment.sections, number, self.chain, self.part);
+            if let Some(author) = &self.author {
+                segment.rows.add_author(&mut segment.sections, author.clone());
+            }
             segment.with_upserts()
         };
         self.segments.into_iter().map(numbered).collect()

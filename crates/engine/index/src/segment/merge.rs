@@ -17,7 +17,7 @@ use tideline_postings::{DROPPED, Layout};
 use tideline_runtime::give_way;
 
 use super::column::Column;
-use super::rows::{ByWrite, CHAINS, Kind, PARTS, PatchRows, RECORDS, RowList, Rows, VECTORS};
+use super::rows::{AuthorReader, ByWrite, CHAINS, Kind, PARTS, PatchRows, RECORDS, RowList, Rows, VECTORS};
 use super::sink::{FileSink, MemorySink, SMALL_PAGE_BYTES, Sink};
 use super::vector_files::VectorPlan;
 use super::{FittedBasis, POSTINGS, Segment, Source, Tombstone, Vectors, codes};
@@ -178,6 +178,11 @@ impl<'a> Merge<'a> {
         let numbers = BTreeSet::from_iter(rows.numbers.iter().copied().dedup());
         rows.chains = self.of_writes(&numbers, CHAINS)?;
         rows.parts = self.of_writes(&numbers, PARTS)?;
+        for input in self.inputs {
+            rows.authors.extend(AuthorReader::new(&input.sections).of_writes(&numbers)?);
+        }
+        rows.authors.sort_by_key(|author| author.0);
+        rows.authors.dedup_by_key(|author| author.0);
         let new_ordinals = self.new_ordinals();
         for name in BTreeSet::from_iter(self.inputs.iter().flat_map(|input| input.attributes())) {
             rows.columns.insert(name.to_owned(), Arc::new(self.column(name, &new_ordinals)?));

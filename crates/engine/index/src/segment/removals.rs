@@ -371,6 +371,7 @@ mod tests {
             number: Snapshot(number),
             chain: Digest::default(),
             part: None,
+            author: None,
             changes: ids.iter().map(upsert).collect(),
         });
         let segment = build_run(&Schema::default(), &writes).unwrap();

@@ -105,7 +105,7 @@ fn a_shard_knows_the_last_change_and_the_last_version_of_every_id() {
             purged.push(world.adversary.id());
             purged.sort_unstable();
             purged.dedup();
-            let purge = Write { changes: purged.iter().cloned().map(Change::Purge).collect() };
+            let purge = Write::new(purged.iter().cloned().map(Change::Purge).collect());
             world.writes.push((Snapshot(world.last().0 + 1), purge));
             world.replay(&shard);
             let view = shard.view(world.last());

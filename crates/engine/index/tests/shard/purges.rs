@@ -20,7 +20,7 @@ fn check(world: &mut World, shard: &ShardStore, purged: &BTreeSet<DocId>) {
     for (number, write) in &world.writes {
         let changes = write.changes.iter().filter(|change| !purged.contains(change.id())).cloned().collect();
         whole.apply(*number, write);
-        left.apply(*number, &Write { changes });
+        left.apply(*number, &Write::new(changes));
     }
     for at in (0..=world.last().0).map(Snapshot) {
         let view = shard.view(at);

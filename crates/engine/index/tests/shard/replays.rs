@@ -154,11 +154,11 @@ fn erasing_shelved_patches_changes_no_other_document_at_any_snapshot() {
                 let id = world.adversary.id();
                 let secret = Operation::Set(Value::Keyword("secret".repeat(20)));
                 let edit = Edit::new([("custodian".to_owned(), secret)].into());
-                add(&mut world, Write { changes: vec![Change::Patch(Patch::new(id.clone(), edit))] });
+                add(&mut world, Write::new(vec![Change::Patch(Patch::new(id.clone(), edit))]));
                 invent_patches(&mut world, 6);
                 world.replay(&shard);
                 shard.checkpoint().unwrap();
-                add(&mut world, Write { changes: vec![Change::Purge(id.clone())] });
+                add(&mut world, Write::new(vec![Change::Purge(id.clone())]));
                 purges.push((id, world.last()));
             }
             world.replay(&shard);

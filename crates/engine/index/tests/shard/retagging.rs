@@ -58,7 +58,7 @@ impl Review {
     fn apply(&mut self, changes: Vec<Change>) {
         let number = Snapshot(self.shard.applied().0 + 1);
         self.shard.apply(number, prepare(&Schema::default(), &changes).chained(chain(number))).unwrap();
-        let write = Write { changes };
+        let write = Write::new(changes);
         self.history.apply(number, &write);
         self.writes.push((number, write));
     }

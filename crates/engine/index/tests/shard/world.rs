@@ -64,6 +64,7 @@ impl World {
                 number: *number,
                 chain: Digest::default(),
                 part: None,
+                author: write.author.clone(),
                 changes: write.changes.clone(),
             };
             let all: Vec<_> = self.writes.iter().map(committed).collect();

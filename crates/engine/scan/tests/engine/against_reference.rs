@@ -180,7 +180,7 @@ async fn among_exact_duplicates_ids_decide() {
                 ..Document::default()
             })
         };
-        twin.write(&Write { changes: (0..2000).map(copy).collect() });
+        twin.write(&Write::new((0..2000).map(copy).collect()));
         twin.shard.checkpoint().unwrap();
     }
     let sum = Ranking::Sum {
@@ -214,7 +214,7 @@ async fn copies_of_a_vector_keep_their_own_text_scores() {
         Change::Upsert(Document { id, text, vector: Some(vector(number / 3)), ..Document::default() })
     };
     let mut twin = Twin::new(&schema);
-    twin.write(&Write { changes: (0..12_000).map(copy).collect() });
+    twin.write(&Write::new((0..12_000).map(copy).collect()));
     let engines = [Engine::new(1)];
     let adversary = &mut Adversary::new(0);
     for seed in 0..20 {
@@ -242,7 +242,7 @@ async fn a_wrong_speculative_cutoff_loses_no_hit() {
             ..Document::default()
         })
     };
-    twin.write(&Write { changes: (0..4096).map(document).collect() });
+    twin.write(&Write::new((0..4096).map(document).collect()));
     let engines = engines();
     let adversary = &mut Adversary::new(0);
     for number in 0..120 {
@@ -281,7 +281,7 @@ async fn a_second_block_is_summed_and_counted() {
         };
         Change::Upsert(Document { id, text, vector, ..Document::default() })
     };
-    twin.write(&Write { changes: (0..BLOCK_ROWS + 2000).map(document).collect() });
+    twin.write(&Write::new((0..BLOCK_ROWS + 2000).map(document).collect()));
     let vector = vec![0.6, -0.8];
     let weights = Weights { text: 1.0, vector: 1.0 };
     let sum = Ranking::Sum { text: TextQuery::new("word"), vector: vector.clone(), weights };

@@ -24,7 +24,7 @@ fn cold_shard(documents: u32, longest_read: Duration) -> Twin {
             let (id, text) = (format!("{number:06}").into(), format!("word{}", number % 7));
             Change::Upsert(Document { id, text, vector, ..Document::default() })
         };
-        twin.write(&Write { changes: (first..first + 100).map(upsert).collect() });
+        twin.write(&Write::new((first..first + 100).map(upsert).collect()));
     }
     twin.reopen();
     twin.disk.set_cache(SimulatedCache { hit_rate: 0.0, longest_read });

@@ -39,7 +39,7 @@ fn twin() -> Twin {
                 passages: Vec::new(),
             })
         };
-        twin.write(&Write { changes: numbers.map(upsert).collect() });
+        twin.write(&Write::new(numbers.map(upsert).collect()));
         twin.shard.checkpoint().unwrap();
     }
     twin
@@ -127,14 +127,10 @@ async fn a_sort_by_a_patched_attribute_can_be_cancelled_while_its_column_is_buil
         Schema { attributes: [("rank".to_owned(), AttributeKind::Integer)].into(), ..Schema::default() };
     let mut twin = Twin::new(&schema);
     let ids = || (0..PATCHED).map(|number| number.to_string().into());
-    twin.write(&Write {
-        changes: ids().map(|id| Change::Upsert(Document { id, ..Document::default() })).collect(),
-    });
+    twin.write(&Write::new(ids().map(|id| Change::Upsert(Document { id, ..Document::default() })).collect()));
     twin.shard.checkpoint().unwrap();
     let edit = Arc::new(Edit::new([("rank".to_owned(), Operation::Set(Value::Integer(1)))].into()));
-    twin.write(&Write {
-        changes: ids().skip(1).map(|id| Change::Patch(Patch::new(id, edit.clone()))).collect(),
-    });
+    twin.write(&Write::new(ids().skip(1).map(|id| Change::Patch(Patch::new(id, edit.clone()))).collect()));
     let sort = Sort::By { attribute: "rank".into(), descending: true };
     let first = sort.rank_key(SortKey { value: Some(&Value::Integer(1).key()), id: "1" });
     let search = Search::top(1, Ranking::Sorted(sort));

@@ -112,7 +112,7 @@ impl World {
             world.twin.reopen();
             while world.twin.shard.merge_once().unwrap() {}
             let changes = numbers.map(|it| Change::Upsert(world.document(it, passages_percent, odd_in_1000)));
-            let write = Write { changes: changes.collect() };
+            let write = Write::new(changes.collect());
             world.stored.extend(write.changes.iter().filter_map(|it| it.document()?.vector.clone()));
             world.twin.write(&world.schema.validate_write(write).unwrap());
         }

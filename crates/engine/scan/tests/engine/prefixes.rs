@@ -151,10 +151,10 @@ async fn sums_whose_sides_agree_or_disagree_lose_no_hit() {
             ..Document::default()
         })
     };
-    twin.write(&Write { changes: (0..3000).map(&mut document).collect() });
+    twin.write(&Write::new((0..3000).map(&mut document).collect()));
     twin.reopen();
     while twin.shard.merge_once().unwrap() {}
-    twin.write(&Write { changes: (2900..3300).map(&mut document).collect() });
+    twin.write(&Write::new((2900..3300).map(&mut document).collect()));
     let (engines, adversary) = (engines(), &mut Adversary::new(0));
     for number in 0..200 {
         let mut vector = corpus.document(number).vector.unwrap();

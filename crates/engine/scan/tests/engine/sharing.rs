@@ -113,7 +113,7 @@ async fn a_flood_of_near_duplicates_is_read_along_the_way() {
         let vector = Some(vec![side * 0.7, side * 0.3, detail, noise]);
         Change::Upsert(Document { id: number.to_string().into(), vector, ..Document::default() })
     };
-    twin.write(&Write { changes: (0..80_000).map(document).collect() });
+    twin.write(&Write::new((0..80_000).map(document).collect()));
     let case = twin.case(&Search::top(10, Ranking::Vector(vec![0.1, 0.2, 0.9, 0.0])), Snapshot(1)).unwrap();
     for engine in [engine(0, 1 << 14), engine(1, 4096), engine(4, 1024)] {
         let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;

@@ -177,7 +177,7 @@ fn body(document: Document) -> DocumentBody {
 /// The write that would make this change again, if a write can.
 fn request(change: Change) -> Option<WriteRequest> {
     let is_writable = matches!(change, Change::Upsert(_) | Change::Delete(_) | Change::Patch(_));
-    is_writable.then(|| WriteRequest::new(tideline_model::Write { changes: vec![change] }, None))
+    is_writable.then(|| WriteRequest::new(tideline_model::Write::new(vec![change]), None))
 }
 
 fn write_line(file: &mut impl Write, value: &impl Serialize) -> Result<()> {

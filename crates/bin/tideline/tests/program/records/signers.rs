@@ -370,9 +370,9 @@ async fn the_list_confirms_every_old_write_of_a_cluster() {
         let id = DocId::from(format!("d{}", number % 7));
         let upsert = |id| Change::Upsert(Document { id, text: number.to_string(), ..Document::default() });
         match number % 10 {
-            0..3 => record.write(&clients[0], &Write { changes: vec![upsert(id)] }).await,
+            0..3 => record.write(&clients[0], &Write::new(vec![upsert(id)])).await,
             3 => _ = with_retries(|| clients[0].purge("cases", std::slice::from_ref(&id))).await.unwrap(),
-            _ => record.write(&clients[0], &Write { changes: vec![Change::Delete(id)] }).await,
+            _ => record.write(&clients[0], &Write::new(vec![Change::Delete(id)])).await,
         }
         seals.push(with_retries(|| clients[0].seal("cases")).await.unwrap());
     }

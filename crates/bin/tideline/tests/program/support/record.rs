@@ -72,7 +72,7 @@ impl Record {
         assert_eq!(reply.count, chosen.len() as u64, "{request:?}");
         assert_eq!(with_retries(|| client.patch(&self.name, &request)).await.unwrap(), reply);
         let patches = chosen.into_iter().map(|key| Change::Patch(Patch::new(key.id, edit.clone())));
-        self.acknowledge(reply.snapshot, &Write { changes: patches.collect() });
+        self.acknowledge(reply.snapshot, &Write::new(patches.collect()));
     }
 
     fn next_key(&self) -> String {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{Stored, convert_by_name};
 use tideline_codec::{DecodeError, v1};
 use tideline_container::Format;
-use tideline_model::{Change, Digest, ErasedScope, Snapshot, Value};
+use tideline_model::{Author, Change, Digest, ErasedScope, Snapshot, Value};
 
 use super::Kind;
 use super::patch_rows::PatchRows;
@@ -48,6 +48,9 @@ pub(crate) struct RowList {
     /// Each of those writes with the name of the part that brought it. Programs up to 0.6.0 didn't record this.
     #[serde(default)]
     pub parts: ByWrite,
+    /// Each of those writes that has an author.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub authors: Vec<(Snapshot, Author)>,
     #[serde(default)]
     pub patches: PatchRows,
     /// If the codes have a basis, see `FittedBasis::fitted_on`. Versions up to 0.3.0 didn't record this.

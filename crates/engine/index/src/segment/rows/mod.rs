@@ -17,6 +17,7 @@
 //! being searched. [`RowList`] has all rows in memory, while a segment is built or merged. The constants below
 //! name the other sections, and `integers` says how numbers are stored.
 
+mod authors;
 mod id_filter;
 mod integers;
 mod list;
@@ -29,8 +30,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tideline_container::Sections;
-use tideline_model::{Digest, Error, Result, Snapshot};
+use tideline_model::{Author, Digest, Error, Result, Snapshot};
 
+pub(crate) use authors::AuthorReader;
 pub(crate) use id_filter::HashedId;
 pub(crate) use integers::IntegerCursor;
 pub(crate) use list::{ByWrite, RowList, Tombstone};
@@ -177,6 +179,13 @@ impl Rows {
         for (name, hash) in [(CHAINS, Some(chain)), (PARTS, part)] {
             let entry = write::by_write(hash.map(|hash| (number, hash)).as_slice());
             sections.insert(name, tideline_container::Section::in_memory(entry.into()));
+        }
+    }
+
+    /// Records the author of the one write whose rows these are, once they have their number.
+    pub fn add_author(&self, sections: &mut Sections, author: Author) {
+        for (name, bytes) in authors::sections_of(&[(self.last_number, author)]) {
+            sections.insert(name, tideline_container::Section::in_memory(bytes.into()));
         }
     }
 

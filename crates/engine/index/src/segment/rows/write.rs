@@ -6,7 +6,7 @@ use tideline_vectors::RowMap;
 use super::integers::{pack, pack_ends};
 use super::{
     CHAINS, COLUMN, EDITS, FITTED_ON, Kind, LENGTHS, PARTS, PATCH_EDITS, PATCH_SALTS, RECORDS, REMOVALS,
-    ROW_MAP, RowList, Rows, SUMMARY, TOMBSTONES, VECTOR_PLACES, id_filter,
+    ROW_MAP, RowList, Rows, SUMMARY, TOMBSTONES, VECTOR_PLACES, authors, id_filter,
 };
 use crate::segment::sink::{SMALL_PAGE_BYTES, Sink};
 
@@ -41,6 +41,9 @@ impl RowList {
         self.write_about_upserts(sink)?;
         put(sink, CHAINS, [by_write(&self.chains)])?;
         put(sink, PARTS, [by_write(&self.parts)])?;
+        for (name, bytes) in authors::sections_of(&self.authors) {
+            put(sink, name, [bytes])?;
+        }
         let purges = purges.iter().map(|&place| self.number(place));
         Ok(Rows {
             dimensions: self.dimensions,
