@@ -45,7 +45,7 @@ def test_threads_share_one_connection_of_http2(cluster, cases):
     async def note(response):
         seen.add((response.http_version, response.extensions["network_stream"]))
 
-    client._transport._http._http.event_hooks["response"].append(note)
+    client._inner._transport.io._http._http.event_hooks["response"].append(note)
     shared = client.collection(cases.name)
     with ThreadPoolExecutor(16) as pool:
         answers = list(pool.map(lambda k: shared.search(k=k), [1, 2, 3, 4] * 100))

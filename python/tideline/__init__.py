@@ -1,7 +1,8 @@
 """A client of Tideline. `docs/guides/python.md` shows how to use it."""
 
-from .client import Client
-from .collection import Collection, Edit, Query
+from .blocking import Client, Collection
+from .client import AsyncClient
+from .collection import AsyncCollection, Edit, Query
 from .errors import (
     Conflict,
     CorruptData,
@@ -25,6 +26,7 @@ from .errors import (
     TooLarge,
     Unauthorized,
 )
+from .ranking import AsyncRanking, Ranking
 from .reports import Counts, Explanation, Group, Term, TermReport
 from .results import (
     Answer,
@@ -34,7 +36,6 @@ from .results import (
     Hit,
     Passage,
     Patched,
-    Ranking,
     Receipt,
     Uploaded,
 )
@@ -43,6 +44,9 @@ __version__ = "0.6.0"
 
 __all__ = [
     "Answer",
+    "AsyncClient",
+    "AsyncCollection",
+    "AsyncRanking",
     "BestPassage",
     "Client",
     "Collection",

@@ -116,9 +116,18 @@ def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
     elif hasattr(documents, "to_batches"):
         _check_range_index(documents.schema)
         for batch in documents.to_batches(ROWS_AT_A_TIME):
-            yield from batch.to_pylist()
+            yield from _arrow_rows(batch)
     else:
         yield from documents
+
+
+def _arrow_rows(batch: Any) -> Iterable[Mapping[str, Any]]:
+    """The vectors stay arrays, since a Python float for each component takes longer than all the rest."""
+    if "vector" not in batch.schema.names:
+        return list(batch.to_pylist())
+    rows = batch.select([name for name in batch.schema.names if name != "vector"]).to_pylist()
+    vectors = batch.column("vector").to_numpy(zero_copy_only=False)
+    return (row | {"vector": vector} for row, vector in zip(rows, vectors, strict=True))
 
 
 def _check_names(columns: Iterable[Any]) -> None:

@@ -25,11 +25,11 @@ class Http2Client:
         self._thread.start()
 
     def request(
-        self, method: str, url: str, *, content: bytes | None, timeout: httpx.Timeout
+        self, method: str, url: str, *, headers: httpx.Headers, content: bytes | None, timeout: httpx.Timeout
     ) -> httpx.Response:
         if self._loop.is_closed():
             raise RuntimeError("the client has been closed")
-        return self._run(self._http.request(method, url, content=content, timeout=timeout))
+        return self._run(self._http.request(method, url, headers=headers, content=content, timeout=timeout))
 
     def close(self) -> None:
         if self._loop.is_closed():

@@ -1,79 +1,89 @@
 """Sends a request to one node after another, for as long as that is safe and may help."""
 
+import copy
 import json
 import os
 import random
 import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from datetime import date
-from functools import partial
-from typing import Any
+from functools import cache
+from typing import Any, Self
 from urllib.parse import quote
 
-import httpx
 import numpy as np
 
-from ._http2 import Http2Client
+from ._io import BlockingIo, Io, finish
 from .errors import BY_CODE, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknown
 
-CONNECT_TIMEOUT_S = 3.0
+DEFAULT_URL = "http://127.0.0.1:7700"
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 #: After these, a change may or may not have been made.
 UNKNOWN_OUTCOMES = (NoAnswer, OutcomeUnknown)
 
 
+@dataclass
+class Nodes:
+    """What a client knows of its nodes. The views of all its users share it."""
+
+    urls: list[str]
+    current: int
+    has_connected: bool = False
+
+
 class Transport:
     def __init__(
         self,
-        urls: Sequence[str],
+        new_io: Callable[[ssl.SSLContext], Io],
+        urls: str | Sequence[str] | None,
         key: str | None,
         user: str | None,
-        ca: str | None,
+        ca: str | os.PathLike[str] | None,
         timeout_s: float,
         retry_for_s: float,
-        *,
-        http2: bool,
     ) -> None:
-        self._urls = [url.strip().rstrip("/") for url in urls]
-        if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
+        urls = os.environ.get("TIDELINE_URL", DEFAULT_URL) if urls is None else urls
+        urls = [url.strip().rstrip("/") for url in (urls.split(",") if isinstance(urls, str) else urls)]
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"expected URLs such as http://host:7700, not {urls}")
-        self._current = random.randrange(len(self._urls))
-        self._has_connected = False
+        self._nodes = Nodes(urls, random.randrange(len(urls)))
         self._timeout_s = timeout_s
         self._retry_for_s = retry_for_s
-        headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
-        headers |= {"Tideline-User": user} if user else {}
-        trust = ssl.create_default_context(cafile=ca)
-        kind = Http2Client if http2 else httpx.Client
-        self._new_pool: Callable[[], Http2Client | httpx.Client] = partial(
-            kind, headers=httpx.Headers(headers, encoding="utf-8"), verify=trust, trust_env=False
+        self._key = os.environ.get("TIDELINE_KEY") if key is None else key
+        self._headers = _headers(self._key, os.environ.get("TIDELINE_USER") if user is None else user)
+        trust = ssl.create_default_context(cafile=os.environ.get("TIDELINE_CA") if ca is None else ca)
+        self.io = io = new_io(trust)
+        self._blocking_io = cache(
+            lambda: io if isinstance(io, BlockingIo) else BlockingIo(trust, http2=False)
         )
-        self._pools = {os.getpid(): self._new_pool()}
 
-    @property
-    def _http(self) -> Http2Client | httpx.Client:
-        """This process's connections. On those that it got by a fork, it would read other processes' answers.
+    def as_user(self, user: str | None, key: str | None) -> Self:
+        view = copy.copy(self)
+        view._key = self._key if key is None else key
+        view._headers = _headers(view._key, user)
+        return view
 
-        They are left open, since closing them could end them for the parent too.
-        """
-        pid = os.getpid()
-        return self._pools.get(pid) or self._pools.setdefault(pid, self._new_pool())
+    def get_blocking(self, path: str) -> Any:
+        """For code that can't await, whichever client it has its data from."""
+        view = copy.copy(self)
+        view.io = self._blocking_io()
+        return finish(view.read("GET", path))
 
-    def close(self) -> None:
-        self._http.close()
-
-    def read(self, method: str, path: str, body: Mapping[str, Any] | None = None) -> Any:
+    async def read(self, method: str, path: str, body: Mapping[str, Any] | None = None) -> Any:
         """Doesn't retry an `Incomplete` search that has a deadline or may have been cancelled."""
         may_be_stopped = body is not None and ("request_id" in body or "timeout_ms" in body)
-        return self._send_with_retries(method, path, body, (Incomplete,) if may_be_stopped else (), [])
+        return await self._send_with_retries(method, path, body, (Incomplete,) if may_be_stopped else (), [])
 
-    def change(self, method: str, path: str, body: Mapping[str, Any] | None, *, repeatable: bool) -> Any:
+    async def change(
+        self, method: str, path: str, body: Mapping[str, Any] | None, *, repeatable: bool
+    ) -> Any:
         """Raises `OutcomeUnknown` if all attempts fail and any of them may have taken effect."""
         failures: list[Error] = []
         try:
-            return self._send_with_retries(
+            return await self._send_with_retries(
                 method, path, body, () if repeatable else UNKNOWN_OUTCOMES, failures
             )
         except Error as last:
@@ -83,7 +93,7 @@ class Transport:
             unknown.idempotency_key = (body or {}).get("idempotency_key")
             raise unknown from last
 
-    def _send_with_retries(
+    async def _send_with_retries(
         self,
         method: str,
         path: str,
@@ -96,44 +106,46 @@ class Transport:
         deadline = time.monotonic() + self._retry_for_s
         pause_s = FIRST_PAUSE_S
         while True:
-            node = self._current
+            node = self._nodes.current
             try:
-                return self._send(method, self._urls[node] + path, content, timeout_s)
+                return await self._send(method, self._nodes.urls[node] + path, content, timeout_s)
             except Error as failure:
                 failures.append(failure)
                 if not failure.retryable or isinstance(failure, final):
                     raise
-                self._current = (node + 1) % len(self._urls)
-                if len(failures) % len(self._urls) != 0:
+                self._nodes.current = (node + 1) % len(self._nodes.urls)
+                if len(failures) % len(self._nodes.urls) != 0:
                     continue
                 # If no node has ever answered, a wrong address is more likely than an outage.
-                if not self._has_connected or time.monotonic() >= deadline:
+                if not self._nodes.has_connected or time.monotonic() >= deadline:
                     # Prefer an error that a node sent to a refused connection, which says less.
                     reasons = (it for it in reversed(failures) if not isinstance(it, NotSent))
                     raise next(reasons, failure) from None
-            time.sleep(random.uniform(pause_s / 2, pause_s))
+            await self.io.sleep(random.uniform(pause_s / 2, pause_s))
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
-    def _send(self, method: str, url: str, content: bytes | None, timeout_s: float) -> Any:
-        timeout = httpx.Timeout(timeout_s, connect=CONNECT_TIMEOUT_S)
+    async def _send(self, method: str, url: str, content: bytes | None, timeout_s: float) -> Any:
         try:
-            response = self._http.request(method, url, content=content, timeout=timeout)
-        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as fault:
-            raise NotSent(f"can't reach {url}: {fault}") from fault
-        except httpx.RequestError as fault:
-            self._has_connected = True
-            raise NoAnswer(f"no answer from {url}: {fault!r}") from fault
-        self._has_connected = True
+            status, reply = await self.io.request(method, url, self._headers, content, timeout_s)
+        except NoAnswer:
+            self._nodes.has_connected = True
+            raise
+        self._nodes.has_connected = True
         try:
-            answer = response.json()
-            if response.status_code == 200:
+            answer = json.loads(reply)
+            if status == 200:
                 return answer
             error = answer["error"]
             raise BY_CODE.get(error["code"], Error)(
                 error["message"], error.get("shards", ()), error.get("ids", ())
             )
         except (ValueError, LookupError, TypeError) as fault:
-            raise NoAnswer(f"status {response.status_code} from {url}, but not from a node") from fault
+            raise NoAnswer(f"status {status} from {url}, but not from a node") from fault
+
+
+def _headers(key: str | None, user: str | None) -> dict[str, str]:
+    headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
+    return headers | ({"Tideline-User": user} if user else {})
 
 
 def path_of(*segments: str) -> str:

@@ -1,11 +1,12 @@
 """Sends the batches of one upload, and accounts for every record. The node decides which are written."""
 
 import logging
-from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections import Counter, deque
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from itertools import groupby
 from typing import Any
 
+from ._io import Io, Task
 from .errors import Conflict, NotAllUploaded
 from .results import Uploaded
 
@@ -14,6 +15,8 @@ Body = dict[str, Any]
 #: The lists of a load's answer that hold only ids.
 PLAIN_OUTCOMES = ("inserted", "replaced", "unchanged", "deleted", "purged")
 MOST_NAMED = 10
+#: While the nodes work on these, the next batch is encoded.
+MOST_BATCHES_IN_FLIGHT = 4
 
 log = logging.getLogger("tideline")
 
@@ -23,12 +26,16 @@ class Upload:
 
     def __init__(
         self,
-        change: Callable[[str, Body], Any],
-        embed: Callable[[list[Body]], None],
+        io: Io,
+        change: Callable[[str, Body], Awaitable[Any]],
+        embed: Callable[[list[Body]], Awaitable[None]],
         options: Mapping[str, Any],
         snapshot: int,
     ) -> None:
-        self._change, self._embed, self._options, self._snapshot = change, embed, options, snapshot
+        self._io = io
+        self._change, self._embed, self._options = change, embed, options
+        # Batches may be sent by several threads. They have no id in common, and each step below is atomic.
+        self._snapshots = {snapshot}
         #: What became of the last record of each id, and at which snapshot.
         self._outcomes: dict[str, tuple[str, int]] = {}
         self._different: dict[str, list[str]] = {}
@@ -36,16 +43,36 @@ class Upload:
         self._unembedded: dict[str, str] = {}
         self._blank: set[str] = set()
 
-    def send(self, batch: list[Body]) -> None:
+    async def send_all(self, batches: Iterable[list[Body]]) -> Uploaded:
+        """Batches that share an id are sent in turn. So is the first, which shows most mistakes."""
+        in_flight: deque[tuple[set[str], Task[None]]] = deque()
+        try:
+            for number, batch in enumerate(batches):
+                ids = {body["id"] for body in batch}
+                while len(in_flight) == MOST_BATCHES_IN_FLIGHT or any(ids & sent for sent, _ in in_flight):
+                    await in_flight.popleft()[1]
+                # A model is slower than all else, so more batches would only queue for it.
+                if number == 0 or self._options["embed"]:
+                    await self._send(batch)
+                else:
+                    in_flight.append((ids, self._io.start(self._send(batch))))
+            while in_flight:
+                await in_flight.popleft()[1]
+        finally:
+            for _, task in in_flight:
+                task.cancel()
+        return self._finish()
+
+    async def _send(self, batch: list[Body]) -> None:
         for body in batch:
             self._different.pop(body["id"], None)
             self._overruled.pop(body["id"], None)
             self._unembedded.pop(body["id"], None)
             (self._blank.discard if str(body.get("text", "")).strip() else self._blank.add)(body["id"])
-        rewritten = self._rewrite_own(batch)
+        rewritten = await self._rewrite_own(batch)
         rest = [body for body in batch if body["id"] not in rewritten]
         while rest:
-            answer = self._change("load", {"documents": rest, **self._options})
+            answer = await self._change("load", {"documents": rest, **self._options})
             overruled = {it["id"]: it["fields"] for it in answer["overruled"]}
             self._overruled |= overruled
             self._note(overruled, "overruled", answer["snapshot"])
@@ -56,10 +83,10 @@ class Upload:
             pending = set(answer["pending"])
             rest = [body for body in rest if body["id"] in pending]
 
-    def finish(self) -> Uploaded:
+    def _finish(self) -> Uploaded:
         named = self._different.keys() | self._unembedded.keys()
         counts = Counter(outcome for id, (outcome, _) in self._outcomes.items() if id not in named)
-        uploaded = Uploaded(self._snapshot)
+        uploaded = Uploaded(max(self._snapshots))
         uploaded.inserted, uploaded.replaced = counts["inserted"], counts["replaced"]
         uploaded.unchanged, uploaded.removed = counts["unchanged"], counts["deleted"] + counts["purged"]
         uploaded.different, uploaded.unembedded = self._different, self._unembedded
@@ -75,7 +102,7 @@ class Upload:
             raise failure
         return uploaded
 
-    def _rewrite_own(self, batch: list[Body]) -> set[str]:
+    async def _rewrite_own(self, batch: list[Body]) -> set[str]:
         """Writes the records whose ids this upload has inserted, and returns those ids.
 
         Only an iterator gives such records, since it can't be searched for repeats beforehand. One whose
@@ -91,10 +118,13 @@ class Upload:
         rewritten: set[str] = set()
         own = sorted((body for body in batch if outcome(body)[0] == "inserted"), key=outcome)
         for (_, inserted_at), bodies in [(key, list(group)) for key, group in groupby(own, outcome)]:
-            self._embed(bodies)
+            if self._options["embed"]:
+                await self._embed(bodies)
             while bodies:
                 try:
-                    answer = self._change("write", {"upsert": bodies, "if_unchanged_since": inserted_at})
+                    answer = await self._change(
+                        "write", {"upsert": bodies, "if_unchanged_since": inserted_at}
+                    )
                 except Conflict as conflict:
                     if not conflict.ids:
                         raise
@@ -107,7 +137,7 @@ class Upload:
 
     def _note(self, ids: Iterable[str], outcome: str, snapshot: int) -> None:
         self._outcomes |= dict.fromkeys(ids, (outcome, snapshot))
-        self._snapshot = max(self._snapshot, snapshot)
+        self._snapshots.add(snapshot)
 
     def _complaint(self) -> str:
         reasons = [f"{id!r} is there, and differs in {', '.join(it)}" for id, it in self._different.items()]

@@ -1,8 +1,7 @@
-"""Writing and searching one collection."""
+"""Writing and searching one collection. `blocking.py` offers the same calls without `await`."""
 
 from __future__ import annotations
 
-import base64
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
@@ -15,8 +14,9 @@ from ._documents import OWN_FIELDS, batches, columns, document_body, last_record
 from ._transport import Transport, given, path_of
 from ._upload import Upload
 from .errors import InvalidRequest
+from .ranking import AsyncRanking, Pager
 from .reports import Explanation, TermReport
-from .results import Answer, Document, Hit, Patched, Ranking, Uploaded, fusion_window
+from .results import Answer, Document, Hit, Patched, Uploaded, fusion_window, unpacked
 
 if TYPE_CHECKING:
     import pandas
@@ -64,27 +64,31 @@ class Edit(TypedDict, total=False):
     add: Mapping[str, Sequence[str]]
 
 
-class Collection:
-    """Made by `Client.collection` or `Client.create_collection`."""
+class AsyncCollection:
+    """Made by `AsyncClient.collection` or `AsyncClient.create_collection`."""
 
     def __init__(self, transport: Transport, name: str) -> None:
         self._transport = transport
         self._path = partial(path_of, "collections", name)
         self.name = name
 
-    def describe(self) -> dict[str, Any]:
+    def as_user(self, user: str | None = None, *, key: str | None = None) -> AsyncCollection:
+        """The same collection for another user, as with `AsyncClient.as_user`."""
+        return AsyncCollection(self._transport.as_user(user, key), self.name)
+
+    async def describe(self) -> dict[str, Any]:
         """Its settings, and in `snapshot` the number of its last write."""
-        return dict(self._transport.read("GET", self._path()))
+        return dict(await self._transport.read("GET", self._path()))
 
-    def add_attributes(self, attributes: Mapping[str, AttributeKind]) -> None:
+    async def add_attributes(self, attributes: Mapping[str, AttributeKind]) -> None:
         """Earlier documents have no value for them. Another kind for a known name is a `Conflict`."""
-        self._transport.change("PATCH", self._path(), {"attributes": attributes}, repeatable=True)
+        await self._transport.change("PATCH", self._path(), {"attributes": attributes}, repeatable=True)
 
-    def raise_replicas(self, replicas: int) -> None:
+    async def raise_replicas(self, replicas: int) -> None:
         """Gives each shard this many, which are copied in the background. Fewer than now is a `Conflict`."""
-        self._transport.change("PUT", self._path("replicas"), {"replicas": replicas}, repeatable=True)
+        await self._transport.change("PUT", self._path("replicas"), {"replicas": replicas}, repeatable=True)
 
-    def write(
+    async def write(
         self,
         upsert: Iterable[Mapping[str, Any]] = (),
         delete: Iterable[str] = (),
@@ -103,9 +107,9 @@ class Collection:
         documents = [document_body(record) for record in upsert]
         changes = {"upsert": documents, "patch": [dict(each) for each in patch], "delete": list(delete)}
         body = changes | given(if_unchanged_since=if_unchanged_since)
-        return int(self._change("write", body, idempotency_key)["snapshot"])
+        return int((await self._change("write", body, idempotency_key))["snapshot"])
 
-    def patch(
+    async def patch(
         self,
         filter: Mapping[str, Any],
         *,
@@ -116,10 +120,10 @@ class Collection:
     ) -> Patched:
         """Patches every document that passes the filter at `snapshot`, or now, in one atomic write."""
         body = given(filter=filter, scope=scope, snapshot=snapshot, **edit)
-        reply = self._change("patch", body, idempotency_key)
+        reply = await self._change("patch", body, idempotency_key)
         return Patched(reply["snapshot"], reply["count"])
 
-    def upload(
+    async def upload(
         self,
         documents: Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Table,
         vectors: ArrayLike | None = None,
@@ -140,21 +144,20 @@ class Collection:
         """
         if isinstance(bring_back, str):
             raise TypeError('`bring_back` takes a list, such as ["deleted"]')
-        described, names = self.describe(), columns(documents)
+        described, names = await self.describe(), columns(documents)
         if embed and not described.get("model"):
             raise InvalidRequest("the collection was made without a `model`, so give a vector")
         embeds = bool(described.get("model")) and embed is not False
         own = [name for name in names if name in described["attributes"] and name not in OWN_FIELDS]
         options = {"columns": own, "replace": replace, "bring_back": list(bring_back), "embed": embeds}
-        add_vectors = self._add_vectors if embeds else lambda _: None
-        upload = Upload(partial(self._change, key=None), add_vectors, options, described["snapshot"])
+        change = partial(self._change, key=None)
+        upload = Upload(self._transport.io, change, self._add_vectors, options, described["snapshot"])
         # An empty cell says that there is no text, but a missing field says nothing.
         blank = {"text": ""} if "text" in names else {}
-        for batch in batches(last_records(documents, vectors), batch_size):
-            upload.send([blank | body for body in batch])
-        return upload.finish()
+        parts = batches(last_records(documents, vectors), batch_size)
+        return await upload.send_all([blank | body for body in batch] for batch in parts)
 
-    def embed(
+    async def embed(
         self, texts: Sequence[str], role: Literal["query", "document"] = "query"
     ) -> NDArray[np.float32]:
         """A row for each text, from the collection's model."""
@@ -163,10 +166,10 @@ class Collection:
         rows: list[str] = []
         for start in range(0, len(texts), TEXTS_PER_CALL):
             body = {"texts": list(texts[start : start + TEXTS_PER_CALL]), "as": role}
-            rows += self._transport.read("POST", self._path("embed"), body)["vectors"]
-        return np.array([np.frombuffer(base64.b64decode(row), "<f4") for row in rows], np.float32)
+            rows += (await self._transport.read("POST", self._path("embed"), body))["vectors"]
+        return np.array([unpacked(row) for row in rows], np.float32)
 
-    def search(
+    async def search(
         self,
         *,
         k: int = 10,
@@ -181,9 +184,10 @@ class Collection:
         """The best `k` matches. With neither `text` nor `vector`, a listing by id or by `sort`."""
         asked = given(k=k, snapshot=snapshot, after=after, count=count, facets=facets, profile=profile)
         body = _search_body(asked | given(request_id=request_id, **query))
-        return Answer.from_json(self._transport.read("POST", self._path("search"), body), self.describe)
+        reply = await self._transport.read("POST", self._path("search"), body)
+        return Answer.from_json(reply, self._describe_blocking)
 
-    def search_all(
+    async def search_all(
         self,
         searches: Iterable[Mapping[str, Any]],
         *,
@@ -200,14 +204,14 @@ class Collection:
         for start in range(0, len(bodies), SEARCHES_PER_CALL):
             options = given(snapshot=snapshot, timeout_ms=timeout_ms, request_id=request_id)
             batch = {"searches": bodies[start : start + SEARCHES_PER_CALL]} | options
-            reply = self._transport.read("POST", self._path("searches"), batch)
+            reply = await self._transport.read("POST", self._path("searches"), batch)
             snapshot = reply["snapshot"]
-            answers += [Answer.from_json(answer, self.describe) for answer in reply["answers"]]
+            answers += [Answer.from_json(answer, self._describe_blocking) for answer in reply["answers"]]
         return answers
 
-    def ranking(
+    async def ranking(
         self, *, snapshot: int | None = None, page_size: int = 10_000, **query: Unpack[Query]
-    ) -> Ranking:
+    ) -> AsyncRanking:
         """All matches, best first, from one snapshot however long they take to read.
 
         Rank fusion ranks only the best hits by text and by vector. If that leaves matches out, this raises
@@ -215,15 +219,15 @@ class Collection:
         """
         # A model may not give the same vector twice, and all pages must rank by one.
         if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
-            query["vector"] = self.embed([sentence])[0]
+            query["vector"] = (await self.embed([sentence]))[0]
         if (filter := query.get("filter")) is not None:
-            query["filter"] = self._without_sentences(filter)
+            query["filter"] = await self._without_sentences(filter)
         # `k` may not exceed the window, and a wider window would be another ranking.
         page_size = min(page_size, fusion_window(query) or page_size)
         search = partial(self.search, **query)
-        ranking = Ranking(search, page_size, snapshot)
+        ranking = await AsyncRanking.begin(Pager(search, page_size), snapshot)
         if ranking.cut_by_window and not query.get("fusion"):
-            matches = search(fusion=SUM, k=1, count=True, snapshot=ranking.snapshot).count
+            matches = (await search(fusion=SUM, k=1, count=True, snapshot=ranking.snapshot)).count
             if matches != ranking.count:
                 raise ValueError(
                     f"the window of rank fusion holds only {ranking.count} of the {matches} matches. "
@@ -231,12 +235,12 @@ class Collection:
                 )
         return ranking
 
-    def explain(self, match: str, **options: Unpack[ReportOptions]) -> Explanation:
+    async def explain(self, match: str, **options: Unpack[ReportOptions]) -> Explanation:
         """How an expression is read, and which tokens each of its patterns stands for."""
         body = given(match=match, **options)
-        return Explanation.from_json(self._transport.read("POST", self._path("explain"), body))
+        return Explanation.from_json(await self._transport.read("POST", self._path("explain"), body))
 
-    def terms(
+    async def terms(
         self,
         terms: Iterable[str],
         *,
@@ -250,36 +254,42 @@ class Collection:
             raise TypeError("`terms` takes a list of expressions, not one")
         by = {"by": split} if isinstance(split, str) else split
         body = given(terms=list(terms), filter=filter, families=families, split=by, **options)
-        return TermReport.from_json(self._transport.read("POST", self._path("terms"), body))
+        return TermReport.from_json(await self._transport.read("POST", self._path("terms"), body))
 
-    def document(self, id: str, *, snapshot: int | None = None) -> Document:
+    async def document(self, id: str, *, snapshot: int | None = None) -> Document:
         path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
-        return Document.from_json(self._transport.read("GET", path))
+        return Document.from_json(await self._transport.read("GET", path))
 
-    def _without_sentences(self, filter: Mapping[str, Any]) -> Mapping[str, Any]:
+    def _describe_blocking(self) -> Mapping[str, Any]:
+        return dict(self._transport.get_blocking(self._path()))
+
+    async def _without_sentences(self, filter: Mapping[str, Any]) -> Mapping[str, Any]:
         """The filter, with a vector in place of the sentence of each `similar`."""
         match filter:
             case {"similar": {"sentence": str(sentence), **rest}} if "vector" not in rest:
-                return {**filter, "similar": rest | {"vector": packed(self.embed([sentence])[0])}}
+                return {**filter, "similar": rest | {"vector": packed((await self.embed([sentence]))[0])}}
             case {"not": inner} if isinstance(inner, Mapping):
-                return {**filter, "not": self._without_sentences(inner)}
+                return {**filter, "not": await self._without_sentences(inner)}
             case {"related": {"to": inner, **rest}} if isinstance(inner, Mapping):
-                return {**filter, "related": rest | {"to": self._without_sentences(inner)}}
+                return {**filter, "related": rest | {"to": await self._without_sentences(inner)}}
         lists = filter.keys() & {"and", "or"}
-        return {**filter, **{name: [self._without_sentences(it) for it in filter[name]] for name in lists}}
+        return {
+            **filter,
+            **{name: [await self._without_sentences(it) for it in filter[name]] for name in lists},
+        }
 
-    def _add_vectors(self, batch: list[dict[str, Any]]) -> None:
+    async def _add_vectors(self, batch: list[dict[str, Any]]) -> None:
         bare = (it for it in batch if "vector" not in it and not it.get("passages"))
         missing = [it for it in bare if it.get("text", "").strip()]
         for document, vector in zip(
-            missing, self.embed([it["text"] for it in missing], "document"), strict=True
+            missing, await self.embed([it["text"] for it in missing], "document"), strict=True
         ):
             document["vector"] = packed(vector)
 
-    def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
+    async def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
         """Every change gets an idempotency key, so that it is safe to send again."""
         keyed = body | {"idempotency_key": uuid.uuid4().hex if key is None else key}
-        return self._transport.change("POST", self._path(route), keyed, repeatable=True)
+        return await self._transport.change("POST", self._path(route), keyed, repeatable=True)
 
 
 def _search_body(body: dict[str, Any]) -> dict[str, Any]:

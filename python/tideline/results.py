@@ -1,7 +1,8 @@
-"""The results of reads and searches: documents, hits, one answer, and a whole ranking."""
+"""The results of reads and searches: documents, hits and answers."""
 
 from __future__ import annotations
 
+import binascii
 import json
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -11,8 +12,6 @@ from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
-
-from .errors import Incomplete, TooLarge
 
 if TYPE_CHECKING:
     import pandas
@@ -127,7 +126,9 @@ class Hit:
         return cls(body["id"], body["score"], body["score_bits"], *content, passage, _passages(body))
 
 
-class _Hits(Iterable[Hit]):
+class Hits(Iterable[Hit]):
+    """What an answer and a ranking have in common."""
+
     #: Fetches the collection's settings, which alone tell a date from a keyword that looks like one.
     _describe: Callable[[], Mapping[str, Any]]
 
@@ -156,6 +157,16 @@ class _Hits(Iterable[Hit]):
         }
         return pyarrow.table({name: pyarrow.array(it, types.get(name)) for name, it in columns.items()})
 
+    def to_numpy(self) -> NDArray[np.float32]:
+        """A row for each hit, with its vector. The search must `include` vectors."""
+        rows = []
+        for hit in self:
+            if hit.vector is None:
+                why = "has one for each of its `passages`" if hit.passages else "came without a vector"
+                raise ValueError(f"a matrix needs one vector for each hit, but {hit.id!r} {why}")
+            rows.append(hit.vector)
+        return np.array(rows) if rows else np.empty((0, self._describe().get("dimensions") or 0), np.float32)
+
     def _columns(self) -> dict[str, Any]:
         """Each column is a list, except that a column of dates is a NumPy array."""
         hits = list(self)
@@ -179,7 +190,7 @@ class _Hits(Iterable[Hit]):
 
 
 @dataclass(frozen=True)
-class Answer(_Hits):
+class Answer(Hits):
     """Complete and exact. Iterating gives its hits."""
 
     snapshot: int
@@ -218,58 +229,6 @@ class Answer(_Hits):
         return iter(self.hits)
 
 
-class Ranking(_Hits):
-    """Every match at one snapshot, fetched page by page. Iterating gives all `count` of them, or raises.
-
-    With `collapse` it gives the first of each group. `count` still counts documents, so it has no `len`.
-    """
-
-    def __init__(self, search: Callable[..., Answer], page_size: int, snapshot: int | None) -> None:
-        self._search = search
-        self._page_size = page_size
-        self._first = self._page(snapshot=snapshot, count=True)
-        self._describe = self._first._describe
-        assert self._first.count is not None
-        self._is_collapsed = "collapse" in json.loads(self._first.receipt["request"])
-        self.snapshot: int = self._first.snapshot
-        self.count: int = self._first.count
-        self.cut_by_window: int | None = self._first.cut_by_window
-
-    def __len__(self) -> int:
-        if self._is_collapsed:
-            raise TypeError("the number of groups is known only once they have been read")
-        return self.count
-
-    def __bool__(self) -> bool:
-        return self.count > 0
-
-    def __iter__(self) -> Iterator[Hit]:
-        return (hit for page in self.pages() for hit in page)
-
-    def pages(self) -> Iterator[Answer]:
-        """The pages in order, each with a receipt of its own."""
-        page = self._first
-        seen = len(page.hits)
-        yield page
-        while page.hits and seen < self.count:
-            page = self._page(snapshot=self.snapshot, after=page.hits[-1])
-            if self._is_collapsed and not page.hits:
-                return
-            seen += len(page.hits)
-            yield page
-        if seen != self.count:
-            raise Incomplete(f"the pages hold {seen} hits, but snapshot {self.snapshot} has {self.count}")
-
-    def _page(self, **where: Any) -> Answer:
-        while True:
-            try:
-                return self._search(k=self._page_size, **where)
-            except TooLarge:
-                if self._page_size == 1:
-                    raise
-                self._page_size //= 2
-
-
 def fusion_window(query: Mapping[str, Any]) -> int | None:
     """The window of rank fusion, if the query uses that."""
     fusion = query.get("fusion") or {"rrf": {}}
@@ -280,8 +239,14 @@ def fusion_window(query: Mapping[str, Any]) -> int | None:
 def _passages(body: Mapping[str, Any]) -> list[Passage] | None:
     if "passages" not in body:
         return None
-    return [Passage(it["start"], it["end"], np.array(it["vector"], np.float32)) for it in body["passages"]]
+    return [Passage(it["start"], it["end"], unpacked(it["vector"])) for it in body["passages"]]
 
 
 def _vector(body: Mapping[str, Any]) -> NDArray[np.float32] | None:
-    return np.array(body["vector"], np.float32) if "vector" in body else None
+    return unpacked(body["vector"]) if "vector" in body else None
+
+
+def unpacked(vector: str | list[float]) -> NDArray[np.float32]:
+    """Reads either of the forms that JSON gives a vector."""
+    numbers = np.frombuffer(binascii.a2b_base64(vector), "<f4") if isinstance(vector, str) else vector
+    return np.array(numbers, np.float32)

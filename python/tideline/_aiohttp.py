@@ -1,0 +1,56 @@
+"""The connections of the asynchronous client. See journal/python-from-many-tasks.md for why it is aiohttp."""
+
+import asyncio
+import io
+import ssl
+from collections.abc import Coroutine, Mapping
+from functools import cached_property
+from typing import Any, TypeVar
+
+import aiohttp
+import yarl
+
+from ._io import CONNECT_TIMEOUT_S, Task
+from .errors import NoAnswer, NotSent
+
+T = TypeVar("T")
+
+#: aiohttp wants a larger body as a stream, so that other tasks run while it is sent.
+LARGEST_PLAIN_BODY = 1 << 20
+
+
+class AsyncIo:
+    def __init__(self, trust: ssl.SSLContext) -> None:
+        self._trust = trust
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        """It is made at its first use, so that a client can be made before its event loop runs."""
+        connector = aiohttp.TCPConnector(ssl=self._trust)
+        return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+
+    async def request(
+        self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
+    ) -> tuple[int, bytes]:
+        timeout = aiohttp.ClientTimeout(total=timeout_s, sock_connect=CONNECT_TIMEOUT_S)
+        # The path is escaped already. Normalised again, the id `..` would be a step up.
+        address = yarl.URL(url, encoded=True)
+        body = io.BytesIO(content) if content and len(content) > LARGEST_PLAIN_BODY else content
+        try:
+            async with self._session.request(
+                method, address, headers=headers, data=body, timeout=timeout, allow_redirects=False
+            ) as response:
+                return response.status, await response.read()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as fault:
+            raise NotSent(f"can't reach {url}: {fault}") from fault
+        except (aiohttp.ClientError, TimeoutError) as fault:
+            raise NoAnswer(f"no answer from {url}: {type(fault).__name__} {fault}") from fault
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    def start(self, work: Coroutine[Any, Any, T]) -> Task[T]:
+        return asyncio.create_task(work)
+
+    async def close(self) -> None:
+        await self._session.close()

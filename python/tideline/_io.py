@@ -1,0 +1,103 @@
+"""All that differs between the blocking client and the asynchronous one: how they wait.
+
+Every call is written once, as a coroutine that waits only through an `Io`. `BlockingIo` blocks its thread
+and never suspends, so `finish` can run such a coroutine to its end without an event loop.
+"""
+
+import os
+import ssl
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Protocol, TypeVar, cast
+
+import httpx
+
+from ._http2 import Http2Client
+from .errors import NoAnswer, NotSent
+
+T = TypeVar("T")
+Outcome = TypeVar("Outcome", covariant=True)
+
+CONNECT_TIMEOUT_S = 3.0
+
+
+class Task(Awaitable[Outcome], Protocol[Outcome]):
+    """Work that goes on in the background."""
+
+    def cancel(self) -> object: ...
+
+
+class Io(Protocol):
+    async def request(
+        self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
+    ) -> tuple[int, bytes]:
+        """Returns the status and the body, or raises `NotSent` or `NoAnswer`."""
+
+    async def sleep(self, seconds: float) -> None: ...
+
+    def start(self, work: Coroutine[Any, Any, T]) -> Task[T]: ...
+
+    async def close(self) -> None: ...
+
+
+class BlockingIo:
+    def __init__(self, trust: ssl.SSLContext, *, http2: bool) -> None:
+        kind = Http2Client if http2 else httpx.Client
+        self._new_pool: Callable[[], Http2Client | httpx.Client] = lambda: kind(verify=trust, trust_env=False)
+        self._pools = {os.getpid(): self._new_pool()}
+
+    @property
+    def _http(self) -> Http2Client | httpx.Client:
+        """This process's connections. On those that it got by a fork, it would read other processes' answers.
+
+        They are left open, since closing them could end them for the parent too.
+        """
+        pid = os.getpid()
+        return self._pools.get(pid) or self._pools.setdefault(pid, self._new_pool())
+
+    async def request(
+        self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
+    ) -> tuple[int, bytes]:
+        timeout = httpx.Timeout(timeout_s, connect=CONNECT_TIMEOUT_S)
+        encoded = httpx.Headers(headers, encoding="utf-8")
+        try:
+            response = self._http.request(method, url, headers=encoded, content=content, timeout=timeout)
+        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as fault:
+            raise NotSent(f"can't reach {url}: {fault}") from fault
+        except httpx.RequestError as fault:
+            raise NoAnswer(f"no answer from {url}: {fault!r}") from fault
+        return response.status_code, response.content
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+    def start(self, work: Coroutine[Any, Any, T]) -> Task[T]:
+        return _ThreadTask(work)
+
+    async def close(self) -> None:
+        self._http.close()
+
+
+class _ThreadTask(Task[T]):
+    def __init__(self, work: Coroutine[Any, Any, T]) -> None:
+        thread = ThreadPoolExecutor(1, "tideline")
+        self._future = thread.submit(finish, work)
+        thread.shutdown(wait=False)
+
+    def __await__(self) -> Any:
+        yield from ()
+        return self._future.result()
+
+    def cancel(self) -> None:
+        """A thread can't be stopped, so this waits for it. Either way, nothing more is sent afterwards."""
+        self._future.exception()
+
+
+def finish(work: Awaitable[T]) -> T:
+    """The result of work that waits only through a `BlockingIo`."""
+    try:
+        next(work.__await__())
+    except StopIteration as end:
+        return cast(T, end.value)
+    raise AssertionError("a call of the blocking client waited for an event loop")
