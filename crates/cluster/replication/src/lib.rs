@@ -256,7 +256,7 @@ impl Replication {
     /// snapshot of `collection`. That is so if its own replica has the document, and none of the writes that
     /// the replica has yet to apply could delete it.
     pub fn surely_has(&self, cluster_state: &ClusterState, collection: &Collection, id: &DocId) -> bool {
-        let shard_ref = ShardRef { collection: collection.id, shard: id.shard(collection.shard_count()) };
+        let shard_ref = ShardRef { collection: collection.id, shard: collection.shard_of(id) };
         let Some((shard, index)) =
             collection.shard(shard_ref.shard).zip(self.replica(shard_ref).and_then(|it| it.serving_index()))
         else {

@@ -22,7 +22,7 @@ impl<'a> QuorumTracker<'a> {
         let lacking: BTreeSet<ShardId> = touched.into_iter().collect();
         let mut shares = BTreeMap::<NodeId, Vec<ShardId>>::new();
         for &shard in &lacking {
-            for replica in collection.shards[shard.0 as usize].holders() {
+            for replica in collection.shard(shard).expect("the collection has the shard").holders() {
                 shares.entry(replica.node).or_default().push(shard);
             }
         }
@@ -88,6 +88,6 @@ impl<'a> QuorumTracker<'a> {
     }
 
     fn shard(&self, id: ShardId) -> &'a ShardState {
-        &self.collection.shards[id.0 as usize]
+        self.collection.shard(id).expect("the collection has the shard")
     }
 }

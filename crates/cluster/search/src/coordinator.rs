@@ -395,7 +395,7 @@ impl<'a> Coordinator<'a> {
     }
 
     pub fn every_shard(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
-        (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
+        self.collection.shard_ids().map(|shard| (shard, Vec::new()))
     }
 
     pub fn targets(

@@ -155,7 +155,7 @@ impl Coordinator<'_> {
         let ids = Vec::from_iter(ids);
         let mut wanted = BTreeMap::<ShardId, Vec<usize>>::new();
         for (place, id) in ids.iter().enumerate() {
-            wanted.entry(id.shard(self.collection.shard_count())).or_default().push(place);
+            wanted.entry(self.collection.shard_of(id)).or_default().push(place);
         }
         let mut documents = vec![None; ids.len()];
         while !wanted.is_empty() {
@@ -180,7 +180,7 @@ impl Coordinator<'_> {
 
     /// Replicas at one snapshot hold the same documents, so only a bug or damage can cause this.
     fn vanished(&self, id: &DocId) -> Error {
-        let shard = id.shard(self.collection.shard_count());
+        let shard = self.collection.shard_of(id);
         Error::new(ErrorCode::ShardUnavailable, format!("a replica of shard {shard} lacks {id}")).at([shard])
     }
 }

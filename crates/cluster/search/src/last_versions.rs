@@ -32,10 +32,10 @@ impl Searcher {
         collection: &'a str,
         ids: &'a [DocId],
     ) -> Result<LastVersions<'a>> {
-        let shards = cluster_state.collection(collection)?.shard_count();
+        let placed = cluster_state.collection(collection)?;
         let mut wanted = BTreeMap::<ShardId, Vec<usize>>::new();
         for (place, id) in ids.iter().enumerate().rev() {
-            wanted.entry(id.shard(shards)).or_default().push(place);
+            wanted.entry(placed.shard_of(id)).or_default().push(place);
         }
         Ok(LastVersions { searcher: self, cluster_state, collection, ids, wanted })
     }

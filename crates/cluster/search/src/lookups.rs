@@ -98,7 +98,7 @@ impl Coordinator<'_> {
     ) -> Result<Vec<T>> {
         let mut items = Vec::with_capacity(ids.len());
         for ids in ids.chunks(IDS_A_ROUND) {
-            let shards: Vec<ShardId> = ids.iter().map(|id| id.shard(self.collection.shard_count())).collect();
+            let shards: Vec<ShardId> = ids.iter().map(|id| self.collection.shard_of(id)).collect();
             let mut parts = BTreeMap::<ShardId, Vec<DocId>>::new();
             ids.iter().zip(&shards).for_each(|(id, &shard)| parts.entry(shard).or_default().push(id.clone()));
             let answers = self.gather::<Vec<T>>(task, parts.into_iter()).await?;

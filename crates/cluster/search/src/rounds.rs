@@ -419,7 +419,7 @@ impl<R: Round> Running<'_, R> {
         let snapshot = collection.last_write;
         self.round
             .dispatch()
-            .confirm(snapshot, |shard| collection.shards[shard.0 as usize].needed_for(snapshot));
+            .confirm(snapshot, |shard| collection.shards[shard.index() as usize].needed_for(snapshot));
         self.confirmed_at = Instant::now();
     }
 

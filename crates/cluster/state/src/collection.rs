@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, CollectionUid, Digest, Schema, ShardId, Snapshot};
+use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot};
 use tideline_signature::PublicKey;
 
 use crate::{ShardRef, ShardState};
@@ -20,7 +20,7 @@ pub struct CollectionSpec {
     pub replicas: Option<u32>,
 }
 
-/// A named set of documents with one schema, divided into a fixed number of shards.
+/// A named set of documents with one schema, divided into shards.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Collection {
     /// The position that created the collection. One that is dropped and made again therefore has a new id.
@@ -43,8 +43,11 @@ pub struct Collection {
     /// A hash chain, built with [`Digest::then`], over the number and digest of every write that changed
     /// something. It doesn't depend on the number of shards.
     pub chain: Digest,
-    /// The shards, indexed by [`ShardId`].
+    /// The shards that serve, in the order of their [indexes](ShardId::index).
     pub shards: Vec<Arc<ShardState>>,
+    /// How many there were at first, if they have been split since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shards_at_creation: Option<u32>,
     /// The legal holds, each with the position that placed it.
     pub holds: Arc<BTreeMap<String, Snapshot>>,
     /// The archive that it was restored from, if any.
@@ -73,13 +76,35 @@ impl Collection {
         self.shards.len() as u32
     }
 
+    /// The id of the serving shard with this index.
+    pub fn shard_id(&self, index: u32) -> ShardId {
+        match self.shards_at_creation {
+            Some(_) => ShardId::after_split(index, self.shard_count()),
+            None => ShardId(index),
+        }
+    }
+
+    /// The serving shard that holds every version of the document.
+    pub fn shard_of(&self, id: &DocId) -> ShardId {
+        self.shard_id(ShardId::index_of(id.as_str(), self.shard_count()))
+    }
+
+    /// The ids of the serving shards, which are consecutive.
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (self.shard_id(0).0..).take(self.shards.len()).map(ShardId)
+    }
+
+    /// Whether this is one of the shards that new requests read.
+    pub fn serves(&self, shard: ShardId) -> bool {
+        shard.index() < self.shard_count() && self.shard_id(shard.index()) == shard
+    }
+
     pub fn shard(&self, shard: ShardId) -> Option<&Arc<ShardState>> {
-        self.shards.get(shard.0 as usize)
+        self.serves(shard).then(|| &self.shards[shard.index() as usize])
     }
 
     pub fn shards_with_refs(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
-        let shard_ref = |index| ShardRef { collection: self.id, shard: ShardId(index) };
-        (0..).map(shard_ref).zip(&self.shards)
+        self.shard_ids().map(|shard| ShardRef { collection: self.id, shard }).zip(&self.shards)
     }
 
     /// Whether a repeated request to create the collection should succeed. It does if `spec` describes the

@@ -226,6 +226,7 @@ impl ClusterState {
             added_attributes: Arc::default(),
             replicas,
             replicas_at_creation: None,
+            shards_at_creation: None,
             last_write: at,
             chain: Digest::default(),
             shards: (0..shards)

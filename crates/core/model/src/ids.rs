@@ -37,12 +37,49 @@ number! {
     Lineage(u32)
 }
 number! {
-    /// A shard's number within its collection, from 0.
-    ShardId(u32)
-}
-number! {
     /// A node's number, from 1. It stays the same across restarts and replaced disks.
     NodeId(u32)
+}
+
+/// Names a shard within its collection. An id stands for the same documents for good.
+///
+/// The shards that a collection is created with are named by their indexes, from 0. Those that a split makes also
+/// have, in the upper 16 bits, the number of shards that the split leads to. People are shown only the index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub u32);
+
+impl ShardId {
+    const INDEX_BITS: u32 = 16;
+
+    /// The shard with this index after a split into `shards`.
+    pub fn after_split(index: u32, shards: u32) -> Self {
+        assert!(index < shards && shards < 1 << Self::INDEX_BITS, "there is no shard {index} of {shards}");
+        Self(shards << Self::INDEX_BITS | index)
+    }
+
+    /// The remainder that the hashes of its ids leave, when they are divided by the number of shards.
+    pub fn index(self) -> u32 {
+        self.0 % (1 << Self::INDEX_BITS)
+    }
+
+    /// That number of shards, if a split made this one.
+    pub fn split_into(self) -> Option<u32> {
+        Some(self.0 >> Self::INDEX_BITS).filter(|&shards| shards > 0)
+    }
+
+    /// The index of the shard that holds every version of the document `id`. Stored data depends on this
+    /// function, so it must never change.
+    pub fn index_of(id: &str, shards: u32) -> u32 {
+        let hash = blake3::hash(id.as_bytes());
+        let head = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        (u64::from_le_bytes(*head) % u64::from(shards)) as u32
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.index().fmt(f)
+    }
 }
 
 /// Only openraft's test suite needs this. It panics if the number is too large.
@@ -90,12 +127,10 @@ impl DocId {
         self.0.bytes().map(escaped).sum()
     }
 
-    /// The shard that holds every version of this document. Stored data depends on this function,
-    /// so it must never change.
+    /// This document's shard in a collection that was created with so many, and has not been split. Code that
+    /// serves a collection must ask it instead, by `Collection::shard_of`.
     pub fn shard(&self, shards: u32) -> ShardId {
-        let hash = blake3::hash(self.0.as_bytes());
-        let head = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-        ShardId((u64::from_le_bytes(*head) % u64::from(shards)) as u32)
+        ShardId(ShardId::index_of(&self.0, shards))
     }
 }
 

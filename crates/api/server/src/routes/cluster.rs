@@ -208,7 +208,7 @@ fn local_replica(cluster_state: &ClusterState, replica: ReplicaStatus) -> Option
     };
     Some(LocalReplica {
         collection: cluster_state.collection_by_id(replica.shard.collection).ok()?.name.to_string(),
-        shard: replica.shard.shard.0,
+        shard: replica.shard.shard.index(),
         state,
         applied: replica.applied.0,
         lag_writes: replica.lag.writes,
@@ -223,7 +223,7 @@ fn shards(cluster_state: &ClusterState) -> Vec<ShardBody> {
     let shards = cluster_state.collections().flat_map(|collection| {
         collection.shards_with_refs().map(move |(key, shard)| ShardBody {
             collection: collection.name.to_string(),
-            shard: key.shard.0,
+            shard: key.shard.index(),
             last_write: shard.last_write().0,
             replicas: shard.replicas.iter().map(replica).collect(),
             moving: shard.moving.map(|moving| MoveBody {

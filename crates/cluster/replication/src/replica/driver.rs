@@ -97,7 +97,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
 fn first_rotation(cluster_state: &ClusterState, shard_ref: ShardRef, me: NodeId) -> usize {
     let mut dealt = BTreeMap::<NodeId, usize>::new();
     let mut rotation = 0;
-    let shards = (0..=shard_ref.shard.0)
+    let shards = (shard_ref.shard.0 - shard_ref.shard.index()..=shard_ref.shard.0)
         .filter_map(|shard| cluster_state.shard(ShardRef { shard: ShardId(shard), ..shard_ref }));
     for shard in shards.filter(|shard| shard.holder(me).is_some()) {
         let peers = shard.holders().map(|holder| holder.node).filter(|&node| node != me);

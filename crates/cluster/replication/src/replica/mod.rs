@@ -357,7 +357,8 @@ impl State {
 }
 
 pub(crate) fn folder(shard_ref: ShardRef) -> String {
-    format!("{FOLDER}/{}-{}", shard_ref.collection, shard_ref.shard)
+    let suffix = shard_ref.shard.split_into().map(|shards| format!("of{shards}")).unwrap_or_default();
+    format!("{FOLDER}/{}-{}{suffix}", shard_ref.collection, shard_ref.shard)
 }
 
 /// Lists the replicas that have a folder on this disk.
@@ -368,5 +369,12 @@ pub(crate) fn on_disk(disk: &dyn Disk) -> io::Result<Vec<ShardRef>> {
 /// The shard whose folder has this name.
 pub(crate) fn shard_of(name: &str) -> Option<ShardRef> {
     let (collection, shard) = name.split_once('-')?;
-    Some(ShardRef { collection: CollectionId(collection.parse().ok()?), shard: ShardId(shard.parse().ok()?) })
+    let shard = match shard.split_once("of") {
+        Some((index, shards)) => {
+            let (index, shards) = (index.parse().ok()?, shards.parse::<u16>().ok()?.into());
+            (index < shards).then(|| ShardId::after_split(index, shards))?
+        }
+        None => ShardId(shard.parse().ok()?),
+    };
+    Some(ShardRef { collection: CollectionId(collection.parse().ok()?), shard })
 }
