@@ -202,9 +202,7 @@ fn a_request_that_outlives_a_rollback_of_all_logs_does_no_harm() {
     assert!(run.status.success(), "a request from before the rollback was taken");
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "a voter's snapshot was ahead of what it had applied")]
 fn a_voter_that_runs_short_of_things_keeps_its_snapshot_behind_what_it_has_applied() {
     let mut simulation = std::process::Command::new(env!("CARGO_BIN_EXE_tideline-sim"));
     let run = simulation.args(["102001077", "--scenario", "shortages"]).output().unwrap();

@@ -12,6 +12,7 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use tideline_model::Snapshot;
 use tideline_runtime::Env;
 use tideline_state::KeptKey;
+use tokio::sync::OwnedMutexGuard;
 
 use crate::message::KeysWanted;
 use crate::recovery::Tip;
@@ -42,6 +43,8 @@ pub struct StateMachine {
     store: Store,
     tail: Arc<LogTail>,
     state: State,
+    /// It is released when Raft has stopped and the last snapshot that it began is saved.
+    _snapshot_lock: Arc<OwnedMutexGuard<()>>,
 }
 
 #[derive(Clone, Default)]
@@ -51,9 +54,10 @@ struct State {
 }
 
 impl StateMachine {
-    /// The state machine is empty until Raft installs the store's snapshot.
-    pub fn new(env: Env, store: Store, tail: Arc<LogTail>) -> Self {
-        Self { env, store, tail, state: State::default() }
+    /// Waits until the store's last state machine has gone. The new one is empty until Raft installs the snapshot.
+    pub async fn open(env: Env, store: Store, tail: Arc<LogTail>) -> Self {
+        let _snapshot_lock = Arc::new(store.lock_snapshot().await);
+        Self { env, store, tail, state: State::default(), _snapshot_lock }
     }
 
     pub fn key_bytes(&self) -> u64 {
@@ -189,7 +193,7 @@ mod tests {
             let store = Store::open(&env, env.disk.clone()).await.unwrap();
             let router = Router::new(env.clone(), LocalHub::default().join(NOBODY), usize::MAX);
             let tail = LogTail::new(Arc::new(router), &Settings::small());
-            Ok(((), store.clone(), StateMachine::new(env, store, Arc::new(tail))))
+            Ok(((), store.clone(), StateMachine::open(env, store, Arc::new(tail)).await))
         }
     }
 

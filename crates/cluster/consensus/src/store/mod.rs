@@ -29,7 +29,7 @@ use tideline_codec::stored::encode;
 use tideline_model::{Error, Lineage};
 use tideline_runtime::{Disk, Env, File};
 use tideline_state::ClusterState;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep};
 
 pub use bootstrap::BootstrapState;
@@ -61,6 +61,9 @@ struct Shared {
     state: Mutex<State>,
     /// Wakes the task that writes the journal.
     work: Notify,
+    /// See [`Store::lock_snapshot`].
+    snapshot_owner: Arc<tokio::sync::Mutex<()>>,
+    /// The owner may save a snapshot of its own and one from the leader at the same time.
     saving_snapshot: tokio::sync::Mutex<()>,
 }
 
@@ -113,6 +116,7 @@ impl Store {
             held,
             state,
             work: Default::default(),
+            snapshot_owner: Default::default(),
             saving_snapshot: Default::default(),
         }));
         tokio::spawn(store.clone().keep_writing());
@@ -182,7 +186,7 @@ impl Store {
     /// The store goes on counting as an old one, and not as lost. Otherwise two voters that set their logs aside
     /// would stop the recovery of the third, which has everything.
     pub async fn abandon(&self) {
-        let _guard = self.0.saving_snapshot.lock().await;
+        let _guard = self.lock_snapshot().await;
         self.persist(copy_abandoned).await;
         {
             let mut state = self.0.state.lock();
@@ -219,6 +223,14 @@ impl Store {
     /// Whether Raft has changed its vote within the last `time`. Beginning to follow a new leader is such a change.
     pub fn has_voted_within(&self, time: Duration) -> bool {
         self.0.state.lock().voted_at.is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// Waits until nobody else can change the Raft snapshot.
+    ///
+    /// openraft saves a snapshot in a task that outlives it. When it starts, it reads the snapshot twice, and if
+    /// the second is newer than the first, it never applies another entry.
+    pub async fn lock_snapshot(&self) -> OwnedMutexGuard<()> {
+        self.0.snapshot_owner.clone().lock_owned().await
     }
 
     /// Returns once this Raft snapshot or a newer one is durable.

@@ -260,7 +260,7 @@ impl Voter {
     async fn start_raft(self: &Arc<Self>) -> Option<Raft> {
         let _changing = self.changing.lock().await;
         let Context { me, env, config, tail, .. } = &*self.context;
-        let state_machine = StateMachine::new(env.clone(), self.store.clone(), tail.clone());
+        let state_machine = StateMachine::open(env.clone(), self.store.clone(), tail.clone()).await;
         let config = raft_config(config.settings.raft_snapshot_entries, self.may_stand());
         let peers = outbound::Peers(self.clone());
         // Raft assumes that everything it reads from the store is durable.

@@ -205,3 +205,31 @@ async fn a_node_joins_no_cluster_before_it_has_read_whose_its_folders_are() {
     Voter::open(context.clone()).await.unwrap();
     assert_eq!(context.tail.cluster_id(), Some(ClusterId(1)));
 }
+
+/// openraft builds a snapshot in a task that outlives it, and here waits for the disk.
+#[tokio::test(start_paused = true)]
+async fn raft_goes_on_applying_if_it_starts_again_while_its_last_snapshot_is_being_saved() {
+    let (voter, disk) = forgetful_voter().await;
+    let commit = async |index| {
+        let entries = vec![Entry { log_id: log_id(index), payload: EntryPayload::Blank }];
+        let (vote, leader_commit) = (Vote::new_committed(2, NodeId(3)), Some(log_id(index)));
+        let append = AppendEntriesRequest { vote, prev_log_id: voter.last_entry(), entries, leader_commit };
+        voter.handle(RaftRequest::Append(append)).await.unwrap();
+        sleep(ANNOUNCE_INTERVAL / 10).await;
+        assert_eq!(metrics(&voter.raft().unwrap()).last_applied, leader_commit);
+    };
+    for (index, fault) in [(1, DiskFault::None), (2, DiskFault::Full)] {
+        commit(index).await;
+        disk.set_fault(fault);
+        voter.raft().unwrap().trigger().snapshot().await.unwrap();
+        sleep(ANNOUNCE_INTERVAL / 10).await;
+    }
+    voter.stop_raft(voter.raft().unwrap()).await;
+    let make_room = async {
+        sleep(ANNOUNCE_INTERVAL).await;
+        disk.set_fault(DiskFault::None);
+    };
+    tokio::join!(voter.start_raft(), make_room);
+    commit(3).await;
+    assert_eq!(metrics(&voter.raft().unwrap()).snapshot, Some(log_id(2)));
+}
