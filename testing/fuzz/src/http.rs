@@ -39,7 +39,7 @@ pub fn http(body: &[u8]) {
 }
 
 fn writer(idempotency_key: Option<&str>) -> WriteTarget<'_> {
-    WriteTarget { collection: COLLECTION, filter_made_for: None, idempotency_key, access_filter: None }
+    WriteTarget { idempotency_key, ..WriteTarget::new(COLLECTION) }
 }
 
 async fn report(node: &Node, request: ReportRequest) -> Result<()> {

@@ -348,6 +348,8 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
             let writer = WriteTarget {
                 collection: COLLECTION,
                 filter_made_for: None,
+                may_hide: false,
+                author: None,
                 idempotency_key: Some(&key.to_string()),
                 access_filter: None,
             };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{AccessFilter, AccessRole, Error, Grant, Result, Syntax, Value};
+use tideline_model::{AccessFilter, AccessRole, Date, Error, Grant, Result, Syntax, Value};
 use utoipa::ToSchema;
 
 use crate::json::object;
@@ -14,7 +14,7 @@ use crate::{Attribute, FilterBody};
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct KeySettings {
-    #[schema(value_type = String, pattern = "^(read|write|admin)$")]
+    #[schema(value_type = String, pattern = "^(read|review|write|admin)$")]
     pub role: AccessRole,
     /// The collections that the key may use. Leave it out for all collections, including those that
     /// are created later.
@@ -33,18 +33,20 @@ pub struct KeySettings {
     #[schema(value_type = Option<u16>, minimum = 1)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weight: Option<NonZeroU16>,
+    /// The attributes that the role `review` may patch, even so that a document then fails `filter`.
+    #[schema(value_type = Option<Vec<String>>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_patch: Option<BTreeSet<String>>,
+    /// When it stops working, in RFC 3339. By default it never does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<String>,
 }
 object!(KeySettings);
 
 impl KeySettings {
     pub fn into_grant(self) -> Result<Grant> {
-        let Self { role, collections, filter, scopes, weight } = self;
-        if role == AccessRole::Admin && filter.is_some() {
-            return Err(Error::invalid("filter: an admin key can drop a collection, so no filter binds it"));
-        }
-        if role == AccessRole::Admin && scopes.is_some() {
-            return Err(Error::invalid("scopes: an admin key can drop a collection, so no scope binds it"));
-        }
+        self.check_role()?;
+        let Self { role, collections, filter, scopes, weight, may_patch, expires_at } = self;
         let scopes: Option<BTreeSet<Value>> =
             scopes.map(|scopes| scopes.into_iter().map(Value::from).collect());
         if scopes
@@ -56,7 +58,28 @@ impl KeySettings {
         let access_filter = filter
             .map(|filter| AccessFilter::new(filter.into_filter("filter", Syntax::Tideline)?))
             .transpose()?;
-        Ok(Grant { role, collections, access_filter, scopes, weight })
+        let expires_at = expires_at.as_deref().map(Date::parse).transpose();
+        let expires_at = expires_at.map_err(|error| error.within("expires_at"))?;
+        let may_patch = may_patch.unwrap_or_default();
+        Ok(Grant { role, collections, access_filter, scopes, weight, may_patch, expires_at })
+    }
+
+    fn check_role(&self) -> Result<()> {
+        Err(Error::invalid(match self.role {
+            AccessRole::Admin if self.filter.is_some() => {
+                "filter: an admin key can drop a collection, so no filter binds it"
+            }
+            AccessRole::Admin if self.scopes.is_some() => {
+                "scopes: an admin key can drop a collection, so no scope binds it"
+            }
+            AccessRole::Review if self.may_patch.as_ref().is_none_or(BTreeSet::is_empty) => {
+                "may_patch: name the attributes that the reviewer may patch"
+            }
+            role if role != AccessRole::Review && self.may_patch.is_some() => {
+                "may_patch: it binds only the role review"
+            }
+            _ => return Ok(()),
+        }))
     }
 }
 
@@ -74,6 +97,11 @@ pub struct KeyBody {
     #[schema(value_type = Option<u16>, minimum = 1)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weight: Option<NonZeroU16>,
+    #[schema(value_type = Vec<String>)]
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub may_patch: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<String>,
 }
 
 impl KeyBody {
@@ -89,6 +117,8 @@ impl KeyBody {
             filter,
             scopes,
             weight: grant.weight,
+            may_patch: grant.may_patch.clone(),
+            expires_at: grant.expires_at.map(|end| end.to_string()),
         }
     }
 }

@@ -1,14 +1,13 @@
 //! `tideline key`, the commands that create, list and revoke API keys.
 
-use std::num::NonZeroU16;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
-use tideline_api::{Attribute, KeySettings, parse};
 use tideline_launcher::write_new_secret;
 
 use crate::connection::ConnectionArguments;
+use crate::grant::GrantArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -30,36 +29,16 @@ pub enum Command {
 pub struct Create {
     /// The key's name, which appears in the audit log and in receipts. A name can be used only once
     name: String,
-    /// What the key may do. Each role includes the ones before it
-    #[arg(long, value_parser = ["read", "write", "admin"])]
-    role: String,
-    /// The collections that the key may use, separated by commas [default: all, including future
-    /// ones]
-    #[arg(long, value_delimiter = ',')]
-    collections: Option<Vec<String>>,
-    /// A filter for the only documents that the key may see or change, such as '{"in": {"matter":
-    /// ["m1", "m2"]}}'
-    #[arg(long)]
-    filter: Option<String>,
-    /// The values of cluster_by that the key is confined to, separated by commas. Integers, true
-    /// and false are read as such unless they are in double quotes
-    #[arg(long, value_delimiter = ',')]
-    scopes: Option<Vec<String>>,
-    /// The key's share of a busy cluster's time, relative to other keys [default: 1]
-    #[arg(long)]
-    weight: Option<NonZeroU16>,
+    #[command(flatten)]
+    grant: GrantArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create(Create { name, role, collections, filter, scopes, weight, connection }) => {
-            let settings = json!({"role": role, "collections": collections}).to_string();
-            let filter = filter.map(|filter| parse(filter.as_bytes())).transpose().context("--filter")?;
-            let scope = |text: String| parse(text.as_bytes()).unwrap_or(Attribute::Keyword(text));
-            let scopes = scopes.map(|scopes| scopes.into_iter().map(scope).collect());
-            let settings = KeySettings { filter, scopes, weight, ..parse(settings.as_bytes())? };
+        Command::Create(Create { name, grant, connection }) => {
+            let settings = grant.into_settings()?;
             println!("{}", connection.client()?.create_key(&name, &settings).await?.expose());
         }
         Command::List(connection) => {

@@ -5,6 +5,7 @@ mod cluster;
 mod connection;
 mod data;
 mod demo;
+mod grant;
 mod http;
 mod key;
 mod migrate;

@@ -1,8 +1,8 @@
 //! The checks that run after a write's parts are stored and before it is committed.
 //!
 //! The documents that the write patches must exist. If the API key has an access filter, every document that
-//! the write touches must pass that filter, both before and after the change. And a conditional write demands that
-//! none of its documents has changed since some snapshot.
+//! the write touches must pass that filter before the change, and also after it unless a reviewer patches it. And a
+//! conditional write demands that none of its documents has changed since some snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +33,8 @@ pub(crate) struct Demands {
     pub unchanged_since: Option<Snapshot>,
     /// The collection for whose schema the write has been validated already.
     pub validated_for: Option<CollectionId>,
+    /// See [`crate::WriteTarget::may_hide`].
+    pub may_hide: bool,
 }
 
 /// Where a filter chose a write's documents. They may have been deleted since, but not purged.
@@ -83,7 +85,7 @@ impl<'a> Preconditions<'a> {
         let required = ids.len();
         ids.extend(write.changes.iter().filter(|it| !is_required(it)).map(Change::id).cloned());
         let moving = match &access_filter {
-            Some(access_filter) => moving_patches(node, write, access_filter).await?,
+            Some(access_filter) => moving_patches(node, write, access_filter, demands.may_hide).await?,
             None => BTreeMap::new(),
         };
         let is_first_check = AtomicBool::new(true);
@@ -222,11 +224,13 @@ impl<'a> Preconditions<'a> {
     }
 }
 
-/// The patches that change an attribute which the filter tests. Fails if an upsert is outside the filter.
+/// The patches that change an attribute which the filter tests, unless they may hide their documents. Fails if an
+/// upsert is outside the filter.
 async fn moving_patches(
     node: &Node,
     write: &Write,
     access_filter: &ValidatedAccessFilter<'_>,
+    may_hide: bool,
 ) -> Result<BTreeMap<DocId, Patch>> {
     let (tested, pace) = (access_filter.attributes(), &mut pacer(node));
     let mut moving = BTreeMap::new();
@@ -235,7 +239,7 @@ async fn moving_patches(
             Change::Upsert(new) if !access_filter.allows(new, pace).await? => {
                 return Err(outside("the new version of", &new.id));
             }
-            Change::Patch(patch) if names_any(patch, &tested) => {
+            Change::Patch(patch) if !may_hide && names_any(patch, &tested) => {
                 _ = moving.insert(patch.id.clone(), patch.clone())
             }
             _ => {}

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Change, CollectionId, DocId, Error, Result, Snapshot, Write};
+use tideline_model::{Author, Change, CollectionId, DocId, Error, Result, Snapshot, Write};
 use tideline_signature::SecretKey;
 use tideline_state::{
     ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
@@ -21,12 +21,22 @@ impl Node {
     /// disks soon afterwards, and [`Collection::erasing`] tells which have yet to. A purge is refused under a
     /// legal hold.
     pub async fn purge(&self, collection: &str, ids: BTreeSet<DocId>) -> Result<Snapshot> {
+        self.purge_by(None, collection, ids).await
+    }
+
+    /// Like [`Self::purge`], and records who asked for it.
+    pub async fn purge_by(
+        &self,
+        author: Option<Author>,
+        collection: &str,
+        ids: BTreeSet<DocId>,
+    ) -> Result<Snapshot> {
         if ids.is_empty() {
             return Err(Error::invalid("ids: name at least one"));
         }
         // The log would refuse it too, but only after its parts had been stored.
         self.collection(collection).await?.require_no_hold()?;
-        let write = Write::new(ids.into_iter().map(Change::Purge).collect());
+        let write = Write { changes: ids.into_iter().map(Change::Purge).collect(), author };
         self.replication.write(collection, write, None).await
     }
 

@@ -5,8 +5,8 @@
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    AccessFilter, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, Patch, PatchByFilter, Result,
-    Search, Snapshot, Version, Write,
+    AccessFilter, Author, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, Patch, PatchByFilter,
+    Result, Search, Snapshot, Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -41,9 +41,24 @@ pub struct WriteTarget<'a> {
     pub access_filter: Option<&'a AccessFilter>,
     /// The collection whose schema that filter was made from, if it depends on one.
     pub filter_made_for: Option<CollectionId>,
+    /// Whether a patch may move a document outside that filter.
+    pub may_hide: bool,
+    pub author: Option<&'a Author>,
 }
 
-impl WriteTarget<'_> {
+impl<'a> WriteTarget<'a> {
+    /// The target of a write that has no key, filter or author.
+    pub const fn new(collection: &'a str) -> Self {
+        Self {
+            collection,
+            idempotency_key: None,
+            access_filter: None,
+            filter_made_for: None,
+            may_hide: false,
+            author: None,
+        }
+    }
+
     /// The idempotency key, qualified by the access filter. Clients with different filters thus never
     /// collide, and a conflict can't reveal to one of them which keys another has used.
     pub(crate) fn key(&self) -> Option<String> {
@@ -220,7 +235,9 @@ impl Node {
         key: Option<IdempotencyKey<'_>>,
         demands: Demands,
     ) -> Result<Snapshot> {
-        let WriteTarget { collection, access_filter, .. } = target;
+        let WriteTarget { collection, access_filter, may_hide, .. } = target;
+        let (write, demands) =
+            (Write { author: target.author.cloned(), ..write }, Demands { may_hide, ..demands });
         if access_filter.is_none() && demands.are_none() {
             return self.replication.write_if(collection, write, key, None).await;
         }

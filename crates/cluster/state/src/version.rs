@@ -3,7 +3,7 @@
 //! A node can't decode a command that is newer than its program, so it is too late to refuse one when it is
 //! applied. The sender must check [`Command::since`] first, as `tideline_consensus::Log` does.
 
-use tideline_model::{Error, ErrorCode, Snapshot, TokenRule, Version};
+use tideline_model::{AccessRole, Error, ErrorCode, Snapshot, TokenRule, Version};
 
 use crate::{ClusterState, Command, NodeState, Outcome};
 
@@ -22,6 +22,11 @@ impl Command {
             }
             Command::Commit(commit) | Command::Purge(commit) if commit.ids.is_some() => Version::V5,
             Command::Report { progress, .. } if progress.iter().any(|it| it.size.is_some()) => Version::V5,
+            Command::CreateKey(key)
+                if key.grant.role == AccessRole::Review || key.grant.expires_at.is_some() =>
+            {
+                Version::V5
+            }
             Command::PauseRepairs { .. } => Version::V5,
             Command::AddNodes(_)
             | Command::DrainNode { .. }

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 use std::ops::RangeBounds;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Document, Error, ErrorCode, Filter, Like, Pacer, Report, Result, Schema, Scope, Search, Subject,
-    Value, Written,
+    Change, Date, Digest, Document, Edit, Error, ErrorCode, Filter, Like, Pacer, Report, Result, Schema,
+    Scope, Search, Subject, Value, Write, Written,
 };
 
 /// The least effort of testing a document against one clause, in the units of [`Pacer::spend`].
@@ -20,6 +21,8 @@ const CLAUSE_EFFORT: usize = 100;
 #[serde(rename_all = "snake_case")]
 pub enum AccessRole {
     Read,
+    /// May patch the attributes in [`Grant::may_patch`], and change nothing else.
+    Review,
     Write,
     Admin,
 }
@@ -37,11 +40,53 @@ pub struct Grant {
     pub scopes: Option<BTreeSet<Value>>,
     /// The key's share of a busy cluster's time, relative to other keys. `None` counts as 1.
     pub weight: Option<NonZeroU16>,
+    /// The attributes that the role `review` may patch. Other roles have none here.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub may_patch: BTreeSet<String>,
+    /// From this moment on it allows nothing. Each node goes by its own clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Date>,
 }
 
 impl Grant {
-    pub const EVERYTHING: Self =
-        Self { role: AccessRole::Admin, collections: None, access_filter: None, scopes: None, weight: None };
+    pub const EVERYTHING: Self = Self {
+        role: AccessRole::Admin,
+        collections: None,
+        access_filter: None,
+        scopes: None,
+        weight: None,
+        may_patch: BTreeSet::new(),
+        expires_at: None,
+    };
+
+    pub fn has_expired(&self, now: Date) -> bool {
+        self.expires_at.is_some_and(|end| end <= now)
+    }
+
+    /// Fails unless the role allows every change of the write.
+    pub fn check_write(&self, write: &Write) -> Result<()> {
+        if self.role >= AccessRole::Write {
+            return Ok(());
+        }
+        write.changes.iter().try_for_each(|change| match change {
+            Change::Patch(patch) => self.check_edit(&patch.edit),
+            _ => Err(Error::new(ErrorCode::Forbidden, "to upsert or delete takes the role write")),
+        })
+    }
+
+    /// Fails unless the role allows a patch with this edit.
+    pub fn check_edit(&self, edit: &Edit) -> Result<()> {
+        let is_barred = |name: &&str| self.role < AccessRole::Write && !self.may_patch.contains(*name);
+        let Some(barred) = edit.operations().map(|(name, _)| name).find(is_barred) else { return Ok(()) };
+        let (barred, own) = (String::from_iter(barred.chars().take(64)), self.may_patch.iter().join(", "));
+        Err(Error::new(ErrorCode::Forbidden, format!("this reviewer may not patch {barred:?}, only: {own}")))
+    }
+
+    /// Whether a patch may move a document out of the caller's own sight. A reviewer's may, because an admin has
+    /// chosen each attribute that it can change.
+    pub fn may_hide(&self) -> bool {
+        self.role == AccessRole::Review
+    }
 
     pub fn names(&self, collection: &str) -> bool {
         self.collections.as_ref().is_none_or(|names| names.contains(collection))

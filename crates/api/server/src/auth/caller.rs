@@ -6,10 +6,11 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use tideline_api::{Secret, USER_HEADER};
-use tideline_model::{AccessFilter, AccessRole, CollectionId, Error, ErrorCode, Grant, Result};
+use tideline_model::{AccessFilter, AccessRole, Author, CollectionId, Error, ErrorCode, Grant, Result};
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState};
 
+use super::clock::now;
 use super::deadline::{KeyWait, read_log_for_search};
 use super::permissions::{Permission, is_search};
 use crate::App;
@@ -24,6 +25,8 @@ static NO_COLLECTION: Grant = Grant {
     access_filter: None,
     scopes: None,
     weight: None,
+    may_patch: BTreeSet::new(),
+    expires_at: None,
 };
 
 /// Who sent a request, judged by the key that came with it.
@@ -36,6 +39,10 @@ pub enum Caller {
     Monitor,
     Key(Arc<ApiKey>),
 }
+
+/// The person behind a request, if one is named.
+#[derive(Clone)]
+pub struct User(pub(super) Option<String>);
 
 impl Caller {
     pub const RESERVED_NAMES: [&str; 2] = ["root", "monitor"];
@@ -63,7 +70,7 @@ impl Caller {
             return Ok(Self::Monitor);
         }
         if let Some(key) = cluster_state.api_key(hash) {
-            return Ok(Self::Key(key.clone()));
+            return Self::unless_expired(key);
         }
         let _room = reserve_read_ahead(request)?;
         let cluster_state = if is_search(route) {
@@ -71,7 +78,16 @@ impl Caller {
         } else {
             app.node.log.read_index().await?
         };
-        cluster_state.api_key(hash).cloned().map(Self::Key).ok_or_else(key_invalid)
+        Self::unless_expired(cluster_state.api_key(hash).ok_or_else(key_invalid)?)
+    }
+
+    fn unless_expired(key: &Arc<ApiKey>) -> Result<Self> {
+        match key.grant.expires_at {
+            Some(end) if end <= now() => {
+                Err(Error::new(ErrorCode::Unauthorized, format!("this API key expired at {end}")))
+            }
+            _ => Ok(Self::Key(key.clone())),
+        }
     }
 
     /// Fails if the key was revoked before this call, or if this node can't find out.
@@ -89,6 +105,7 @@ impl Caller {
         match self {
             Self::Anyone if cluster_state.has_had_api_keys() => Err(key_needed()),
             Self::Key(key) if cluster_state.api_key(key.hash).is_none() => Err(key_invalid()),
+            Self::Key(key) => Self::unless_expired(key).map(drop),
             _ => Ok(()),
         }
     }
@@ -143,6 +160,12 @@ impl Caller {
             Self::Monitor => Some(Self::RESERVED_NAMES[1]),
             Self::Key(key) => Some(&key.name),
         }
+    }
+
+    /// What a write records of this caller, whose request has named this `user`.
+    pub fn author(&self, User(user): &User) -> Author {
+        let user = user.as_deref().map(|user| Secret::redact(user).into());
+        Author { at: now(), by: self.name().map(Into::into), user }
     }
 
     /// The scheduler's account that pays for the request. All requests of a key that name no user

@@ -9,6 +9,7 @@
 
 mod browsers;
 mod caller;
+mod clock;
 mod deadline;
 mod keyless;
 mod permissions;
@@ -29,8 +30,9 @@ use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ObjectBuilder, Required, Type};
 
 pub use browsers::AllowedHosts;
-pub use caller::Caller;
+pub use caller::{Caller, User};
 use caller::{MAX_USER_BYTES, user_in};
+pub use clock::now;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
 use permissions::{Permission, is_repair, is_search, required_permission};
@@ -98,6 +100,7 @@ pub async fn authorize(
     let user = user.unwrap_or_default();
     let context = RequestContext::new(caller.account(user.as_deref()));
     request.extensions().get().inspect(|&&ThreadWait(time)| context.add(Phase::Admission, time));
+    request.extensions_mut().insert(User(user.clone()));
     let collection = collection_in(&mut request).await;
     // Requests for the cluster's status aren't logged, so that an operator can always see it.
     let record = match app.audit.as_ref().filter(|_| permission != Permission::Overview) {

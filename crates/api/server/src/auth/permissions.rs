@@ -50,10 +50,11 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
             Permission::Collection(AccessRole::Read)
         }
-        (
-            "POST",
-            "/v1/collections/{name}/write" | "/v1/collections/{name}/load" | "/v1/collections/{name}/patch",
-        ) => Permission::Collection(AccessRole::Write),
+        // The handlers check which changes the role allows.
+        ("POST", "/v1/collections/{name}/write" | "/v1/collections/{name}/patch") => {
+            Permission::Collection(AccessRole::Review)
+        }
+        ("POST", "/v1/collections/{name}/load") => Permission::Collection(AccessRole::Write),
         ("PUT" | "DELETE", "/v1/collections/{name}" | "/v1/collections/{name}/holds/{label}")
         | ("PATCH", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")

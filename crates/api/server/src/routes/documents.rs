@@ -9,8 +9,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
-    AccessFilter, CollectionId, DocId, Error, ErrorCode, Pacer, PatchByFilter, Ranking, Result, Schema,
-    Scope, Search, Snapshot, Value,
+    AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, Pacer, PatchByFilter, Ranking, Result,
+    Schema, Scope, Search, Snapshot, Value,
 };
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
@@ -22,7 +22,7 @@ use utoipa::IntoParams;
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
 use crate::App;
-use crate::auth::{Caller, KeyWait};
+use crate::auth::{Caller, KeyWait, User};
 use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
 use crate::responses::document_bytes;
@@ -33,6 +33,8 @@ pub(super) struct Destination {
     idempotency_key: Option<String>,
     access_filter: Option<AccessFilter>,
     filter_made_for: Option<CollectionId>,
+    may_hide: bool,
+    author: Author,
 }
 
 impl Destination {
@@ -40,13 +42,21 @@ impl Destination {
     pub async fn confirm(
         app: &App,
         caller: &Caller,
+        user: &User,
         name: &str,
         idempotency_key: Option<String>,
     ) -> Result<Self> {
         caller.confirm(app).await?;
         let (access_filter, filter_made_for) =
             caller.access_filter_in(name, &app.node.log.cluster_state())?.unzip();
-        Ok(Self { collection: name.to_owned(), idempotency_key, access_filter, filter_made_for })
+        Ok(Self {
+            collection: name.to_owned(),
+            idempotency_key,
+            access_filter,
+            filter_made_for,
+            may_hide: caller.grant().may_hide(),
+            author: caller.author(user),
+        })
     }
 
     pub fn target(&self) -> WriteTarget<'_> {
@@ -55,6 +65,8 @@ impl Destination {
             idempotency_key: self.idempotency_key.as_deref(),
             access_filter: self.access_filter.as_ref(),
             filter_made_for: self.filter_made_for,
+            may_hide: self.may_hide,
+            author: Some(&self.author),
         }
     }
 }
@@ -68,6 +80,7 @@ impl Destination {
 pub async fn write(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(user): Extension<User>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
@@ -77,7 +90,8 @@ pub async fn write(
     };
     let (((unchanged_since, (write, key)), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
-    let destination = Destination::confirm(&app, &caller, &name, key).await?;
+    caller.grant().check_write(&write)?;
+    let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
     let task = async move {
         let _held = (share, permit);
@@ -96,6 +110,7 @@ pub async fn write(
 pub async fn patch(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(user): Extension<User>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
@@ -116,8 +131,9 @@ pub async fn patch(
         Parsed::WithSentences(request) => embedded_patch(&app, &caller, &name, *request).await?,
     };
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
+    caller.grant().check_edit(&patch.edit)?;
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
-    let destination = Destination::confirm(&app, &caller, &name, key).await?;
+    let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
     let task = async move {
         let _held = (share, for_filter, permit, candidates);

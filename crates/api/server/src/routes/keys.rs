@@ -11,7 +11,7 @@ use tideline_state::ApiKey;
 
 use super::Shared;
 use super::collections::check_name;
-use crate::auth::Caller;
+use crate::auth::{Caller, now};
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json};
 
@@ -78,5 +78,6 @@ fn read_grant(json: &[u8]) -> Result<Grant> {
         let message = format!("body: a key's settings may take {} KiB", MAX_SETTINGS_BYTES >> 10);
         return Err(Error::new(ErrorCode::TooLarge, message));
     }
-    parse::<KeySettings>(json)?.into_grant()
+    let grant = parse::<KeySettings>(json)?.into_grant()?;
+    if grant.has_expired(now()) { Err(Error::invalid("expires_at: that time has passed")) } else { Ok(grant) }
 }

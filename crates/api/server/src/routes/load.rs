@@ -15,7 +15,7 @@ use tracing::Instrument;
 use super::Shared;
 use super::documents::Destination;
 use crate::App;
-use crate::auth::Caller;
+use crate::auth::{Caller, User};
 use crate::extract::Path;
 use crate::models::VectorSupply;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
@@ -30,12 +30,13 @@ use crate::reply::{HandlerResult, json, with_audited_snapshot};
 pub async fn load(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(user): Extension<User>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
     let (((load, is_dry_run, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
-    let destination = Destination::confirm(&app, &caller, &name, key).await?;
+    let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let writes = app.writes.clone();
     let task = async move {
         let _held = share;

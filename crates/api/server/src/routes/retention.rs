@@ -11,7 +11,7 @@ use tideline_search::Lifetimes;
 use tracing::Instrument;
 
 use super::Shared;
-use crate::auth::Caller;
+use crate::auth::{Caller, User};
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 
@@ -25,6 +25,7 @@ use crate::reply::{HandlerResult, json, with_audited_snapshot};
 pub async fn purge(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(user): Extension<User>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
@@ -32,11 +33,11 @@ pub async fn purge(
     let ((request, share), permit) = app.admit_write(body, read).await?;
     caller.confirm(&app).await?;
     let node = app.node.clone();
-    let collection = name.clone();
+    let (collection, author) = (name.clone(), caller.author(&user));
     // Like any write, it has a task of its own, so that it goes on if its client hangs up.
     let task = async move {
         let _held = (share, permit);
-        node.purge(&collection, request.ids.into_iter().collect()).await
+        node.purge_by(Some(author), &collection, request.ids.into_iter().collect()).await
     };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))

@@ -48,7 +48,7 @@ fn on_each_seed(test: impl AsyncFn(u64) + Sync) {
 }
 
 fn target(key: &str) -> WriteTarget<'_> {
-    WriteTarget { collection: MAIL, filter_made_for: None, idempotency_key: Some(key), access_filter: None }
+    WriteTarget { idempotency_key: Some(key), ..WriteTarget::new(MAIL) }
 }
 
 /// Sends a request to one node after another until its outcome is final. Some tries are given up early, and some

@@ -66,8 +66,7 @@ async fn tag_all(node: &Node, tags: usize, snapshot: Option<Snapshot>) -> Result
         edit: Edit::new([("tags".to_owned(), operation)].into()).into(),
         request: Digest::default(),
     };
-    let target =
-        WriteTarget { collection: MAIL, filter_made_for: None, idempotency_key: None, access_filter: None };
+    let target = WriteTarget::new(MAIL);
     Ok(node.patch_by_filter(target, patch).await?.1)
 }
 

@@ -88,6 +88,8 @@ async fn the_like_of_an_access_filter_gives_way_to_other_tasks_while_it_tests_a_
     let target = WriteTarget {
         collection: MAIL,
         filter_made_for: None,
+        may_hide: false,
+        author: None,
         idempotency_key: None,
         access_filter: Some(&access_filter),
     };

@@ -16,8 +16,7 @@ use tokio::time::Instant;
 use crate::cluster::Cluster;
 
 const MAIL: &str = "mail";
-const ANYONE: WriteTarget =
-    WriteTarget { collection: MAIL, filter_made_for: None, idempotency_key: None, access_filter: None };
+const ANYONE: WriteTarget = WriteTarget::new(MAIL);
 
 fn keyword(word: &str) -> Value {
     Value::Keyword(word.into())

@@ -13,6 +13,7 @@ mod patches;
 mod peers;
 mod relatives;
 mod reports;
+mod reviewers;
 mod revocation;
 mod scopes;
 mod starting;

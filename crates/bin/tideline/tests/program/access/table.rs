@@ -8,7 +8,7 @@ use super::SecureCluster;
 
 /// The columns of the table. The `cases` keys are for that collection only, and the `m1` keys for
 /// that matter only.
-const KEYS: [&str; 15] = [
+const KEYS: [&str; 17] = [
     "none",
     "unknown",
     "revoked",
@@ -24,6 +24,8 @@ const KEYS: [&str; 15] = [
     "write-m1",
     "admin-other",
     "read-unfit",
+    "review",
+    "review-m1",
 ];
 
 /// One character for each key: `y` if it is allowed, `1` if it gets 401 and `3` if it gets 403.
@@ -31,63 +33,63 @@ const KEYS: [&str; 15] = [
 #[rustfmt::skip]
 const TABLE: &[(&str, &str)] = &[
     // The groups of keys are: invalid, from the configuration, for all collections, for `cases`,
-    // for m1, for `other`, and with a filter that doesn't fit.
-    ("yyy yy yyy yyy yy y y", "GET /livez"),
-    ("yyy yy yyy yyy yy y y", "GET /readyz"),
-    ("111 yy yyy 333 33 3 3", "GET /metrics"),
-    ("111 yy yyy 333 33 3 3", "GET /v1/cluster"),
-    ("111 yy yyy 333 33 3 3", "GET /v1/cluster/replicas"),
-    ("111 yy yyy 333 33 3 3", "GET /v1/cluster/usage"),
-    ("111 3y 33y 333 33 3 3", "PUT /v1/cluster/nodes/{node}/drain"),
-    ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}/drain"),
-    ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}"),
-    ("111 3y 33y 333 33 3 3", "PUT /v1/cluster/repair-pause"),
-    ("111 3y 33y 333 33 3 3", "POST /v1/cluster/found"),
-    ("111 3y 33y 333 33 3 3", "POST /v1/cluster/go-on-without"),
-    ("111 3y 33y 333 33 3 3", "POST /v1/cluster/force-recovery"),
-    ("111 yy yyy yyy yy y y", "GET /v1/whoami"),
-    ("111 3y 33y 333 33 3 3", "GET /v1/keys"),
-    ("111 3y 33y 333 33 3 3", "PUT /v1/keys/{key}"),
-    ("111 3y 33y 333 33 3 3", "DELETE /v1/keys/{key}"),
-    ("111 yy yyy yyy yy y y", "GET /v1/collections"),
-    ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}"),
-    ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}"),
-    ("111 3y 33y 33y 33 3 3", "PATCH /v1/collections/{name}"),
-    ("111 3y 33y 333 33 3 3", "PUT /v1/collections/{name}/replicas"),
-    ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents"),
-    ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents/{id}"),
-    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/versions"),
-    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/search"),
-    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/searches"),
-    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/embed"),
-    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/explain"),
-    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/terms"),
-    ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/write"),
-    ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/load"),
-    ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/patch"),
-    ("111 yy yyy yyy yy y y", "DELETE /v1/searches/{request_id}"),
+    // for m1, for `other`, with a filter that doesn't fit, and reviewers.
+    ("yyy yy yyy yyy yy y y yy", "GET /livez"),
+    ("yyy yy yyy yyy yy y y yy", "GET /readyz"),
+    ("111 yy yyy 333 33 3 3 y3", "GET /metrics"),
+    ("111 yy yyy 333 33 3 3 y3", "GET /v1/cluster"),
+    ("111 yy yyy 333 33 3 3 y3", "GET /v1/cluster/replicas"),
+    ("111 yy yyy 333 33 3 3 y3", "GET /v1/cluster/usage"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/cluster/nodes/{node}/drain"),
+    ("111 3y 33y 333 33 3 3 33", "DELETE /v1/cluster/nodes/{node}/drain"),
+    ("111 3y 33y 333 33 3 3 33", "DELETE /v1/cluster/nodes/{node}"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/cluster/repair-pause"),
+    ("111 3y 33y 333 33 3 3 33", "POST /v1/cluster/found"),
+    ("111 3y 33y 333 33 3 3 33", "POST /v1/cluster/go-on-without"),
+    ("111 3y 33y 333 33 3 3 33", "POST /v1/cluster/force-recovery"),
+    ("111 yy yyy yyy yy y y yy", "GET /v1/whoami"),
+    ("111 3y 33y 333 33 3 3 33", "GET /v1/keys"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/keys/{key}"),
+    ("111 3y 33y 333 33 3 3 33", "DELETE /v1/keys/{key}"),
+    ("111 yy yyy yyy yy y y yy", "GET /v1/collections"),
+    ("111 3y yyy yyy yy 3 3 yy", "GET /v1/collections/{name}"),
+    ("111 3y 33y 33y 33 3 3 33", "PUT /v1/collections/{name}"),
+    ("111 3y 33y 33y 33 3 3 33", "PATCH /v1/collections/{name}"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/collections/{name}/replicas"),
+    ("111 3y yyy yyy yy 3 3 yy", "GET /v1/collections/{name}/documents"),
+    ("111 3y yyy yyy yy 3 3 yy", "GET /v1/collections/{name}/documents/{id}"),
+    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/versions"),
+    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/search"),
+    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/searches"),
+    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/embed"),
+    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/explain"),
+    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/terms"),
+    ("111 3y 3yy 3yy 3y 3 3 yy", "POST /v1/collections/{name}/write"),
+    ("111 3y 3yy 3yy 3y 3 3 33", "POST /v1/collections/{name}/load"),
+    ("111 3y 3yy 3yy 3y 3 3 yy", "POST /v1/collections/{name}/patch"),
+    ("111 yy yyy yyy yy y y yy", "DELETE /v1/searches/{request_id}"),
     // `access_filter.rs` tests which receipts a key may rerun.
-    ("111 yy yyy yyy yy y y", "POST /v1/rerun"),
-    ("111 yy yyy yyy yy y y", "GET /v1/signers"),
-    ("111 3y 33y 333 33 3 3", "POST /v1/signers/rotate"),
-    ("111 3y 33y 33y 33 3 3", "POST /v1/collections/{name}/purge"),
-    ("111 3y 33y 33y 33 3 3", "POST /v1/collections/{name}/purge/preview"),
-    ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}/holds/{label}"),
-    ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}/holds/{label}"),
-    ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/seal"),
-    ("111 3y 33y 33y 33 3 3", "POST /v1/collections/{name}/seal/files"),
-    ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/history"),
-    ("111 3y 33y 333 33 3 3", "PUT /v1/collections/{name}/restore"),
-    ("111 3y 33y 333 33 3 3", "POST /v1/collections/{name}/restore"),
-    ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/idempotency"),
-    ("111 3y 33y 333 33 3 3", "POST /v1/collections/{name}/idempotency"),
+    ("111 yy yyy yyy yy y y yy", "POST /v1/rerun"),
+    ("111 yy yyy yyy yy y y yy", "GET /v1/signers"),
+    ("111 3y 33y 333 33 3 3 33", "POST /v1/signers/rotate"),
+    ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/purge"),
+    ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/purge/preview"),
+    ("111 3y 33y 33y 33 3 3 33", "PUT /v1/collections/{name}/holds/{label}"),
+    ("111 3y 33y 33y 33 3 3 33", "DELETE /v1/collections/{name}/holds/{label}"),
+    ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/seal"),
+    ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/seal/files"),
+    ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/history"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/collections/{name}/restore"),
+    ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/restore"),
+    ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/idempotency"),
+    ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/idempotency"),
     // This comes last, because the other routes need the collection.
-    ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}"),
+    ("111 3y 33y 33y 33 3 3 33", "DELETE /v1/collections/{name}"),
 ];
 
 async fn secret_of(secure: &SecureCluster, key: &str) -> String {
     let (role, scope) = key.split_once('-').unwrap_or((key, ""));
-    let settings = match (role, scope) {
+    let mut settings = match (role, scope) {
         ("none", _) => return String::new(),
         ("unknown", _) => return tideline_client::Secret::generate().expose().to_owned(),
         ("monitor", _) => return secure.monitor.clone(),
@@ -98,6 +100,9 @@ async fn secret_of(secure: &SecureCluster, key: &str) -> String {
         (_, "unfit") => json!({"role": role, "filter": {"not": {"eq": {"mater": "m2"}}}}),
         (_, collection) => json!({"role": role, "collections": [collection]}),
     };
+    if role == "review" {
+        settings["may_patch"] = json!(["tags"]);
+    }
     secure.key(key, settings).await
 }
 

@@ -1,0 +1,58 @@
+//! The flags that say what an API key, or a group of people, may do.
+
+use std::num::NonZeroU16;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tideline_api::{Attribute, KeySettings, parse};
+use tideline_model::Date;
+
+#[derive(clap::Args)]
+pub struct GrantArguments {
+    /// What it may do. Each role includes the ones before it
+    #[arg(long, value_parser = ["read", "review", "write", "admin"])]
+    role: String,
+    /// The attributes that the role review may patch, separated by commas
+    #[arg(long, value_name = "ATTRIBUTES", value_delimiter = ',', required_if_eq("role", "review"))]
+    may_patch: Option<Vec<String>>,
+    /// The collections that it may use, separated by commas [default: all, including future ones]
+    #[arg(long, value_delimiter = ',')]
+    collections: Option<Vec<String>>,
+    /// A filter for the only documents that it may see or change, such as '{"in": {"matter":
+    /// ["m1", "m2"]}}'
+    #[arg(long)]
+    filter: Option<String>,
+    /// The values of cluster_by that it is confined to, separated by commas. Integers, true and
+    /// false are read as such unless they are in double quotes
+    #[arg(long, value_delimiter = ',')]
+    scopes: Option<Vec<String>>,
+    /// Its share of a busy cluster's time, relative to others [default: 1]
+    #[arg(long)]
+    weight: Option<NonZeroU16>,
+    /// When it stops working: after a time such as 30d, or at a date such as 2027-06-30T17:00:00Z
+    /// [default: never]
+    #[arg(long, value_name = "WHEN", value_parser = moment)]
+    expires: Option<Date>,
+}
+
+impl GrantArguments {
+    pub fn into_settings(self) -> Result<KeySettings> {
+        let Self { role, may_patch, collections, filter, scopes, weight, expires } = self;
+        let settings = json!({"role": role, "collections": collections, "may_patch": may_patch}).to_string();
+        let filter = filter.map(|filter| parse(filter.as_bytes())).transpose().context("--filter")?;
+        let scopes = scopes.map(|scopes| scopes.into_iter().map(scope).collect());
+        let expires_at = expires.map(|end| end.to_string());
+        Ok(KeySettings { filter, scopes, weight, expires_at, ..parse(settings.as_bytes())? })
+    }
+}
+
+fn scope(text: String) -> Attribute {
+    parse(text.as_bytes()).unwrap_or(Attribute::Keyword(text))
+}
+
+fn moment(text: &str) -> Result<Date> {
+    let Ok(time) = humantime::parse_duration(text) else { return Ok(Date::parse(text)?) };
+    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH)?.saturating_add(time);
+    Ok(i64::try_from(since_epoch.as_millis())?.try_into()?)
+}
