@@ -19,11 +19,12 @@ use serde::{Deserialize, Serialize};
 use tideline_api::{ArchivedWrite, MAX_RESTORE_BYTES, Seal, SealedKeyEnds};
 use tideline_model::{Digest, Schema, Snapshot, Write};
 
+pub use crate::block::ChainHead;
+pub use crate::manifest::{KEYS, ListedFile, MANIFEST};
+
 const FIRST_VERSION: u32 = 1;
 /// From this version on, the seal's signature covers every file.
 const SIGNED_FILES: u32 = 2;
-pub const MANIFEST: &str = "manifest.json";
-pub const KEYS: &str = "idempotency-keys";
 pub const RUN_SUFFIX: &str = ".jsonl.zst";
 const ZSTD_LEVEL: i32 = 3;
 /// The limits on one run. Runs are kept small because each is restored in one commit, and is
@@ -50,20 +51,6 @@ pub struct ArchiveManifest {
     pub idempotency_keys: Option<ListedFile>,
 }
 
-/// A file's length, and its BLAKE3 hash.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ListedFile {
-    bytes: u64,
-    digest: String,
-}
-
-impl ListedFile {
-    pub fn of(file: &[u8]) -> Self {
-        Self { bytes: file.len() as u64, digest: Digest::of(file).to_string() }
-    }
-}
-
 /// One file of consecutive writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,14 +62,6 @@ pub struct Run {
     /// The file's length, and its BLAKE3 hash.
     pub bytes: u64,
     pub digest: String,
-}
-
-/// A point in a collection's history: a write's number, and the hash chain after that write. The
-/// default is the point before any write.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct ChainHead {
-    pub number: Snapshot,
-    pub chain: Digest,
 }
 
 impl ChainHead {

@@ -6,9 +6,16 @@
 //! `docs/guides/reruns.md` explains what each operation proves.
 
 mod backup;
+mod binary;
+mod block;
+mod encryption;
 mod folder;
 mod format;
 mod keys;
+mod manifest;
+mod merge;
+mod partition;
+mod reader;
 mod replay;
 mod restore;
 mod s3;
@@ -18,7 +25,12 @@ mod verdict;
 mod verify;
 
 pub use backup::{BackupSummary, backup};
+pub use block::{Block, ChainHead, EncodedBlocks, Head, WriteHeads};
+pub use encryption::{Identities, Recipients};
 pub use keys::KeyCounts;
+pub use merge::CheckedWrite;
+pub use partition::Partition;
+pub use reader::{Reader, RunSummary};
 pub use restore::{RestoreOptions, RestoreSummary, restore};
 pub use saved::SavedAnswer;
 pub use store::Archive;

@@ -31,6 +31,7 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 10;
 const TRIES_BEFORE_AN_ANSWER: u32 = 5;
 
 /// The objects under one prefix of a bucket.
+#[derive(Clone)]
 pub struct Prefix {
     pub store: Arc<dyn ObjectStore>,
     /// Where programs up to 0.6.0 put them, if that is elsewhere. They wrote `Müller` as `M%C3%BCller`.

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -13,6 +15,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersi
 use tideline_model::Write;
 use tokio::sync::OnceCell;
 
+use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
 use crate::format::{ArchiveManifest, ChainHead, ListedFile, MANIFEST, Run, head_of};
 use crate::s3::{self, Prefix};
@@ -23,13 +26,15 @@ const FORBIDDEN: u16 = 403;
 const NOT_IMPLEMENTED: u16 = 501;
 
 /// The backup of one collection, in a local folder or in an object store.
+#[derive(Clone)]
 pub struct Archive {
     prefix: Prefix,
     /// Which of the prefix's two spellings is in use, once that has been looked up.
-    store: OnceCell<Arc<dyn ObjectStore>>,
+    store: Arc<OnceCell<Arc<dyn ObjectStore>>>,
     /// The archive's folder, unless it is in an object store.
     folder: Option<PathBuf>,
     pub(crate) location: String,
+    pub(crate) identities: Identities,
 }
 
 /// The error for a file of idempotency keys that is missing or damaged, in an archive that may be sound otherwise.
@@ -72,7 +77,13 @@ impl Archive {
                 (Prefix { store: Arc::new(files), escaped: None }, Some(location.into()))
             }
         };
-        Ok(Self { prefix, store: OnceCell::new(), folder, location: location.to_owned() })
+        let (store, identities) = Default::default();
+        Ok(Self { prefix, store, folder, location: location.to_owned(), identities })
+    }
+
+    /// Gives the secret keys for an archive that is encrypted.
+    pub fn with_identities(self, identities: Identities) -> Self {
+        Self { identities, ..self }
     }
 
     /// An archive that an earlier program began under the escaped prefix stays there. Otherwise it
@@ -272,6 +283,32 @@ impl Archive {
 
     fn folder_of(&self, collection: &str) -> Option<PathBuf> {
         Some(self.folder.as_ref()?.join(collection))
+    }
+
+    /// Reads a range of a file. If that is encrypted, the range is of its plain bytes.
+    pub(crate) async fn get_range(
+        &self,
+        collection: &str,
+        name: &str,
+        range: Range<u64>,
+        is_encrypted: bool,
+    ) -> Result<Bytes> {
+        let (store, file) = (self.store().await?, path(collection, name));
+        let length = range.end - range.start;
+        let bytes = if range.is_empty() {
+            Bytes::new()
+        } else if is_encrypted {
+            let [start, stretch] =
+                [0..MAX_HEADER_BYTES, stretch_for(&range)].map(|it| store.get_range(&file, it));
+            let ((start, stretch), identities) = (tokio::try_join!(start, stretch)?, self.identities.clone());
+            tokio::task::spawn_blocking(move || identities.decrypt_range(&start, &stretch, range))
+                .await??
+                .into()
+        } else {
+            store.get_range(&file, range).await?
+        };
+        ensure!(bytes.len() as u64 == length, "it ends too early");
+        Ok(bytes)
     }
 
     pub(crate) async fn get(&self, collection: &str, name: &str) -> Result<Option<Vec<u8>>> {
