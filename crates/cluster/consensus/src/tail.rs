@@ -394,7 +394,7 @@ impl LogTail {
                 self.router.network().introduce(spec.id, &spec.address);
             }
         }
-        self.router.set_nodes(cluster_state.nodes().map(|node| node.spec.id).collect());
+        self.router.set_nodes(&Vec::from_iter(cluster_state.nodes().map(|it| (it.spec.id, &*it.spec.zone))));
     }
 }
 

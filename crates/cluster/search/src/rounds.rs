@@ -447,7 +447,9 @@ impl<R: Round> Running<'_, R> {
         self.round.tick();
         // Work moves off a slow node only if there is capacity to spare, but off an unresponsive node in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
-        if let Some(hedge) = self.stragglers.hedge().filter(|_| !budget.is_spent()) {
+        if let Some(hedge) =
+            self.stragglers.hedge(&self.rounds.log.router().grid()).filter(|_| !budget.is_spent())
+        {
             self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive });
         }
         budget.spend(self.round.dispatch().failovers() - before);

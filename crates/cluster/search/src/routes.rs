@@ -219,7 +219,7 @@ mod tests {
     use super::*;
 
     fn routes(me: u32, nodes: u32) -> Routes {
-        let grid = Grid::new(NodeId(me), (0..nodes).map(NodeId).collect(), 32);
+        let grid = Grid::new(NodeId(me), &Vec::from_iter((0..nodes).map(|node| (NodeId(node), ""))), 32);
         Routes { grid: Arc::new(grid), ..Routes::default() }
     }
 

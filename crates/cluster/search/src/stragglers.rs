@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tideline_model::NodeId;
 use tideline_protocol::Hedge;
+use tideline_routing::Grid;
 use tokio::time::Instant;
 
 use crate::health::{GRACE, Peers};
@@ -63,7 +64,7 @@ impl<'a> Stragglers<'a> {
     }
 
     /// The nodes of the attempts that the round began with, and that are still open.
-    fn unanswered(&self) -> impl Iterator<Item = NodeId> {
+    fn unanswered(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.attempts[..self.first].iter().filter(|it| it.took.is_none()).map(|it| it.node)
     }
 
@@ -83,7 +84,11 @@ impl<'a> Stragglers<'a> {
     }
 
     /// Which of the nodes that have yet to answer are late enough to be given up.
-    pub fn hedge(&self) -> Option<Hedge> {
+    pub fn hedge(&self, grid: &Grid) -> Option<Hedge> {
+        // A zone holds a replica of every shard, so most of a round's nodes may be cut off together.
+        if self.awaits_most() && grid.are_in_one_zone(self.unanswered()) {
+            return Some(Hedge::Unresponsive);
+        }
         let median = self.median?;
         match self.began.elapsed().checked_sub(GRACE)? {
             elapsed if elapsed > median * STRAGGLER_FACTOR => Some(Hedge::All),

@@ -81,8 +81,8 @@ impl Router {
         self.calls_relayed.load(Relaxed)
     }
 
-    /// Lays the grid out anew. `nodes` must be in ascending order.
-    pub fn set_nodes(&self, nodes: Vec<NodeId>) {
+    /// Lays the grid out anew. `nodes` must be in ascending order, and come with their zones.
+    pub fn set_nodes(&self, nodes: &[(NodeId, &str)]) {
         let grid = Grid::new(self.network.me(), nodes, self.direct_nodes);
         if *self.grid() != grid {
             self.grid.send_replace(Arc::new(grid));

@@ -26,6 +26,8 @@ use tideline_transport::{
 pub const CASES: &str = "cases";
 pub const SHARDS: u32 = 7;
 
+pub type ZoneOf = fn(NodeId) -> &'static str;
+
 /// A search frame on its way.
 pub struct Packet {
     pub from: NodeId,
@@ -188,13 +190,24 @@ impl Cluster {
     }
 
     pub async fn with_shards(shards: u32, nodes: u32, seed: u64, replicas: u32) -> Self {
+        Self::in_zones(|_| "", shards, nodes, seed, replicas).await
+    }
+
+    pub async fn in_zones(zone_of: ZoneOf, shards: u32, nodes: u32, seed: u64, replicas: u32) -> Self {
         let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
         let delivery_rule: DeliveryRule = Arc::new(Mutex::new(Box::new(|_| Delivery::Arrives)));
         let hub = LocalHub::default();
         let are_links_busy = Arc::<AtomicBool>::default();
         let (nodes, largest_frames): (Vec<_>, _) = (1..=nodes)
             .map(|id| {
-                start_node(NodeId(id), &hub, tamper.clone(), delivery_rule.clone(), are_links_busy.clone())
+                start_node(
+                    NodeId(id),
+                    zone_of,
+                    &hub,
+                    tamper.clone(),
+                    delivery_rule.clone(),
+                    are_links_busy.clone(),
+                )
             })
             .collect();
         while !nodes.iter().all(|node| node.is_ready()) {
@@ -282,6 +295,7 @@ impl Cluster {
 
 fn start_node(
     id: NodeId,
+    zone_of: ZoneOf,
     hub: &LocalHub,
     tamper: Arc<Mutex<Tamper>>,
     delivery_rule: DeliveryRule,
@@ -290,7 +304,14 @@ fn start_node(
     let name = format!("n{id}");
     let log = tideline_consensus::Settings { direct_nodes: 3, ..Default::default() };
     let config = Config {
-        me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
+        me: NodeSpec {
+            id,
+            name: name.clone(),
+            address: name.clone(),
+            machine: name,
+            zone: zone_of(id).into(),
+            ..NodeSpec::default()
+        },
         seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
         voters: 3,
         peers: Default::default(),

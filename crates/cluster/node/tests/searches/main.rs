@@ -19,3 +19,4 @@ mod reports;
 mod review;
 mod stopping;
 mod tampering;
+mod zones;
