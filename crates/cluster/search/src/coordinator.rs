@@ -186,7 +186,7 @@ impl<'a> Coordinator<'a> {
 
     pub async fn winners(&self, search: &Search) -> Result<Winners> {
         match &search.query {
-            Query::Rrf(rrf) => self.fused(rrf, search).await,
+            Query::Rrf(rrf) => Box::pin(self.fused(rrf, search)).await,
             Query::Ranked(ranking) => {
                 let _after =
                     self.room.hold(AFTER_COPIES * search.after_sort.as_ref().map_or(0, Value::bytes))?;
@@ -207,7 +207,7 @@ impl<'a> Coordinator<'a> {
     /// One proven page of a ranking or of a sorted listing.
     pub async fn page(&self, query: ShardQuery) -> Result<Winners> {
         match &query.ranking {
-            Ranking::Sorted(sort) => self.sorted(&sort.clone(), query).await,
+            Ranking::Sorted(sort) => Box::pin(self.sorted(&sort.clone(), query)).await,
             _ => self.ranked(query).await,
         }
     }
@@ -233,12 +233,15 @@ impl<'a> Coordinator<'a> {
 
     pub async fn ranked(&self, query: ShardQuery) -> Result<Winners> {
         if let Some(salvage) = self.salvage {
-            return self.salvaged(query, salvage).await;
+            return Box::pin(self.salvaged(query, salvage)).await;
         }
-        let (mut known, visible) = self.statistics_within_access_filter(&query).await?.unzip();
         for tries in 0..STATISTICS_TRIES {
-            match self.rank(&query, known.take(), tries == 0).await? {
-                Ranked::Proven { hits, count, sums } => {
+            match self.rank(&query, tries == 0).await? {
+                // Without the visible terms, a key with a filter would be told of words that are hidden from it.
+                Ranked::Proven { visible: None, .. }
+                    if query.ranking.text().and(self.access_filter).is_some() => {}
+                Ranked::Proven { hits, count, sums, visible } => {
+                    let visible = self.access_filter.and(visible);
                     let stated = visible.as_deref().into_iter().fold(sums.into(), StatedStatistics::within);
                     return Ok(Winners {
                         keys: hits,
@@ -257,18 +260,13 @@ impl<'a> Coordinator<'a> {
     }
 
     /// Only a first try may do without a round of statistics.
-    async fn rank(
-        &self,
-        query: &ShardQuery,
-        known: Option<Statistics>,
-        is_first_try: bool,
-    ) -> Result<Ranked> {
+    async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<Ranked> {
         if let Some(early) = self.early_ranking.lock().take_if(|early| early.query == *query) {
             return early.ranked;
         }
         let strategy = self.strategy(query);
         let mut targets = self.targets(self.every_shard(), strategy);
-        if is_first_try && known.is_none() {
+        if is_first_try {
             match self.guessing_ranker(query, targets) {
                 Ok(ranker) => {
                     let _encoded = self.room.hold(query.filter.as_ref().map_or(0, Filter::value_bytes))?;
@@ -278,16 +276,16 @@ impl<'a> Coordinator<'a> {
             }
         }
         let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
-        let sums = match query.ranking.text() {
-            None => Some(Statistics::default()),
-            Some(_) if known.is_some() => known,
-            // With `related`, the coordinator must supply the sums, so that the proof checks its values.
-            Some(_) if is_first_try && is_for_one_node(&targets) && related == 0 => None,
+        // With `related`, the coordinator must supply the sums, so that the proof checks its values.
+        let may_leave_sums = is_first_try && related == 0 && self.access_filter.is_none();
+        let (sums, visible_terms) = match query.ranking.text() {
+            None => (Some(Statistics::default()), None),
+            Some(_) if may_leave_sums && is_for_one_node(&targets) => (None, None),
             Some(text) => {
-                let sums = self.statistics(text).await?;
+                let (sums, visible_terms) = Box::pin(self.statistics(text)).await?;
                 // The round may have shown some replicas to be down.
                 targets = self.targets(self.every_shard(), strategy);
-                Some(sums)
+                (Some(sums), visible_terms)
             }
         };
         let sums = sums.map(|sums| Statistics { related, ..sums });
@@ -299,7 +297,12 @@ impl<'a> Coordinator<'a> {
         let _encoded = self.room.hold(task.value_bytes())?;
         let ranker = Ranker::new(self.plan(&task, targets), goal);
         let may_stream = self.searcher.log.cluster_state().version() >= Version::V5;
-        self.scan(if may_stream { ranker.streaming_cutoffs() } else { ranker }, strategy, pending()).await
+        let ranker = if may_stream { ranker.streaming_cutoffs() } else { ranker };
+        let mut ranked = self.scan(ranker, strategy, pending()).await?;
+        if let Ranked::Proven { visible, .. } = &mut ranked {
+            *visible = visible_terms;
+        }
+        Ok(ranked)
     }
 
     fn strategy(&self, query: &ShardQuery) -> Strategy {
@@ -327,31 +330,23 @@ impl<'a> Coordinator<'a> {
         Ok(ranked)
     }
 
-    async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
-        let shares = self.gather(&Task::Statistics(text.clone()), self.every_shard()).await?;
+    /// The statistics and, for a key with a filter, which terms it can see.
+    async fn statistics(&self, text: &TextQuery) -> Result<(Statistics, Option<Vec<bool>>)> {
         let mut sums = Statistics::default();
-        shares.values().for_each(|share| sums.add(share));
-        Ok(sums)
-    }
-
-    /// For a search with text by a key with a filter: the statistics, and which terms that key can see.
-    async fn statistics_within_access_filter(
-        &self,
-        query: &ShardQuery,
-    ) -> Result<Option<(Statistics, Vec<bool>)>> {
-        let Some((text, access_filter)) = query.ranking.text().zip(self.access_filter) else {
-            return Ok(None);
+        let Some(access_filter) = self.access_filter else {
+            let shares = self.gather(&Task::Statistics(text.clone()), self.every_shard()).await?;
+            shares.values().for_each(|share| sums.add(share));
+            return Ok((sums, None));
         };
         let task =
             Task::StatisticsWithin(text.clone(), access_filter.validated_filter(&self.collection.schema)?);
         let shares = self.gather::<(Statistics, Vec<bool>)>(&task, self.every_shard()).await?;
-        let mut sums = Statistics::default();
         let mut visible = vec![false; text.terms.len()];
         for (share, held) in shares.values() {
             sums.add(share);
             visible.iter_mut().zip(held).for_each(|(is_visible, is_held)| *is_visible |= is_held);
         }
-        Ok(Some((sums, visible)))
+        Ok((sums, Some(visible)))
     }
 
     /// One answer from each of `shards`, which come with the ids to fetch from them.

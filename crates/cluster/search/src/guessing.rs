@@ -34,7 +34,11 @@ pub(crate) async fn with_guesses(
     let statistics = query.statistics.clone();
     let count = move || {
         let guess = |(view, result): (&View, &ShardHits)| {
-            Ok(Guess { statistics: statistics.clone(), counts: view.term_counts(&text, &result.hits)? })
+            Ok(Guess {
+                statistics: statistics.clone(),
+                counts: view.term_counts(&text, &result.hits)?,
+                visible: Vec::new(),
+            })
         };
         let guesses = views.iter().zip(&results).map(guess).collect::<Result<_>>()?;
         Ok((results, guesses))

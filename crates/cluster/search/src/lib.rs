@@ -287,19 +287,19 @@ impl Searcher {
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             // The large steps are boxed, since thousands of requests may wait before they come to them.
             let access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
-            let mut coordinator = if access_filter.is_none() && salvage.is_none() {
-                Box::pin(Coordinator::begin_search(self, &trace, collection, &search)).await?
+            let mut coordinator = if salvage.is_none() {
+                Box::pin(Coordinator::begin_search(self, &trace, collection, &search, access_filter)).await?
             } else {
                 Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?
             };
-            Box::pin(coordinator.check_snapshot(grant.as_ref())).await?;
+            coordinator.check_snapshot(grant.as_ref()).await?;
             coordinator.salvage = salvage;
             coordinator.access_filter = access_filter;
             coordinator.is_rerun = is_rerun;
             Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
-        let answer = self.supervise(&trace, options, work).await;
+        let answer = self.supervise(&trace, options, Box::pin(work)).await;
         let profile = trace.into_profile();
         self.totals.add(&profile);
         answer.map(|answer| Answer { profile, ..answer })

@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use tideline_model::{Error, ErrorCode, Filter, NodeId, Query, Ranking, Result, Search, ShardQuery, Version};
-use tideline_protocol::{Ranker, RankingGoal, Round, ShardTarget, Task, TermRepeats};
+use tideline_model::{
+    AccessFilter, Error, ErrorCode, Filter, NodeId, Query, Ranking, Result, Search, ShardQuery, Version,
+};
+use tideline_protocol::{Ranker, RankingGoal, Round, ShardTarget, Task, TermRepeats, conjuncts};
 use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection, ShardState};
 use tokio::time::Instant;
@@ -34,16 +36,18 @@ impl<'a> Coordinator<'a> {
         trace: &'a Trace,
         name: &str,
         search: &Search,
+        access_filter: Option<&'a AccessFilter>,
     ) -> Result<Self> {
         let known = searcher.log.cluster_state();
         let would_pay = !trace.tolerates_slow_nodes && trace.began >= *searcher.rounds.early_from.lock();
-        let Some(hasty) = (would_pay && may_begin_early(search))
+        let Some(mut hasty) = (would_pay && may_begin_early(search))
             .then(|| Self::in_cluster_state(searcher, trace, &known, name, None).ok())
             .flatten()
             .filter(|hasty| known.nodes().nth(hasty.collection.replicas as usize).is_some())
         else {
             return Self::begin(searcher, trace, name, search.snapshot).await;
         };
+        hasty.access_filter = access_filter;
         let read = timed(Phase::Snapshot, searcher.log.read_index()).shared();
         let (confirmed, early) = futures::join!(read.clone(), Box::pin(hasty.rank_early(search, read)));
         let coordinator = Self::in_cluster_state(searcher, trace, &*confirmed?, name, None)?;
@@ -96,9 +100,11 @@ impl<'a> Coordinator<'a> {
             return Err(targets);
         };
         let nodes = nodes_asked(&targets);
+        let conjunct = self.conjunct_of_access_filter(query);
         // Whoever watches a search wants to see its cutoffs, and guessed scores give none.
         let may_guess = !self.trace.is_watched && text.terms.len() <= MOST_GUESSED_TERMS
             && filter.as_ref().is_none_or(|filter| filter.all_related().is_empty())
+            && conjunct.is_some() == self.access_filter.is_some()
             // A node that scans every shard knows the statistics.
             && nodes > 1
             && *limit as usize <= nodes * self.searcher.guessed_hits_a_node
@@ -107,7 +113,14 @@ impl<'a> Coordinator<'a> {
             return Err(targets);
         }
         let goal = RankingGoal { k: *limit, sums: None, side: query.ranking.side() };
-        Ok(Ranker::new(self.plan(&Task::Scan(query.clone()), targets), goal).guessing(TermRepeats::of(text)))
+        let ranker = Ranker::new(self.plan(&Task::Scan(query.clone()), targets), goal);
+        Ok(conjunct.into_iter().fold(ranker.guessing(TermRepeats::of(text)), Ranker::within))
+    }
+
+    /// Which of the query's [`conjuncts`] is the filter of the asker's key.
+    fn conjunct_of_access_filter(&self, query: &ShardQuery) -> Option<usize> {
+        let forced = self.access_filter?.validated_filter(&self.collection.schema).ok()?;
+        conjuncts(query.filter.as_ref()).position(|conjunct| *conjunct == forced)
     }
 }
 

@@ -20,7 +20,7 @@ use tideline_model::{
 };
 use tideline_protocol::{
     AttemptId, Frame, Guess, NodeRequest, NodeScan, Order, Reply, RunningTask, Scoring, ScoringBasis,
-    ShardRequest, TICK, Task, TaskTable,
+    ShardRequest, TICK, Task, TaskTable, conjuncts,
 };
 use tideline_replication::Replication;
 use tideline_runtime::Env;
@@ -144,6 +144,9 @@ impl Worker {
     async fn expire_leases(self: Arc<Self>) {
         loop {
             self.has_work.notified().await;
+            // Most attempts end within a tick. If this waited for work again at once, each would wake a second thread.
+            tokio::time::sleep(TICK).await;
+            self.task_table.lock().tick();
             while !self.task_table.lock().is_empty() {
                 tokio::time::sleep(TICK).await;
                 self.task_table.lock().tick();
@@ -172,7 +175,8 @@ impl Worker {
         let time_left = context.time_left().unwrap_or(Duration::MAX);
         // At the deadline the work is dropped without a word, since its coordinator has given up too.
         let job = async move {
-            timeout(time_left, LeafTask::begin(worker, task_channel, ask, began, room).run(task)).await
+            timeout(time_left, Box::pin(LeafTask::begin(worker, task_channel, ask, began, room).run(task)))
+                .await
         };
         JobHandle { channel, task: self.runtime.spawn(context.scope(job)).abort_handle() }
     }
@@ -186,19 +190,17 @@ impl Worker {
         self.env.compute(0, move || view.statistics(&text)).await
     }
 
-    async fn statistics_within(
+    async fn terms_within(
         &self,
         view: &View,
         text: &TextQuery,
         filter: &Filter,
-        mut pace: Pacer,
-    ) -> Result<(Statistics, Vec<bool>)> {
+        room: &Room,
+    ) -> Result<Vec<bool>> {
         let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
-        let view = view.clone();
-        let text = text.clone();
-        let filter = filter.clone();
-        let count =
-            async move { Ok((view.statistics(&text)?, view.terms_within(&text, &filter, &mut pace).await?)) };
+        let (view, text, filter, mut pace) =
+            (view.clone(), text.clone(), filter.clone(), Pacer::within(room));
+        let count = async move { view.terms_within(&text, &filter, &mut pace).await };
         if is_quick { charged(|| run_steps(count, &|| false)) } else { in_turns(&self.env, count).await }
     }
 }
@@ -240,6 +242,7 @@ impl LeafTask {
             }
         };
         timed(Phase::CatchUp, self.catch_up()).await;
+        let all_parts = || self.ask.shard_requests.iter().collect();
         match task {
             Task::Scan(query) => self.scan(self.members(&query).await, query).await,
             Task::ScanWhole(mut query) => {
@@ -254,19 +257,17 @@ impl LeafTask {
                 }
                 let answers = members.iter().map(|it| Reply::Answer(it.key.shard, encode(&it.share)));
                 self.channel.send_all(answers.collect(), self.worker.settings.page_hits);
-                self.answer_each(others, &task).await;
+                Box::pin(self.answer_each(others, &task)).await;
             }
             Task::Tally(query) => {
                 let query = Arc::new(query);
-                self.send_each(self.ask.shard_requests.iter().collect(), |part| self.tally(part, &query))
-                    .await;
+                Box::pin(self.send_each(all_parts(), |part| self.tally(part, &query))).await;
             }
             Task::Terms(asked) => {
                 let asked = Arc::from(asked);
-                self.send_each(self.ask.shard_requests.iter().collect(), |part| self.terms(part, &asked))
-                    .await;
+                Box::pin(self.send_each(all_parts(), |part| self.terms(part, &asked))).await;
             }
-            task => self.answer_each(self.ask.shard_requests.iter().collect(), &task).await,
+            task => Box::pin(self.answer_each(all_parts(), &task)).await,
         }
     }
 
@@ -304,8 +305,10 @@ impl LeafTask {
     /// connection of its own to the coordinator.
     async fn catch_up(&self) {
         let needs = self.ask.shard_requests.iter().map(|part| part.needs).max().unwrap_or_default();
-        if let Origin { node, route: Route::Via(relay), .. } = self.channel.coordinator {
-            self.worker.log.pull_through(relay, node, needs).await;
+        if let Origin { node, route: Route::Via(relay), .. } = self.channel.coordinator
+            && self.worker.log.cluster_state().position() < needs
+        {
+            Box::pin(self.worker.log.pull_through(relay, node, needs)).await;
         }
     }
 
@@ -367,7 +370,7 @@ impl LeafTask {
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
         query.limit = self.channel.scan.lock().limit();
         match &self.ask.scoring {
-            &Some(Scoring::Guessed(shards)) => {
+            &Some(Scoring::Guessed(shards) | Scoring::GuessedWithin { shards, .. }) => {
                 query.statistics = Guess::statistics_from(members.iter().map(|it| &it.share), shards);
             }
             Some(Scoring::Exact(sums)) => query.statistics.clone_from(sums),
@@ -395,7 +398,8 @@ impl LeafTask {
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let rows = views.iter().map(View::rows).sum::<u64>();
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
-        let is_guessed = matches!(self.ask.scoring, Some(Scoring::Guessed(_)));
+        let is_guessed =
+            matches!(self.ask.scoring, Some(Scoring::Guessed(_) | Scoring::GuessedWithin { .. }));
         let reports =
             (self.ask.is_watched || rows >= settings.reporting_rows) && self.channel.scan.lock().reports();
         let advisor = Arc::new(ScanAdvisor {
@@ -408,7 +412,7 @@ impl LeafTask {
         });
         let results =
             engine.clone().within(self.room.clone()).search_together(views, query.clone(), advisor).await?;
-        let (results, guesses) = match query.ranking.text().filter(|_| is_guessed) {
+        let (results, mut guesses) = match query.ranking.text().filter(|_| is_guessed) {
             Some(text) => {
                 let is_quick = members.iter().all(|member| is_quick(&member.view, text));
                 let views = members.iter().map(|member| member.view.clone()).collect();
@@ -416,6 +420,7 @@ impl LeafTask {
             }
             None => (results, Vec::new()),
         };
+        self.add_visible_terms(members, query, &mut guesses).await?;
         let mut guesses = guesses.into_iter();
         self.report_times();
         let mut replies = Vec::with_capacity(members.len());
@@ -436,6 +441,24 @@ impl LeafTask {
             basis = Some(own);
         }
         self.channel.send_all(replies, settings.page_hits);
+        Ok(())
+    }
+
+    async fn add_visible_terms(
+        &self,
+        members: &[Member],
+        query: &ShardQuery,
+        guesses: &mut [Guess],
+    ) -> Result<()> {
+        if let Some(Scoring::GuessedWithin { conjunct, .. }) = self.ask.scoring
+            && let Some((text, filter)) =
+                query.ranking.text().zip(conjuncts(query.filter.as_ref()).nth(conjunct))
+        {
+            for (member, guess) in members.iter().zip(guesses) {
+                guess.visible =
+                    Box::pin(self.worker.terms_within(&member.view, text, filter, &self.room)).await?;
+            }
+        }
         Ok(())
     }
 

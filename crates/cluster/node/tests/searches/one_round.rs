@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_model::{AttributeKind, Change, ErrorCode, Filter, NodeId, Query, Ranking, Search, Write};
+use tideline_model::{
+    AccessFilter, AttributeKind, Change, ErrorCode, Filter, Grant, NodeId, Query, Ranking, Search, Write,
+};
 use tideline_protocol::{Frame, NodeRequest, Order, Scoring, Task};
 use tideline_reference::History;
+use tideline_search::Options;
 use tideline_state::CollectionSpec;
 use tideline_transport::{Service, decode};
 
@@ -81,7 +84,7 @@ async fn good_guesses_poor_guesses_and_two_rounds_all_give_the_answer_of_the_ref
         asks.lock().clear();
         assert_eq!(cluster.check(n % 5, &search).await.profile.repairs, 0);
         let way = |ask: &NodeRequest| match (&ask.scoring, decode(&ask.task).unwrap()) {
-            (Some(Scoring::Guessed(_)), _) => Some("a good guess"),
+            (Some(Scoring::Guessed(_) | Scoring::GuessedWithin { .. }), _) => Some("a good guess"),
             (Some(Scoring::Exact(_)), _) => Some("a poor guess"),
             (None, Task::Statistics(_)) => Some("two rounds"),
             (None, _) => None,
@@ -190,4 +193,38 @@ async fn a_search_does_not_begin_early_right_after_one_that_did_so_in_vain() {
         }
     }
     panic!("no search needed a second scan");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_with_a_filter_is_told_the_same_in_one_round_as_in_two() {
+    let (mut cluster, asks) = start(6).await;
+    let (mut in_one_round, mut withheld, mut stated) = (0, 0, 0);
+    for n in 0..300 {
+        let Ok(access_filter) = AccessFilter::new(cluster.adversary.filter()) else { continue };
+        let mut search = text_search(&mut cluster);
+        let forced = access_filter.filter().clone();
+        search.filter = Some(search.filter.map_or(forced.clone(), |own| Filter::And(vec![own, forced])));
+        let grant = Some(Grant { access_filter: Some(access_filter), ..Grant::EVERYTHING });
+        // A search that is watched takes the round of statistics.
+        let ask = async |is_watched| {
+            let options = Options { grant: grant.clone(), is_watched, ..Options::default() };
+            cluster.nodes[n % 5].searcher.search(CASES, search.clone(), options).await.unwrap()
+        };
+        asks.lock().clear();
+        let answer = ask(false).await;
+        if asks.lock().iter().any(|ask| matches!(decode(&ask.task), Some(Task::StatisticsWithin(..)))) {
+            assert!(asks.lock().iter().all(|ask| ask.scoring.is_none()), "it guessed in vain");
+            continue;
+        }
+        let unconfined = cluster.check(n % 5, &search).await;
+        assert_eq!((&answer.hits, &answer.statistics), (&unconfined.hits, &ask(true).await.statistics));
+        in_one_round += 1;
+        for (told, all) in
+            answer.statistics.unwrap().holding.iter().zip(unconfined.statistics.unwrap().holding)
+        {
+            withheld += usize::from(told.is_none() && all > Some(0));
+            stated += usize::from(told.is_some());
+        }
+    }
+    assert!(in_one_round >= 20 && withheld >= 5 && stated >= 5, "{in_one_round}, {withheld}, {stated}");
 }

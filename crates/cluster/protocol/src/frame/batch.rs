@@ -20,7 +20,7 @@ pub enum ReplyBatch {
         basis: ScoringBasis,
         floor: Option<RankKey>,
         shards: Vec<ShardEnding>,
-        /// The guess of all of them, with the counts of each in turn.
+        /// The guess of all of them, with the counts and the visible terms of each in turn.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         guess: Option<Box<Guess>>,
     },
@@ -79,10 +79,13 @@ impl ReplyBatch {
             }
             ReplyBatch::Endings { basis, floor, shards, guess } => {
                 let mut counts = guess.iter().flat_map(|guess| &guess.counts).copied();
+                let mut visible = guess.iter().flat_map(|guess| &guess.visible).copied();
+                let visible_each = visible.clone().count() / shards.len().max(1);
                 for (shard, hits, count, documents, tokens, related, holding) in shards {
                     let guess = guess.as_ref().map(|all| {
                         let counts = counts.by_ref().take(all.counts_of(hits.len())).collect();
-                        Box::new(Guess { statistics: all.statistics.clone(), counts })
+                        let visible = visible.by_ref().take(visible_each).collect();
+                        Box::new(Guess { statistics: all.statistics.clone(), counts, visible })
                     });
                     let share = Statistics { documents, tokens, holding, related };
                     let ending = Ending {
@@ -104,7 +107,7 @@ impl ReplyBatch {
     fn empty_for(attempt: AttemptId, reply: &Reply) -> Option<Self> {
         let batch = match reply {
             Reply::Ended(.., Ending { basis, floor, guess, .. }) => {
-                let empty = |own: &Guess| Guess { statistics: own.statistics.clone(), counts: Vec::new() };
+                let empty = |own: &Guess| Guess { statistics: own.statistics.clone(), ..Guess::default() };
                 let guess = guess.as_deref().map(empty).map(Box::new);
                 ReplyBatch::Endings { basis: *basis, floor: floor.clone(), shards: Vec::new(), guess }
             }
@@ -117,13 +120,18 @@ impl ReplyBatch {
     fn fits(&self, attempt: AttemptId, reply: &Reply) -> bool {
         match (self, reply) {
             (ReplyBatch::Answers(_), Reply::Answer(..)) => true,
-            (ReplyBatch::Endings { basis, floor, guess, .. }, Reply::Ended(_, hits, ending)) => {
+            (ReplyBatch::Endings { basis, floor, guess, shards }, Reply::Ended(_, hits, ending)) => {
                 ending.attempt == attempt
                     && ending.basis == *basis
                     && ending.floor == *floor
                     && ending.hits as usize == hits.len()
-                    && ending.guess.as_ref().map(|own| (&own.statistics, own.counts.len()))
-                        == guess.as_ref().map(|all| (&all.statistics, all.counts_of(hits.len())))
+                    && ending
+                        .guess
+                        .as_ref()
+                        .map(|own| (&own.statistics, own.counts.len(), own.visible.len() * shards.len()))
+                        == guess
+                            .as_ref()
+                            .map(|all| (&all.statistics, all.counts_of(hits.len()), all.visible.len()))
             }
             _ => false,
         }
@@ -134,7 +142,10 @@ impl ReplyBatch {
             (ReplyBatch::Answers(answers), Reply::Answer(shard, answer)) => answers.push((shard, answer)),
             (ReplyBatch::Endings { shards, guess: all, .. }, Reply::Ended(shard, hits, ending)) => {
                 let Ending { share, count, guess, .. } = ending;
-                all.iter_mut().zip(guess).for_each(|(all, own)| all.counts.extend(own.counts));
+                if let Some((all, own)) = all.as_mut().zip(guess) {
+                    all.counts.extend(own.counts);
+                    all.visible.extend(own.visible);
+                }
                 let Statistics { documents, tokens, holding, related } = share;
                 shards.push((shard, hits, count, documents, tokens, related, holding));
             }
@@ -167,7 +178,7 @@ mod tests {
             guess: (kind >= 18).then(|| {
                 let statistics = Statistics { documents: (kind == 18).into(), ..Statistics::default() };
                 let counts = vec![shard; usize::from(hits) + usize::from(kind == 19)];
-                Box::new(Guess { statistics, counts })
+                Box::new(Guess { statistics, counts, visible: vec![hits > 2; usize::from(kind > 22)] })
             }),
         };
         match kind {

@@ -73,6 +73,9 @@ pub struct NodeRequest {
 pub enum Scoring {
     /// The node guesses them from its own shards, given that the collection has this many. Each ending has a [`Guess`].
     Guessed(u32),
+    /// Like `Guessed`, for a key with a filter. That is the one of the query's [`conjuncts`](crate::conjuncts) with
+    /// this number, and each guess also says which terms are visible within it.
+    GuessedWithin { shards: u32, conjunct: usize },
     /// The true ones, for shards whose guess was too far off.
     Exact(Box<Statistics>),
 }
@@ -285,6 +288,10 @@ pub struct Guess {
     pub statistics: Statistics,
     /// For each hit up to the floor, best first: its length, and then how often it holds each of the query's terms.
     pub counts: Vec<u32>,
+    /// For [`Scoring::GuessedWithin`]: whether a document of the shard that passes the key's filter holds each term.
+    /// Otherwise it is empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub visible: Vec<bool>,
 }
 
 impl Guess {

@@ -8,7 +8,7 @@
 mod bound;
 
 use tideline_model::score::{self, Bm25};
-use tideline_model::{DocId, QueryTerm, RankKey, Score, Statistics, TextQuery};
+use tideline_model::{DocId, Filter, QueryTerm, RankKey, Score, Statistics, TextQuery};
 
 use crate::{KeySet, ScoringBasis, ShardResult};
 
@@ -29,6 +29,24 @@ impl TermRepeats {
             terms: self.0.iter().map(|&repeats| QueryTerm { term: String::new(), repeats }).collect(),
         }
     }
+}
+
+/// Filters that every document which passes `filter` passes too: itself, and then its parts if it is an `and`.
+pub fn conjuncts(filter: Option<&Filter>) -> impl Iterator<Item = &Filter> {
+    let parts = if let Some(Filter::And(parts)) = filter { &parts[..] } else { &[] };
+    filter.into_iter().chain(parts)
+}
+
+/// Whether each of so many `terms` is visible in some shard, or `None` unless every shard's guess says.
+pub(crate) fn visible_terms<'a>(
+    mut results: impl Iterator<Item = &'a ShardResult>,
+    terms: usize,
+) -> Option<Vec<bool>> {
+    results.try_fold(vec![false; terms], |mut anywhere, result| {
+        let visible = &result.ending.as_ref()?.guess.as_ref()?.visible;
+        anywhere.iter_mut().zip(visible).for_each(|(anywhere, here)| *anywhere |= here);
+        (visible.len() == terms).then_some(anywhere)
+    })
 }
 
 /// The score of a document whose length is `counts[0]`, and which holds each term as often as the rest says.
@@ -67,10 +85,13 @@ pub fn rescored(result: &ShardResult, text: &TextQuery, sums: &Statistics) -> Op
         }
         keys.push(RankKey { score: score_of(&exact, counts), id: hit.id.clone() });
     }
+    // No candidate holds a term that the key can't see. If such a term widened the floor, the number of second scans
+    // would tell the key that it exists.
+    let may_hold = |term: usize| unsent_holders[term] > 0 && guess.visible.get(term) != Some(&false);
     // Two documents may tie under the true statistics and not under the guess, so the floor's id says nothing
     // any more. No document has the empty id, so only a strictly higher score ranks before the new floor.
     ending.floor = ending.floor.map(|floor| RankKey {
-        score: highest_exact_score(floor.score, &guessed, &exact, |term| unsent_holders[term] > 0),
+        score: highest_exact_score(floor.score, &guessed, &exact, may_hold),
         id: DocId::default(),
     });
     ending.hits = keys.iter().filter(|&key| ending.floor.as_ref().is_none_or(|it| key <= it)).count() as u32;

@@ -109,7 +109,7 @@ impl Corpus {
         let sums = self.statistics(&SHARDS, SNAPSHOT);
         let mut hits = self.ranking(&SHARDS, SNAPSHOT, &sums);
         hits.truncate(self.k as usize);
-        Ranked::Proven { hits, count: None, sums }
+        Ranked::Proven { hits, count: None, sums, visible: None }
     }
 
     fn early_ranker(&self) -> Ranker {
@@ -129,7 +129,9 @@ impl Corpus {
         let shard = ask.shard_requests[0].shard;
         let share = self.statistics(&[shard], choice.snapshot);
         let stated = match ask.scoring.clone().expect("the task has no statistics") {
-            Scoring::Guessed(shards) => Guess::statistics_from([&share].into_iter(), shards),
+            Scoring::Guessed(shards) | Scoring::GuessedWithin { shards, .. } => {
+                Guess::statistics_from([&share].into_iter(), shards)
+            }
             Scoring::Exact(sums) => *sums,
         };
         let mut used = stated.clone();
@@ -150,7 +152,8 @@ impl Corpus {
             (ShardHits { hits, floor, count: None }, ScoringBasis::new(choice.snapshot, &used));
         let mut replies = NodeScan::new(attempt, ask, self.k).end(shard, result, basis, share, choice.page);
         if let Some(Scoring::Guessed(_)) = ask.scoring {
-            Guess { statistics: stated, counts: counts.concat() }.attach_to(&mut replies);
+            Guess { statistics: stated, counts: counts.concat(), visible: Vec::new() }
+                .attach_to(&mut replies);
         }
         replies
     }

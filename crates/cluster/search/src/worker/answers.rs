@@ -27,7 +27,8 @@ impl LeafTask {
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
             Task::StatisticsWithin(text, filter) => {
-                encode(&worker.statistics_within(&view, text, filter, Pacer::within(&self.room)).await?)
+                let share = worker.statistics(&view, text).await?;
+                encode(&(share, worker.terms_within(&view, text, filter, &self.room).await?))
             }
             Task::Lifetimes => {
                 let (ids, room) = (part.ids.clone(), self.room.clone());
