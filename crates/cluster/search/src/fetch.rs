@@ -131,7 +131,8 @@ impl Coordinator<'_> {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
         let mut reservation = self.searcher.content_memory.reserve();
-        let documents = self.fetch(keys.iter().map(|key| &key.id), search.include, &mut reservation).await?;
+        let documents =
+            Box::pin(self.fetch(keys.iter().map(|key| &key.id), search.include, &mut reservation)).await?;
         let mut hits = Vec::with_capacity(keys.len());
         for (key, document) in keys.into_iter().zip(documents) {
             let document = document.ok_or_else(|| self.vanished(&key.id))?;

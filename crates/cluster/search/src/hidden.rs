@@ -51,7 +51,8 @@ impl Coordinator<'_> {
         let Some(grant) = grant.filter(|_| self.snapshot < self.collection.last_write) else { return Ok(()) };
         let schema = &self.collection.schema;
         let Some(access_filter) = grant.access_filter_in(schema)? else { return Ok(()) };
-        if !self.at_newest().hides_any_of(self.snapshot, &access_filter.validated_filter(schema)?).await? {
+        let filter = access_filter.validated_filter(schema)?;
+        if !Box::pin(self.at_newest().hides_any_of(self.snapshot, &filter)).await? {
             return Ok(());
         }
         let message = format!(

@@ -53,7 +53,8 @@ impl Coordinator<'_> {
         if self.snapshot >= self.collection.last_write {
             return Ok(self.collection.chain);
         }
-        let links = self.gather::<Option<(Snapshot, Digest)>>(&Task::Chain, self.every_shard()).await?;
+        let links =
+            Box::pin(self.gather::<Option<(Snapshot, Digest)>>(&Task::Chain, self.every_shard())).await?;
         Ok(links.into_values().flatten().max().unwrap_or_default().1)
     }
 

@@ -38,7 +38,7 @@ impl Coordinator<'_> {
         let mut held = self.room.held();
         let mut room = RelatedBudget { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
         while let Some(related) = filter.next_uncollected() {
-            let values = self.values_of(related, room, &mut held).await?;
+            let values = Box::pin(self.values_of(related, room, &mut held)).await?;
             room = room.after(&values)?;
             reservation.take(COPIES * (values.key_bytes() + ENTRY_BYTES * values.len()))?;
             related.values = Some(Arc::new(values));
@@ -85,7 +85,7 @@ impl Coordinator<'_> {
         let query =
             TallyQuery { filter: search.filter.clone(), matching: ranking.into(), ..TallyQuery::default() };
         let facets = search.facets.iter().map(|(name, &facet)| (TallySource::Attribute(name.clone()), facet));
-        let buckets = self.buckets(&query, facets.collect()).await?;
+        let buckets = Box::pin(self.buckets(&query, facets.collect())).await?;
         Ok(search.facets.keys().cloned().zip(buckets).collect())
     }
 

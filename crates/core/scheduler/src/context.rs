@@ -2,11 +2,14 @@
 //!
 //! It is a task-local value, so code in between need not pass it on.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use pin_project_lite::pin_project;
 use serde::{Deserialize, Serialize};
 use tideline_model::Digest;
 use tokio::time::Instant;
@@ -149,9 +152,33 @@ pub fn inherit<F: Future>(work: F) -> impl Future<Output = F::Output> {
 }
 
 /// Adds the time that `work` takes to a phase of the current request, also if it is dropped halfway.
-pub async fn timed<F: Future>(phase: Phase, work: F) -> F::Output {
-    let _timer = Timer { context: RequestContext::current(), phase, began: Instant::now() };
-    work.await
+pub fn timed<F: Future>(phase: Phase, work: F) -> impl Future<Output = F::Output> {
+    Timed { work, phase, timer: None }
+}
+
+pin_project! {
+    /// An `async fn` would hold `work` twice, as its argument and while it awaits it. Phases nest, so a search would
+    /// copy many times as many bytes.
+    struct Timed<F> {
+        #[pin]
+        work: F,
+        phase: Phase,
+        timer: Option<Timer>,
+    }
+}
+
+impl<F: Future> Future for Timed<F> {
+    type Output = F::Output;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<F::Output> {
+        let this = self.project();
+        let start =
+            || Timer { context: RequestContext::current(), phase: *this.phase, began: Instant::now() };
+        this.timer.get_or_insert_with(start);
+        let polled = this.work.poll(cx);
+        this.timer.take_if(|_| polled.is_ready());
+        polled
+    }
 }
 
 /// Runs work that is too short to be worth a turn on the caller's thread, and counts its time.
