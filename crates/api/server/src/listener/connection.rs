@@ -30,7 +30,7 @@ use super::buffers::{Buffers, LEAST_BUFFER_BYTES, STREAM_WINDOW_BYTES};
 use super::intake::{Intake, MAX_STREAMS, RequestMemory, Reservation};
 use super::socket::Socket;
 use super::stranger::{Metered, Stranger};
-use super::streams::{AnswerBytes, Streams};
+use super::streams::{AnswerBytes, Expiry, Streams};
 
 /// The limit on an HTTP/2 request's headers after decompression. A few compressed bytes can expand
 /// to all of it.
@@ -115,21 +115,17 @@ impl Connection {
         tokio::select! {
             biased;
             _ = intake.drive(connection.as_mut()) => return,
-            () = streams.stalled_for(idle) => return,
-            () = streams.idle_for(idle) => {}
-            () = streams.crowded_out() => {}
-            () = streams.worn_out(idle) => {}
+            expiry = streams.expired(idle) => if let Expiry::Stalled = expiry { return },
             () = self.stopping.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
         let has_ended = async {
             // Wait a moment first, since a request may already be on its way.
             sleep(CLOSE_WITHIN).await;
-            streams.idle_for(CLOSE_WITHIN).await
+            streams.drained(CLOSE_WITHIN, idle).await
         };
         tokio::select! {
             _ = intake.drive(connection) => {}
-            () = streams.stalled_for(idle) => {}
             () = has_ended => {}
         }
     }

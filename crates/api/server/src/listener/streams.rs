@@ -44,6 +44,14 @@ struct State {
     last_closed_at: Instant,
 }
 
+/// Why a connection is closed.
+pub(super) enum Expiry {
+    /// Its client has stopped reading some response.
+    Stalled,
+    /// It has no request, and has been idle for too long, has sent too much without a key, or is in the way of others.
+    Idle,
+}
+
 /// An open request. It stays open until the last byte of its answer has been written.
 pub(super) struct Stream {
     streams: Arc<Streams>,
@@ -99,42 +107,46 @@ impl Streams {
         })
     }
 
-    /// Resolves once no request has been open for `timeout`.
-    pub(super) async fn idle_for(&self, timeout: Duration) {
-        self.check_until(timeout, |state| state.open.is_empty() && state.last_closed_at.elapsed() >= timeout)
-            .await
+    /// Resolves once the connection should be closed. One timer serves all the reasons, since it is polled with
+    /// every step of every request.
+    pub(super) async fn expired(&self, timeout: Duration) -> Expiry {
+        let verdict = |state: &State| {
+            let is_unwanted = state.is_idle_for(timeout)
+                || state.open.is_empty() && self.stranger.is_worn_out()
+                || state.is_idle_for(IDLE_WHILE_CROWDED) && self.stranger.lacks_room();
+            if state.is_stalled_for(timeout) {
+                Some(Expiry::Stalled)
+            } else {
+                is_unwanted.then_some(Expiry::Idle)
+            }
+        };
+        self.check_every((timeout / CHECKS_PER_TIMEOUT).min(IDLE_WHILE_CROWDED), verdict).await
     }
 
-    /// Resolves once the client has read nothing of some response for `timeout`.
-    pub(super) async fn stalled_for(&self, timeout: Duration) {
-        self.check_until(timeout, |state| state.open.values().flatten().any(|at| at.elapsed() >= timeout))
-            .await
+    /// Resolves once no request has been open for `idle`, or some response has been stalled for `timeout`.
+    pub(super) async fn drained(&self, idle: Duration, timeout: Duration) {
+        let verdict =
+            |state: &State| (state.is_idle_for(idle) || state.is_stalled_for(timeout)).then_some(());
+        self.check_every(idle / CHECKS_PER_TIMEOUT, verdict).await
     }
 
-    /// Resolves once the connection has sent so much without a key that it should make way for a
-    /// new one. `timeout` only says how often to look.
-    pub(super) async fn worn_out(&self, timeout: Duration) {
-        self.check_until(timeout, |state| state.open.is_empty() && self.stranger.is_worn_out()).await
-    }
-
-    /// Resolves once the connection has been idle for a while, and others need its room or its seat.
-    pub(super) async fn crowded_out(&self) {
-        let is_idle =
-            |state: &State| state.open.is_empty() && state.last_closed_at.elapsed() >= IDLE_WHILE_CROWDED;
-        // It looks no more often than it must, since every connection does.
-        self.check_until(IDLE_WHILE_CROWDED * CHECKS_PER_TIMEOUT, |state| {
-            is_idle(state) && self.stranger.lacks_room()
-        })
-        .await
-    }
-
-    async fn check_until(&self, timeout: Duration, has_passed: impl Fn(&State) -> bool) {
+    async fn check_every<T>(&self, interval: Duration, verdict: impl Fn(&State) -> Option<T>) -> T {
         loop {
-            sleep(timeout / CHECKS_PER_TIMEOUT).await;
-            if has_passed(&self.state.lock()) {
-                return;
+            sleep(interval).await;
+            if let Some(verdict) = verdict(&self.state.lock()) {
+                return verdict;
             }
         }
+    }
+}
+
+impl State {
+    fn is_idle_for(&self, time: Duration) -> bool {
+        self.open.is_empty() && self.last_closed_at.elapsed() >= time
+    }
+
+    fn is_stalled_for(&self, time: Duration) -> bool {
+        self.open.values().flatten().any(|at| at.elapsed() >= time)
     }
 }
 
