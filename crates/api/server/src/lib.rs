@@ -104,8 +104,9 @@ pub async fn serve(
         responses: ResponseMemory::new(&env.memory, scheduler),
         writes: tasks.clone(),
     });
+    let (router, admission) = (routes::router(app.clone()), &app.node.searcher.admission);
     tokio::select! {
-        never = listener.serve(routes::router(app.clone()), &tasks, &stopping, &env.failures, &env.memory) => never,
+        never = listener.serve(router, &tasks, &stopping, &env.failures, &env.memory, admission) => never,
         never = app.key_history.keep_up(&app.node) => never,
         () = stop => drop(listener),
     }

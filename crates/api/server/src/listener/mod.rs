@@ -21,6 +21,7 @@ use axum::Router;
 use rustix::process::{Resource, getrlimit};
 use tideline_model::{Error, ErrorCode};
 use tideline_runtime::{Failures, Memory};
+use tideline_scheduler::Admission;
 use tideline_transport::{Lobby, Porch};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -121,6 +122,7 @@ impl Listener {
         stopping: &CancellationToken,
         failures: &Failures,
         memory: &Memory,
+        admission: &Admission,
     ) -> ! {
         let places = Arc::new(Semaphore::new(self.limits.connections));
         let stream_permits = Arc::new(Semaphore::new(self.limits.streams));
@@ -141,6 +143,7 @@ impl Listener {
                     continue;
                 }
             };
+            admission.note_connection();
             let place = take_place(&places, &porch).await;
             let ticket = porch.enter(from.ip()).await;
             let (router, stopping) = (router.clone(), stopping.clone());

@@ -31,7 +31,9 @@ async fn start(limits: Limits) -> SocketAddr {
         .route("/login", get(async |streams: Extension<Arc<Streams>>| streams.mark_authenticated()));
     tokio::spawn(async move {
         let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
-        listener.serve(router, &tasks, &stopping, &Failures::default(), &Memory::default()).await
+        listener
+            .serve(router, &tasks, &stopping, &Failures::default(), &Memory::default(), &Admission::new(LONG))
+            .await
     });
     address
 }

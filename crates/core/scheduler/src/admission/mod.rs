@@ -65,6 +65,11 @@ impl Admission {
         self.policy.lock().coordinators = nodes.max(1);
     }
 
+    /// Call for each connection that a client opens.
+    pub fn note_connection(&self) {
+        self.policy.lock().threads.note_connection();
+    }
+
     /// Fails with `overloaded` if [`Self::admit`] would at once. Call it before reading a search's body. Any
     /// time that the search has spent in [`Phase::Admission`] by then is its wait for an async thread.
     pub fn shed(&self) -> Result<()> {

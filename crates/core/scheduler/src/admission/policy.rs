@@ -103,7 +103,7 @@ pub(super) enum Decision {
 pub(super) struct Policy<W> {
     pub load: Load,
     pub usage: Usage,
-    threads: Threads,
+    pub threads: Threads,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
     goal: Duration,

@@ -20,6 +20,9 @@ const MEMORY_GOALS: f64 = 0.1;
 const PRIOR_SEARCHES: f64 = 20.0;
 /// A burst keeps the threads behind for at most a goal, and for at most so many searches.
 const BURST_SEARCHES: u32 = 4096;
+/// A new connection counts as so many searches of a burst. Over HTTP/1.1 each search that waits needs one, which costs as
+/// much as a cheap search. So a backlog takes the time that would have served it, and must be stopped while it is small.
+const SEARCHES_A_CONNECTION: u32 = 7;
 
 pub(super) struct Threads {
     goal: Duration,
@@ -40,6 +43,12 @@ impl Threads {
         self.behind = Some((since, searches.saturating_add(1)));
         self.last_wait = wait;
         self.wait_seconds.add(wait.min(self.goal).as_secs_f64(), now);
+    }
+
+    pub fn note_connection(&mut self) {
+        if let Some((_, searches)) = &mut self.behind {
+            *searches = searches.saturating_add(SEARCHES_A_CONNECTION);
+        }
     }
 
     /// Whether the threads have yet to catch up with something that is no burst.
