@@ -8,6 +8,7 @@ mod load;
 mod preconditions;
 mod retention;
 mod signer;
+mod splits;
 mod writes;
 
 use std::collections::BTreeMap;

@@ -34,8 +34,8 @@ impl Exports {
         Self { pinned: Mutex::default(), bytes_per_second, next_turn: Mutex::new(Instant::now()) }
     }
 
-    pub fn pin(&self, reader: NodeId, shard: ShardRef, export: CheckpointExport) {
-        self.pinned.lock().insert((reader, shard), Pinned { export: Arc::new(export), used: Instant::now() });
+    pub fn pin(&self, reader: NodeId, shard: ShardRef, export: Arc<CheckpointExport>) {
+        self.pinned.lock().insert((reader, shard), Pinned { export, used: Instant::now() });
     }
 
     pub fn pinned(&self, reader: NodeId, shard: ShardRef) -> Result<Arc<CheckpointExport>> {

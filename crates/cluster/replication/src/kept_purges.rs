@@ -77,7 +77,7 @@ impl Replication {
         Ok(())
     }
 
-    /// Asks each of the shards for its purges after the position `after`.
+    /// Asks the shards that now have the documents of these for their purges after the position `after`.
     async fn purges_of(
         &self,
         shards: BTreeSet<ShardRef>,
@@ -85,12 +85,17 @@ impl Replication {
         after: Snapshot,
     ) -> Result<Purges> {
         let mut purges = Purges::new();
-        for shard_ref in shards {
-            let Some(shard) = state.shard(shard_ref).filter(|it| it.last_purge > after) else { continue };
-            let range = PurgeRange { shard: shard_ref, needs: shard.last_purge, after };
-            let read_here = || self.read_all_purges(range, self.me());
-            let all = self.ask_replicas(shard_ref, shard, read_here, || Request::AllPurges(range)).await?;
-            purges.insert(shard_ref, all);
+        for kept in shards {
+            let Ok(collection) = state.collection_by_id(kept.collection) else { continue };
+            for (shard_ref, shard) in
+                collection.shards_overlapping(kept.shard).filter(|it| it.1.last_purge > after)
+            {
+                let range = PurgeRange { shard: shard_ref, needs: shard.last_purge, after };
+                let read_here = || self.read_all_purges(range, self.me());
+                let mut all =
+                    self.ask_replicas(shard_ref, shard, read_here, || Request::AllPurges(range)).await?;
+                purges.entry(kept).or_default().append(&mut all);
+            }
         }
         Ok(purges)
     }

@@ -48,6 +48,7 @@ mod sealed;
 mod serve;
 mod settings;
 mod space;
+mod split;
 mod status;
 mod supervisor;
 #[cfg(test)]
@@ -103,6 +104,7 @@ pub struct Replication {
     removals: RemovalAccounts,
     lowered_limit: LoweredLimit,
     exports: Exports,
+    divisions: split::Divisions,
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<group::WaitingWrite>,
     replica_table: watch::Sender<ReplicaTable>,
@@ -154,6 +156,9 @@ struct WorkLimits {
     large_parts: Semaphore,
     merges: Semaphore,
     copies: Semaphore,
+    divisions: Semaphore,
+    /// Those of the `copies` that a split may take, so that a repair always finds one free.
+    copies_of_children: Semaphore,
     /// For the pages of history that this node puts together, and for those that it reads from its replicas.
     history_pages: Semaphore,
     history_reads: Semaphore,
@@ -173,6 +178,7 @@ impl Replication {
             removals: RemovalAccounts::default(),
             lowered_limit: LoweredLimit::default(),
             exports: Exports::new(settings.copy_bytes_per_second),
+            divisions: Default::default(),
             joining,
             replica_table: watch::Sender::default(),
             retired: Mutex::default(),
@@ -197,6 +203,8 @@ impl Replication {
                 large_parts: Semaphore::new(history::shards_at_once(&settings).min(settings.cores)),
                 merges: Semaphore::new(settings.cores.div_ceil(4)),
                 copies: Semaphore::new(settings::COPIES_AT_ONCE),
+                divisions: Semaphore::new(settings.cores.div_ceil(4)),
+                copies_of_children: Semaphore::new(settings::COPIES_AT_ONCE - 1),
                 history_pages: Semaphore::new(1),
                 history_reads: Semaphore::new(history::shards_at_once(&settings)),
             },
@@ -284,10 +292,11 @@ impl Replication {
     pub fn is_ready(&self) -> bool {
         let cluster_state = self.log.cluster_state();
         let replica_table = self.replica_table.borrow();
-        // A node stays ready while a replica is being moved to it, and during the first moments of a new collection.
+        // A node stays ready while a move or a split gives it a replica, and in the first moments of a new collection.
         let is_owed = |shard_ref| {
             cluster_state
                 .shard(shard_ref)
+                .filter(|shard| shard.role.is_serving())
                 .is_some_and(|shard| shard.replicas.iter().any(|each| each.node == self.me()))
         };
         let is_back = |replica: &Replica| {

@@ -34,7 +34,14 @@ pub(crate) enum Request {
     Announce(u64),
     /// Asks for a checkpoint that includes the write `through`. The reply is a `Supply` of the list of its files.
     Export { shard: ShardRef, through: Snapshot },
-    /// Asks for a piece of a file of that checkpoint. The reply is a `Result<Bytes>`.
+    /// Asks a replica of the child's parent for the same. The reply is a `Supply` of that list, or of `None` while
+    /// the files are being written. This and the next two need cluster version 5.
+    Divide { child: ShardRef, through: Snapshot },
+    /// Asks which collections' outgoing shards have been read since the last time. The reply is a `Vec<CollectionId>`.
+    ReadParents,
+    /// The reply is a `Size`.
+    SpareRoom,
+    /// Asks for a piece of a file of such a checkpoint. The reply is a `Result<Bytes>`.
     Chunk { shard: ShardRef, file: Digest, offset: u64 },
     /// The reply is a `Vec<ReplicaStatus>`.
     Status,
@@ -143,9 +150,12 @@ impl Request {
             | Request::Announce(_)
             | Request::Status
             | Request::Usage
+            | Request::ReadParents
+            | Request::SpareRoom
             | Request::Note(..)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
+            | Request::Divide { .. }
             | Request::Chunk { .. }
             | Request::History(_)
             | Request::Purges(_)

@@ -200,7 +200,7 @@ impl Replication {
     /// majority of an acknowledged write may have counted on a disk that it has lost.
     pub(crate) async fn note_queue(&self, shard: ShardRef) -> Result<()> {
         let state = self.log.cluster_state();
-        let count = state.shard(shard).map_or(0, |it| it.pending.len());
+        let count = state.shard(shard).filter(|it| !it.role.is_unchained()).map_or(0, |it| it.pending.len());
         let run = NoteRun::of(&state, self.log.lineage(), shard, count, count);
         let records = Vec::from_iter(run.notes.iter().map(|note| leased(note, shard)));
         if records.is_empty() {
@@ -255,7 +255,8 @@ fn leased(note: &Note, shard: ShardRef) -> (Part, Lease) {
 /// in a batch that has the number of a later one, so the newest batch stands for it.
 fn places_in_queues(collection: &Collection, number: Snapshot) -> BTreeMap<ShardId, usize> {
     let through = collection.origin.as_ref().map_or(number, |origin| origin.last_write.max(number));
-    let touched = collection.shards_with_refs().filter(|(_, shard)| shard.last_write() >= number);
+    let touched =
+        collection.all_shards().filter(|(_, it)| it.role.takes_notes() && it.last_write() >= number);
     let places = touched.filter_map(|(shard_ref, shard)| {
         let count = shard.pending.partition_point(|write| write.link.number <= through);
         (shard.pending[count.checked_sub(1)?].link.number >= number).then_some((shard_ref.shard, count))

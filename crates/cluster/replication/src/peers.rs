@@ -29,6 +29,11 @@ impl Replication {
         self.ask_every_node(|| Request::Status).await
     }
 
+    /// How much more each node that answers promptly can take, while writes keep their room.
+    pub async fn spare_room_everywhere(&self) -> BTreeMap<NodeId, tideline_state::Size> {
+        self.ask_every_node(|| Request::SpareRoom).await
+    }
+
     /// The replies of the nodes that answer promptly, this one included.
     pub(crate) async fn ask_every_node<Reply>(&self, request: fn() -> Request) -> BTreeMap<NodeId, Reply>
     where

@@ -31,7 +31,7 @@ const AMPLE_BYTES: u64 = 8 << 30;
 
 impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
-    pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
+    pub async fn handle(self: &std::sync::Arc<Self>, from: NodeId, request: Bytes) -> Option<Bytes> {
         Some(match self.transcode(request.len() as u64, move || decode(&request)).await? {
             Request::Store(stores) => self.with_position(&self.store_all(stores).await),
             Request::Part(name) => {
@@ -50,6 +50,9 @@ impl Replication {
             }
             Request::Usage => encode(&self.usage()),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
+            Request::Divide { child, through } => encode(&self.export_child(from, child, through).await),
+            Request::ReadParents => encode(&self.read_parents()),
+            Request::SpareRoom => encode(&self.spare_room().await),
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;
                 // The chunk is memory-mapped, so encoding it is what reads it from the disk.
@@ -215,7 +218,7 @@ impl Replication {
         replica.grown.notify_one();
         let export = self.env.blocking(move || index.export()).await;
         let listing = export.listing().clone();
-        self.exports.pin(to, shard_ref, export);
+        self.exports.pin(to, shard_ref, export.into());
         Supply::Here(listing)
     }
 

@@ -59,6 +59,8 @@ pub struct Settings {
     pub keep_for_copies: Backlog,
     /// For how long parts that may hold purged documents are kept for a live replica that may be copying.
     pub keep_purged_for_copies: Duration,
+    /// After a split, the old shards are deleted once no request has read them for this long.
+    pub keep_unread_parents: Duration,
     // Gains: a short run meets a full queue; no figure was recorded. Off because it refuses writes that a
     // node could take. Set it only in the simulation. No journal entry is about it; journal/exhaustion.md has
     // the runs with shortages, which use it.
@@ -102,6 +104,7 @@ impl Default for Settings {
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
             keep_for_copies: Backlog { writes: ShardState::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
             keep_purged_for_copies: Duration::from_secs(4 * 3600),
+            keep_unread_parents: Duration::from_secs(30),
             max_pending: None,
             checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
@@ -134,6 +137,7 @@ impl Settings {
             keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
             keep_for_copies: Backlog { writes: 1024, bytes: 64 * MIB },
             keep_purged_for_copies: Duration::from_secs(60),
+            keep_unread_parents: Duration::from_secs(2),
             checkpoint_after: Backlog { writes: 3, bytes: MIB },
             checkpoint_age: Duration::from_secs(2),
             maintenance_interval: Duration::from_millis(200),

@@ -72,6 +72,8 @@ impl Replication {
         tokio::spawn(self.clone().keep_collecting_garbage());
         tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_trimming_purges());
+        tokio::spawn(self.clone().keep_chaining_children());
+        tokio::spawn(self.clone().keep_retiring_parents());
         tokio::spawn(self.clone().keep_scrubbing());
         tokio::spawn(self.clone().keep_pinning());
         tokio::spawn(self.clone().adopt_lowered_limit());
@@ -148,7 +150,7 @@ impl Replication {
             {
                 let collections =
                     changed.iter().chain(&retired).filter_map(|&id| cluster_state.collection_by_id(id).ok());
-                let shards = collections.flat_map(|collection| collection.shards_with_refs());
+                let shards = collections.flat_map(|collection| collection.all_shards());
                 let placed = shards
                     .filter(|(_, shard)| shard.holder(self.me()).is_some())
                     .map(|(shard_ref, _)| shard_ref);
@@ -204,7 +206,9 @@ impl Replication {
             let mut news = Vec::from_iter(progress.filter_map(|it| cluster_state.news_in(node, it)));
             self.hold_back_unrecorded(start, &mut news).await;
             let (awaited, others): (Vec<_>, Vec<_>) = news.into_iter().partition(|progress| {
-                cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it))
+                let collection = cluster_state.collection_by_id(progress.shard.collection);
+                collection.is_ok_and(|it| it.splitting_into().is_some())
+                    || cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it))
             });
             let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
             let awaited =
@@ -233,6 +237,7 @@ impl Replication {
             |it: &mut CheckpointProgress| it.since.max(it.durable) > self.followed.explained_through();
         let (state, after) = (self.log.cluster_state(), *self.unreported_purges_after.borrow());
         let is_unerased = |it: &mut CheckpointProgress| {
+            let after = after.into_iter().chain(self.divisions.may_write_purges_after(it.shard)).min();
             let Some((after, shard)) = after.zip(state.shard(it.shard)) else { return false };
             after < shard.last_purge && shard.last_purge <= it.durable
         };
@@ -388,6 +393,7 @@ impl Replication {
             }
             self.prepared.drop_stale();
             self.exports.drop_stale();
+            self.divisions.drop_unasked_for(2 * self.settings.call_timeout);
             sleep(self.settings.maintenance_interval).await;
             let _ = tokio::time::timeout(IDLE_MAINTENANCE_INTERVAL, changes.changed()).await;
         }

@@ -1,6 +1,7 @@
 //! The coordinator's side of a write. It splits the write into parts, stores each on a majority of its
 //! shard's replicas, commits a record of that to the log, and has the replicas note the commit.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -18,8 +19,8 @@ use crate::messages::Store;
 use crate::parts::{Split, memory_to_split};
 use crate::quorum::QuorumTracker;
 
-/// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, or
-/// its parts expired before the commit.
+/// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, a split
+/// began, or its parts expired before the commit.
 const MAX_ROUNDS: usize = 4;
 
 /// The name under which a client may safely send a write again.
@@ -200,12 +201,20 @@ impl Replication {
         let mut round = 1;
         let mut margin = 0;
         let mut checker = check.map(Checker::new);
+        let mut fitting = Cow::Borrowed(split);
         loop {
             let cluster_state = self.log.cluster_state();
+            let collection = cluster_state.collection_by_id(id)?;
+            if !fitting.fits(collection) {
+                let (old, collection, salt) = (fitting.into_owned(), collection.clone(), self.salt());
+                fitting =
+                    Cow::Owned(self.transcode(old.bytes(), move || old.cut_again(&collection, salt)).await?);
+            }
+            let split = &*fitting;
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
             let commit = self.store(&cluster_state, id, split, key, expires, group).await?;
             match self.commit_if(commit, &command, checker.as_mut(), round == MAX_ROUNDS, group).await? {
-                Err(Refusal::TooFewCopies(_)) if round < MAX_ROUNDS => {}
+                Err(Refusal::TooFewCopies(_) | Refusal::Outdated) if round < MAX_ROUNDS => {}
                 // Otherwise a steady stream of abandoned parts would expire a slow write every time.
                 Err(Refusal::Expired) if round < MAX_ROUNDS => margin += self.settings.part_lifetime,
                 outcome => return Ok(outcome?),

@@ -160,14 +160,14 @@ impl ClusterState {
     /// Whether the shard exists, or a drop is recorded that may have been its collection's.
     pub fn may_have_had(&self, shard_ref: ShardRef) -> bool {
         match self.collections.get(&shard_ref.collection) {
-            Some(collection) => collection.shard(shard_ref.shard).is_some(),
+            Some(collection) => collection.has_had(shard_ref.shard),
             None => self.dropped.values().any(|dropped| dropped.0 > shard_ref.collection.0),
         }
     }
 
-    /// Every shard of every collection.
+    /// Every shard of every collection, with those of splits that don't serve.
     pub fn shards(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
-        self.collections.values().flat_map(|collection| collection.shards_with_refs())
+        self.collections.values().flat_map(|collection| collection.all_shards())
     }
 
     /// The shards that `node` holds or is being given.
@@ -177,10 +177,12 @@ impl ClusterState {
 
     /// The shards that `node` had lost by the position `seen`, and has not reported as deleted.
     pub fn shards_lost_by(&self, node: NodeId, seen: Snapshot) -> Vec<ShardRef> {
-        self.shards()
-            .filter(|(_, shard)| shard.was_lost_by(node, seen))
-            .map(|(shard_ref, _)| shard_ref)
-            .collect()
+        let removed = self.collections.iter().flat_map(|(&collection, it)| {
+            let own = it.splits.former_holders.iter().filter(|&(key, &at)| key.0 == node && at <= seen);
+            own.map(move |(&(_, shard), _)| ShardRef { collection, shard })
+        });
+        let moved = self.shards().filter(|(_, shard)| shard.was_lost_by(node, seen));
+        moved.map(|(shard_ref, _)| shard_ref).chain(removed).collect()
     }
 
     /// How many shards each node holds or is being given. Nodes with none are left out.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot};
 use tideline_signature::PublicKey;
 
-use crate::{ShardRef, ShardState};
+use crate::{ShardRef, ShardState, Splits};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub struct Collection {
     /// How many there were at first, if they have been split since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards_at_creation: Option<u32>,
+    #[serde(default, skip_serializing_if = "Splits::are_none")]
+    pub splits: Splits,
     /// The legal holds, each with the position that placed it.
     pub holds: Arc<BTreeMap<String, Snapshot>>,
     /// The archive that it was restored from, if any.
@@ -99,8 +101,13 @@ impl Collection {
         shard.index() < self.shard_count() && self.shard_id(shard.index()) == shard
     }
 
+    /// Looks up a shard, whether it serves or not.
     pub fn shard(&self, shard: ShardId) -> Option<&Arc<ShardState>> {
-        self.serves(shard).then(|| &self.shards[shard.index() as usize])
+        if self.serves(shard) {
+            self.shards.get(shard.index() as usize)
+        } else {
+            self.splits.others.get(&shard)
+        }
     }
 
     pub fn shards_with_refs(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
@@ -113,7 +120,9 @@ impl Collection {
         let mut created = (*self.schema).clone();
         created.attributes.retain(|name, _| !self.added_attributes.contains(name));
         (*self.schema == spec.schema || created == spec.schema)
-            && spec.shards.is_none_or(|shards| shards == self.shard_count())
+            && spec
+                .shards
+                .is_none_or(|shards| shards == self.shard_count() || Some(shards) == self.shards_at_creation)
             && spec
                 .replicas
                 .is_none_or(|asked| asked == self.replicas || Some(asked) == self.replicas_at_creation)

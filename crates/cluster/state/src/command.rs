@@ -73,6 +73,8 @@ pub enum Command {
         collection: CollectionId,
         replicas: u32,
     },
+    /// Takes one step in giving a collection more shards.
+    Split(crate::SplitStep),
     /// Commits a write whose parts are stored on their replicas. The command's position becomes the write's number.
     Commit(Commit),
     /// Tells how far the checkpoints of a node's replicas go, so that older writes can be trimmed from the
@@ -215,6 +217,8 @@ impl Command {
             Self::Commit(commit) | Self::Purge(commit) => {
                 commit.parts.len() + commit.ids.as_ref().map_or(0, |ids| ids.bytes() / BYTES_PER_ITEM)
             }
+            Self::Split(crate::SplitStep::Begin { placements, .. }) => placements.len() / 8,
+            Self::Split(crate::SplitStep::Chain { children, .. }) => children.len() / 2,
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
             Self::ReportDeleted { shards, .. } => shards.len() / 3,

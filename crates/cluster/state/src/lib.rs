@@ -35,6 +35,7 @@ mod rivals;
 mod roll;
 mod rules;
 mod shard;
+mod split;
 mod tickets;
 mod uid;
 mod version;
@@ -55,4 +56,5 @@ pub use planner::{
 pub use recent_ids::Concern;
 pub use roll::{Roll, RollAnswers};
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState, Size};
+pub use split::{ChildHistory, ShardRole, SplitStep, Splits};
 pub use tickets::TicketTable;

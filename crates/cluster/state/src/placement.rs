@@ -29,6 +29,8 @@ struct Candidate<'a> {
     given: usize,
     /// How many replicas the node held before.
     held: usize,
+    /// How many replicas it has room for, or `None` if it is silent.
+    room: Option<usize>,
 }
 
 impl<'a> Placer<'a> {
@@ -38,6 +40,7 @@ impl<'a> Placer<'a> {
             node,
             given: 0,
             held: held.get(&node.spec.id).copied().unwrap_or(0),
+            room: Some(usize::MAX),
         };
         Self {
             state,
@@ -45,11 +48,20 @@ impl<'a> Placer<'a> {
         }
     }
 
+    /// Makes the placer avoid nodes that are silent, and even more those that have room for no more replicas.
+    pub fn within(mut self, room: impl Fn(NodeId) -> Option<usize>) -> Self {
+        self.candidates.iter_mut().for_each(|each| each.room = room(each.node.spec.id));
+        self
+    }
+
     /// Chooses the best node for one more replica of a shard whose other replicas are on the nodes `beside`.
     fn place(&mut self, beside: &[NodeId]) -> Option<NodeId> {
         let free = self.candidates.iter_mut().filter(|candidate| !beside.contains(&candidate.node.spec.id));
-        let rank =
-            |each: &&mut Candidate| (crowding(self.state, each.node.spec.id, beside), each.given, each.held);
+        let rank = |each: &&mut Candidate| {
+            let (is_full, is_silent) =
+                (each.room.is_some_and(|room| each.given >= room), each.room.is_none());
+            (crowding(self.state, each.node.spec.id, beside), is_full, is_silent, each.given, each.held)
+        };
         let best = free.min_by_key(rank)?;
         best.given += 1;
         Some(best.node.spec.id)

@@ -29,12 +29,12 @@ impl Collection {
 
     /// The nodes that have not yet reported that the purged documents are gone from their disks.
     pub fn erasing(&self) -> BTreeSet<NodeId> {
-        let purged = self.shards.iter().filter(|shard| shard.last_purge > Snapshot(0));
-        let former = purged.clone().flat_map(|shard| shard.former_holders.keys().copied());
-        let owing = purged.flat_map(|shard| {
+        let purged = || self.all_shards().map(|it| it.1).filter(|shard| shard.last_purge > Snapshot(0));
+        let former = purged().flat_map(|shard| shard.former_holders.keys().copied());
+        let owing = purged().flat_map(|shard| {
             shard.holders().filter(|it| it.durable < Some(shard.last_purge) || shard.has_purged_parts())
         });
-        owing.map(|replica| replica.node).chain(former).collect()
+        owing.map(|replica| replica.node).chain(former).chain(self.holders_beyond_purges()).collect()
     }
 
     /// Opens the collection once its hash chain equals that of the archive.

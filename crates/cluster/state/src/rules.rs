@@ -11,9 +11,9 @@ use tideline_model::{AttributeKind, CollectionId, Digest, Error, ErrorCode, Node
 use crate::placement::{PlacementOrder, Placer};
 use crate::replica_count::DEFAULT_REPLICAS;
 use crate::{
-    Backlog, ChainLink, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit,
-    Concern, Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Refusal, ReplicaAssignment,
-    ShardRef, ShardState,
+    Backlog, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit, Concern,
+    Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Refusal, ReplicaAssignment, ShardRef,
+    ShardState,
 };
 
 /// A few shards let a single node index in parallel, and let the cluster grow later. Many shards would make
@@ -47,6 +47,7 @@ impl ClusterState {
             Command::DropCollection(id) => self.drop_collection(at, *id),
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
+            Command::Split(step) => self.split(at, step),
             Command::Expire(through) => Ok(self.expire(at, *through)),
             Command::AddAttributes { collection, attributes } => {
                 self.add_attributes(at, *collection, attributes)
@@ -227,6 +228,7 @@ impl ClusterState {
             replicas,
             replicas_at_creation: None,
             shards_at_creation: None,
+            splits: Default::default(),
             last_write: at,
             chain: Digest::default(),
             shards: (0..shards)
@@ -322,9 +324,10 @@ impl ClusterState {
             collection.chain = collection.chain.then(at, commit.digest);
         }
         for part in &commit.parts {
-            let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
-            let link = ChainLink { number: at, chain: shard.head().chain.then(at, part.changes) };
-            shard.append(link, collection.chain, part, commit);
+            if collection.writes_to(part.shard) {
+                let (chain, shard) = (collection.chain, collection.shard_mut(part.shard));
+                shard.append(shard.next_link(at, part.changes), chain, part, commit);
+            }
         }
         if self.version >= Version::V5 {
             self.remember_ids(at, commit);
@@ -342,6 +345,10 @@ impl ClusterState {
         if !commit.parts.is_sorted_by(|a, b| a.shard < b.shard) {
             return Err(Error::invalid("a commit's parts must be in the order of their shards").into());
         }
+        if !collection.splits.are_none() && !collection.is_reached_by(commit.parts.iter().map(|it| it.shard))
+        {
+            return Err(Refusal::Outdated);
+        }
         // A check still stands if the hashes of the writes since say so. Only otherwise are the shards' queues read.
         let is_in_doubt = |since, concern| {
             !commit.ids.as_ref().is_some_and(|ids| self.has_spared(collection, ids, concern, since))
@@ -350,8 +357,13 @@ impl ClusterState {
         let checked_at = commit.checked_at.filter(|&since| is_in_doubt(since, concern));
         let unpurged_at = commit.unpurged_at.filter(|_| self.version >= Version::V4);
         let unpurged_at = unpurged_at.filter(|&since| is_in_doubt(since, Concern::Purges));
-        commit.parts.iter().try_for_each(|part| {
+        // A split may have been switched or cancelled since the write was cut, so that some parts are not needed.
+        let is_needed = |it: &&PartCopies| collection.writes_to(it.shard) || !collection.has_had(it.shard);
+        commit.parts.iter().filter(is_needed).try_for_each(|part| {
             let shard = self.check_part(collection, part, commit)?;
+            if shard.role.is_child() {
+                return Ok(());
+            }
             let attributes = commit.checked_attributes.as_ref();
             let is_overtaken = checked_at
                 .is_some_and(|since| shard.may_have_changed(part.ids, attributes, since))
@@ -426,6 +438,7 @@ impl ClusterState {
                 self.placed_at = at;
             }
             self.trim(at, shard_ref, keep, hurries_purges);
+            self.advance_split(at, shard_ref, keep);
             effective = at;
         }
         Ok(effective)
@@ -437,6 +450,12 @@ impl ClusterState {
         for &shard_ref in shards {
             if self.shard(shard_ref).is_some_and(|shard| shard.was_lost_by(node, seen)) {
                 self.shard_mut(shard_ref).former_holders.remove(&node);
+                effective = at;
+            }
+            let (id, key) = (shard_ref.collection, (node, shard_ref.shard));
+            let lost_at = self.collections.get(&id).and_then(|it| it.splits.former_holders.get(&key));
+            if lost_at.is_some_and(|&lost_at| lost_at <= seen) {
+                Arc::make_mut(&mut self.collection_mut(id).splits.former_holders).remove(&key);
                 effective = at;
             }
         }
@@ -526,6 +545,6 @@ impl ClusterState {
     }
 
     fn shard_mut(&mut self, shard_ref: ShardRef) -> &mut ShardState {
-        Arc::make_mut(&mut self.collection_mut(shard_ref.collection).shards[shard_ref.shard.0 as usize])
+        self.collection_mut(shard_ref.collection).shard_mut(shard_ref.shard)
     }
 }

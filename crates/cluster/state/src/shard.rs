@@ -9,7 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
 
-use crate::{AttributeBits, Commit, IdBits, PartCopies};
+use crate::{AttributeBits, Commit, IdBits, PartCopies, ShardRole};
 
 /// Names a shard of a particular collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,7 +20,8 @@ pub struct ShardRef {
 
 impl fmt::Display for ShardRef {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "shard {} of collection {}", self.shard, self.collection)
+        let count = self.shard.split_into().map(|count| format!("/{count}")).unwrap_or_default();
+        write!(f, "shard {}{count} of collection {}", self.shard, self.collection)
     }
 }
 
@@ -47,6 +48,8 @@ pub struct ShardState {
     /// What one replica takes, by the latest report. Only the planner reads it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size: Option<Size>,
+    #[serde(default, skip_serializing_if = "ShardRole::is_serving")]
+    pub role: ShardRole,
 }
 
 /// What a replica takes of a node, or what a node has to spare.
@@ -154,6 +157,7 @@ impl ShardState {
             last_purge: Default::default(),
             former_holders: Default::default(),
             size: None,
+            role: ShardRole::Serving,
         }
     }
 

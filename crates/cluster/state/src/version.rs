@@ -28,6 +28,7 @@ impl Command {
                 Version::V5
             }
             Command::PauseRepairs { .. } => Version::V5,
+            Command::Split(_) => Version::V5,
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

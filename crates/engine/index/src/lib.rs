@@ -60,7 +60,7 @@ pub use report::{TermCounter, TermHits};
 pub use segment::{CommittedWrite, Dots, PreparedWrite, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
-pub use shard::{RemovalBytes, ShardStore};
+pub use shard::{Division, HistoryEnd, RemovalBytes, ShardStore};
 pub use sorted::SortedPage;
 pub use tideline_container::Format;
 pub use view::{SegmentView, View};

@@ -55,7 +55,9 @@ pub(crate) fn worth_expiring(
         // Each further expiry adds a lifetime, so the expiry alone may make a part look younger than it is.
         let began = part.expires.0.saturating_sub(2 * settings.part_lifetime).min(part.stored_after.0);
         let harmless_through = Snapshot(if is_stored_again { began } else { 0 });
-        cluster_state.shard(part.shard).is_some_and(|it| it.last_purge > harmless_through)
+        // No purge reaches the child of a split that has been cancelled.
+        let may_be_cancelled = part.shard.shard.split_into().is_some();
+        cluster_state.shard(part.shard).map_or(may_be_cancelled, |it| it.last_purge > harmless_through)
     };
     let is_due = |part: &&Uncommitted| match is_disk_short || is_memory_short || may_hold_purged(part) {
         true => now >= part.overdue_at,

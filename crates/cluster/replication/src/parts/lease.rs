@@ -38,9 +38,17 @@ impl Lease {
     /// An out-of-date state can only keep a part longer. A state that has reached the expiry also holds every
     /// commit that could ever count on the part.
     pub fn reviewed(self, shard_ref: ShardRef, part: Digest, cluster_state: &ClusterState) -> Option<Lease> {
-        let Some(shard) = cluster_state.shard(shard_ref) else {
+        let Ok(collection) = cluster_state.collection_by_id(shard_ref.collection) else {
             let was_dropped = cluster_state.position().0 >= shard_ref.collection.0;
             return (!was_dropped).then_some(self);
+        };
+        // A split has removed the shard, or this state is from before the split that adds it.
+        let Some(shard) = collection.shard(shard_ref.shard) else {
+            let is_over = match self {
+                Lease::Committed(number) => number <= cluster_state.position(),
+                Lease::Until(expires) => cluster_state.has_expired(expires),
+            };
+            return (!is_over && !collection.has_outgrown(shard_ref.shard)).then_some(self);
         };
         match self {
             Lease::Committed(number) => (shard.trimmed.number < number).then_some(self),

@@ -4,6 +4,7 @@
 //! check a part wherever it came from.
 
 mod abandoned;
+mod children;
 mod files;
 mod large;
 mod lease;
@@ -109,7 +110,7 @@ pub(crate) struct ShardChanges {
 }
 
 /// A write, divided into parts for the shards that it touches.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
@@ -136,9 +137,11 @@ impl Split {
             all_digests.extend(&digests);
             let bits = (!has_hashes).then(|| IdBits::of(changes.iter().map(Change::id)));
             let share = ShardChanges { restores: None, author: author.clone(), changes };
+            parts.extend(children::parts(collection, salt, &share, &digests));
             let part = Part::new(collection, shard, salt, vec![share]);
             parts.push((part, (Digest::of_set(digests), bits)));
         }
+        parts.sort_by_key(|(part, _)| part.shard);
         Self { digest: Digest::of_set(all_digests), ids, purges, patched, parts, ..Self::default() }
     }
 
@@ -151,9 +154,11 @@ impl Split {
 /// the part of each shard that it touches, and each part again for each replica.
 pub(crate) fn memory_to_split(collection: &Collection, write: &Write) -> u64 {
     let copies = 1 + collection.shards.first().map_or(0, |shard| shard.holders().count());
+    let children = collection.splitting_into().unwrap_or(0) as usize;
+    let parts = |patches: usize| patches.min(collection.shards.len()) + patches.min(children);
     let edit_of = |change: &Change| change.patch().map(|patch| Arc::as_ptr(&patch.edit));
     let runs = write.changes.chunk_by(|a, b| edit_of(a) == edit_of(b));
-    let bytes = |run: &[Change]| Some(run[0].patch()?.edit.bytes() * run.len().min(collection.shards.len()));
+    let bytes = |run: &[Change]| Some(run[0].patch()?.edit.bytes() * parts(run.len()));
     (copies * runs.filter_map(bytes).sum::<usize>()) as u64
 }
 
@@ -169,7 +174,7 @@ fn patched_attributes(write: &Write) -> Option<AttributeBits> {
 pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {
     let mut shares = BTreeMap::<ShardId, Vec<Change>>::new();
     for change in write.changes {
-        shares.entry(change.id().shard(collection.shard_count())).or_default().push(change);
+        shares.entry(collection.shard_of(change.id())).or_default().push(change);
     }
     shares
 }

@@ -37,6 +37,8 @@ impl ReplicaDriver {
         // asked, since most of its files are already here. A replica that started over each time might never catch up.
         let is_damaged = self.replica.state.borrow().is_damaged;
         self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
+        let places = u32::from(goal.shard.role.is_child());
+        let _of_a_child = node.work_limits.copies_of_children.acquire_many(places).await;
         let _permit = node.work_limits.copies.acquire().await.expect("the semaphore is never closed");
         // How much memory the peer's files will need is not known until they are here, so this only checks
         // that the node has some to spare.
@@ -94,7 +96,11 @@ impl ReplicaDriver {
         let ask = |peer| async move {
             self.node.ask(peer, Request::Export { shard, through }, bytes).await.unwrap_or(Supply::Unknown)
         };
-        match first_to_supply(&self.peers(goal), ask).await {
+        let mut supply = first_to_supply(&self.peers(goal), ask).await;
+        if goal.shard.role.is_child() && !matches!(supply, Supply::Here(_)) {
+            supply = self.node.ask_parent(shard, through).await;
+        }
+        match supply {
             Supply::Here(found) => Ok(found),
             Supply::Unknown => Err(Error::new(ErrorCode::ShardRejoining, "no peer in reach has a copy")),
             Supply::Absent => {

@@ -134,6 +134,9 @@ impl ReplicaDriver {
 
     /// Makes one attempt to bring the replica to `goal` and let it serve.
     async fn reach(&mut self, goal: &Goal) -> Result<()> {
+        if goal.shard.role.is_unchained() {
+            return Ok(());
+        }
         if self.replica.state.borrow().is_suspect {
             self.close().await;
         }

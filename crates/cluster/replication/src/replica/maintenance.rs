@@ -14,7 +14,7 @@ use futures::future::Either;
 use tideline_index::{Format, ShardStore as Index};
 use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
 use tideline_runtime::Purpose;
-use tideline_state::{Backlog, ShardState};
+use tideline_state::{Backlog, ShardRole, ShardState};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Replica;
@@ -234,7 +234,7 @@ impl Replica {
     }
 }
 
-/// A checkpoint is due if much is unsaved, if a move or a purge is waiting for it, or if an unsaved write has
+/// A checkpoint is due if much is unsaved, if a move, split or purge waits for it, or if an unsaved write has
 /// been trimmed and so could not be replayed after a crash.
 fn is_checkpoint_due(shard: &ShardState, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
     let since_checkpoint = shard.backlog_after(durable);
@@ -246,5 +246,6 @@ fn is_checkpoint_due(shard: &ShardState, durable: Snapshot, applied: Snapshot, l
     let is_unsaved = |write: Snapshot| durable < write && write <= applied;
     let is_awaited =
         is_unsaved(shard.last_purge) || shard.moving.is_some_and(|moving| is_unsaved(moving.through));
-    unsaved.exceeds(limit) || is_awaited || durable < shard.trimmed.number
+    let ends_split = matches!(shard.role, ShardRole::Incoming { through } if is_unsaved(through));
+    unsaved.exceeds(limit) || is_awaited || ends_split || durable < shard.trimmed.number
 }

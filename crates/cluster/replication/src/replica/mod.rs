@@ -13,6 +13,7 @@ mod replay;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,6 +46,7 @@ pub(crate) struct Replica {
     state: watch::Sender<State>,
     /// The newest write that a reader has asked for.
     wanted: watch::Sender<Snapshot>,
+    was_read: AtomicBool,
     /// Signalled when the index may be worth merging, or may have purged documents to erase.
     pub grown: Notify,
     /// The replica's heap memory, as charged to the node's account.
@@ -125,8 +127,17 @@ impl Replica {
         let memory = Mutex::new(node.env.memory.charge(EMPTY_REPLICA_BYTES));
         let removals = Mutex::new(node.removals.open());
         let grown = Notify::new();
-        let replica =
-            Arc::new(Self { shard_ref, me: node.me(), goal, state, wanted, grown, memory, removals });
+        let replica = Arc::new(Self {
+            shard_ref,
+            me: node.me(),
+            goal,
+            state,
+            wanted,
+            was_read: false.into(),
+            grown,
+            memory,
+            removals,
+        });
         replica.update_goal(cluster_state);
         tokio::spawn(driver::run(node, replica.clone()));
         replica
@@ -158,6 +169,7 @@ impl Replica {
 
     /// Like [`Self::view`], but returns `None` where that would wait or fail.
     pub fn view_at_once(&self, needs: Snapshot, at: Snapshot) -> Option<View> {
+        self.was_read.store(true, Relaxed);
         let state = self.state.borrow();
         let index = state
             .index
@@ -169,6 +181,7 @@ impl Replica {
     /// Returns a view at snapshot `at`, after waiting until write `needs` is applied. It fails if the replica
     /// is not serving, or takes too long to fetch a missing part.
     pub async fn view(&self, needs: Snapshot, at: Snapshot) -> Result<View> {
+        self.was_read.store(true, Relaxed);
         self.want(needs);
         let mut states = self.state.subscribe();
         let is_decided = |state: &State| match state.phase {
@@ -190,6 +203,11 @@ impl Replica {
                 None => Error::new(ErrorCode::ShardRejoining, "the replica is rejoining"),
             }),
         }
+    }
+
+    /// Whether a view has been asked for since the last call.
+    pub fn take_was_read(&self) -> bool {
+        self.was_read.swap(false, Relaxed)
     }
 
     /// Has the replica apply the write without delay.
@@ -254,8 +272,10 @@ impl Replica {
     /// What to report to the log about this replica's checkpoint. Only a serving replica reports, since only
     /// its content has been verified.
     pub fn progress(&self) -> Option<CheckpointProgress> {
-        // A node is ready whatever a replica that moves to it lacks, and this report would end the move.
-        let is_moving_here = |goal: Goal| goal.shard.moving.is_some_and(|moving| moving.to.node == self.me);
+        // A node is ready whatever the replica of a move or a split lacks, and this report could end either.
+        let is_moving_here = |goal: Goal| {
+            goal.shard.role.is_child() || goal.shard.moving.is_some_and(|moving| moving.to.node == self.me)
+        };
         if self.goal().is_some_and(is_moving_here) && self.owes_a_checkpoint() {
             return None;
         }

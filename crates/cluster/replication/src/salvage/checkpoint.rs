@@ -35,13 +35,33 @@ pub(super) struct Checkpoint {
 
 impl Checkpoint {
     pub fn read(view: View, path: String, rank: Rank, has_uid: bool) -> Result<Self> {
+        Self::read_ids(view, path, rank, has_uid, |_| true)
+    }
+
+    /// The checkpoint that a shard with only some of these ids would have had.
+    pub fn share(&self, is_own: impl Fn(&DocId) -> bool) -> Result<Self> {
+        Self::read_ids(self.view.clone(), self.path.clone(), self.rank, self.has_uid, is_own)
+    }
+
+    fn read_ids(
+        view: View,
+        path: String,
+        rank: Rank,
+        has_uid: bool,
+        is_own: impl Fn(&DocId) -> bool,
+    ) -> Result<Self> {
         let parts = view.part_names(Snapshot(0)..=view.snapshot())?.into_values().collect();
         let (chains, writes_to, purges, erased) = Default::default();
         let mut checkpoint = Self { path, rank, has_uid, view, chains, writes_to, purges, erased, parts };
         let mut after = Snapshot(0);
         while after < checkpoint.view.snapshot() {
             let page = checkpoint.view.history(after, PAGE_BYTES)?;
-            page.writes.iter().for_each(|(number, write)| checkpoint.add(*number, &write.changes));
+            for (number, mut write) in page.writes {
+                write.changes.retain(|change| is_own(change.id()));
+                if !write.changes.is_empty() {
+                    checkpoint.add(number, &write.changes);
+                }
+            }
             after = page.through;
         }
         Ok(checkpoint)
@@ -65,7 +85,15 @@ impl Checkpoint {
     }
 
     pub fn last(&self) -> ChainLink {
-        self.chains.keys().next_back().map_or_else(ChainLink::default, |&number| self.link(number))
+        self.last_through(Snapshot(u64::MAX))
+    }
+
+    pub fn last_through(&self, through: Snapshot) -> ChainLink {
+        self.chains.range(..=through).next_back().map_or_else(ChainLink::default, |(&it, _)| self.link(it))
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = ChainLink> {
+        self.chains.keys().map(|&number| self.link(number))
     }
 
     pub fn has(&self, link: ChainLink) -> bool {

@@ -9,6 +9,7 @@
 //! version 5, all the writes that its log had are confirmed. The rest are mostly resends, and replace no confirmed write.
 
 mod checkpoint;
+mod generations;
 mod histories;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -168,12 +169,41 @@ impl Salvage {
             }
         }
         collections
+            .into_iter()
+            .map(|(collection, shards)| (collection, generations::finest(shards)))
+            .collect()
     }
 
     /// Data from before version 5 goes with the uid that its number has got, unless that has several.
     fn owner_of(&self, id: CollectionId, find: &Find) -> SalvagedCollection {
         let uids = &self.uids[&id];
         SalvagedCollection { id, uid: find.uid.or(uids.first().copied().filter(|_| uids.len() == 1)) }
+    }
+
+    /// What all generations of shards say about the documents of one, and the checkpoints that may be another
+    /// collection's.
+    fn evidence_of(
+        &self,
+        collection: SalvagedCollection,
+        shard: ShardId,
+        damage: &mut Vec<String>,
+    ) -> (Evidence, NotedWrites, Vec<Checkpoint>) {
+        let (mut evidence, mut noted, mut strangers) = (Evidence::default(), NotedWrites::new(), Vec::new());
+        let [first, last] =
+            [0, u32::MAX].map(|it| ShardRef { collection: collection.id, shard: ShardId(it) });
+        let overlapping =
+            self.found.range(first..=last).filter(|it| generations::may_overlap(it.0.shard, shard));
+        for (source, finds) in overlapping.rev() {
+            let finds = finds.iter().filter(|find| self.owner_of(collection.id, find) == collection);
+            let mut own = Evidence::read(finds, damage);
+            strangers.extend(own.take_strangers());
+            let own_noted = own.noted_writes(&self.noted_in_place, damage);
+            match source.shard == shard {
+                true => (evidence, noted) = (own, own_noted),
+                false => evidence.add_share(&mut noted, shard, (own, own_noted), damage),
+            }
+        }
+        (evidence, noted, strangers)
     }
 
     /// Gives `take` all that is left of a shard, and returns its histories, the latest first.
@@ -184,12 +214,8 @@ impl Salvage {
         mut take: impl FnMut(Salvaged) -> Result<(), E>,
     ) -> Result<Vec<SalvagedHistory>, E> {
         let mut damage = Vec::new();
-        let finds = self.found.get(&ShardRef { collection: collection.id, shard }).into_iter().flatten();
-        let own = finds.filter(|find| self.owner_of(collection.id, find) == collection);
-        let mut evidence = Evidence::read(own, &mut damage);
-        let strangers = evidence.take_strangers();
+        let (evidence, noted, strangers) = self.evidence_of(collection, shard, &mut damage);
         damage.extend(strangers.iter().map(|it| format!("{} may be of another collection", it.path)));
-        let noted = evidence.noted_writes(&self.noted_in_place, &mut damage);
         let histories = Histories::new(&evidence.checkpoints, &noted);
         let gaps = histories.all.iter().filter_map(|history| history.gap);
         damage.extend(

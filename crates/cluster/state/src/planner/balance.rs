@@ -34,11 +34,13 @@ impl<'a> Round<'a> {
         if self.state.repair_pause().is_some() {
             return;
         }
-        let mut collections = Vec::from_iter(self.state.collections());
+        // A split places its collection anew, and changes the nodes' bytes as other moves do.
+        let (mut collections, splitting): (Vec<_>, Vec<_>) =
+            self.state.collections().partition(|collection| collection.splitting_into().is_none());
         collections.sort_by_key(|collection| Reverse(self.loads.replica_bytes(collection.id)));
         collections.iter().for_each(|it| self.even_out(it, Measure::ReplicasOfCollection));
         // The bytes are worth comparing only once the other moves, which change them, have all begun.
-        if self.commands.is_empty() {
+        if self.commands.is_empty() && splitting.is_empty() {
             collections.iter().for_each(|it| self.even_out(it, Measure::Bytes));
         }
     }

@@ -27,7 +27,8 @@ impl Loads {
             let sizes = collection.shards.iter().filter_map(|shard| Some(shard.size?.disk_bytes));
             let mean_bytes = sizes.clone().sum::<u64>() / sizes.count().max(1) as u64;
             loads.replica_bytes.insert(collection.id, EMPTY_REPLICA_BYTES + mean_bytes);
-            for node in collection.shards.iter().flat_map(|shard| shard.nodes_after_move()) {
+            let lasting = collection.shards_with_refs().chain(collection.children());
+            for node in lasting.flat_map(|(_, shard)| shard.nodes_after_move()) {
                 loads.shift(collection.id, None, node);
             }
         }

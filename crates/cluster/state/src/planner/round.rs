@@ -7,7 +7,7 @@ use tideline_model::{NodeId, Snapshot};
 use super::absences::Absence;
 use super::loads::Loads;
 use super::slots::{MoveLimit, Rank, Slots};
-use crate::{ClusterState, Command, NodeSpec, ShardRef, ShardState, Size};
+use crate::{ClusterState, Command, NodeSpec, ShardRef, ShardRole, ShardState, Size};
 
 /// A round begins no more moves than this, so that its commands hold up no client's for long.
 const MOVES_IN_A_ROUND: usize = 1024;
@@ -41,6 +41,7 @@ impl<'a> Round<'a> {
     pub fn new(state: &'a ClusterState, conditions: &'a Conditions, limit: MoveLimit) -> Self {
         let takers = state.nodes().filter(|node| node.takes_replicas()).map(|node| &node.spec);
         let mut room = conditions.spare_room.clone();
+        state.set_room_aside_for_splits(&mut room);
         room.extend(conditions.without_room.iter().map(|&(node, _)| (node, Size::default())));
         Self {
             state,
@@ -105,6 +106,7 @@ impl<'a> Round<'a> {
     /// Whether a move of the shard could begin now, if a node were found to take it.
     pub fn can_move(&self, shard_ref: ShardRef, shard: &ShardState) -> bool {
         shard.moving.is_none()
+            && shard.role != ShardRole::Outgoing
             && self.commands.len() < MOVES_IN_A_ROUND
             && !self.planned.contains(&shard_ref)
             && self.source(shard).is_some_and(|source| self.sending.is_free(source, self.rank(shard)))

@@ -82,11 +82,7 @@ impl ShardStore {
     ) -> Result<Option<FittedBasis>> {
         let least = self.settings.min_vectors_for_basis;
         let in_shard: usize = self.state().segments.iter().map(|segment| segment.vector_count()).sum();
-        let is_large = |dimensions: &usize| {
-            in_shard >= least
-                && vectors.len() >= (least / FITTED_FILE_SHARE).max(MIN_VECTORS_PER_DIMENSION * dimensions)
-        };
-        let Some(dimensions) = self.dimensions_of_new_bases().filter(is_large) else {
+        let Some(dimensions) = self.dimensions_to_fit(vectors, in_shard) else {
             return self.known_basis(vectors);
         };
         let _fitting = self.bases.fitting.lock();
@@ -111,6 +107,37 @@ impl ShardStore {
         let fitted_on = vectors.sampled_versions(FIT_VECTORS)?;
         shared.latest = Some(FittedBasis { basis: intern(Arc::new(fresh)), fitted_on });
         Ok(shared.latest.clone())
+    }
+
+    /// The number of dimensions, if these vectors, and those of their whole shard, are enough to fit a basis on.
+    fn dimensions_to_fit(&self, vectors: &Vectors, in_shard: usize) -> Option<usize> {
+        let least = self.settings.min_vectors_for_basis;
+        self.dimensions_of_new_bases().filter(|dimensions| {
+            in_shard >= least
+                && vectors.len() >= (least / FITTED_FILE_SHARE).max(MIN_VECTORS_PER_DIMENSION * dimensions)
+        })
+    }
+
+    /// Like [`Self::known_or_fitted_basis`], for a file of a child that will have `in_child` vectors. It chooses only
+    /// among the child's `own` bases, and adds to them.
+    pub(super) fn basis_for_child<R>(
+        &self,
+        vectors: &Vectors,
+        in_child: usize,
+        own: &mut Vec<FittedBasis>,
+        reserve: impl FnOnce(RewriteCost) -> Option<R>,
+    ) -> Result<Option<FittedBasis>> {
+        let Some(dimensions) = self.dimensions_to_fit(vectors, in_child) else { return Ok(None) };
+        let trial = vectors.sample(TRIAL_VECTORS)?;
+        let memory_bytes = Basis::memory_to_fit(dimensions, vectors.len().min(FIT_VECTORS)) as u64;
+        if !best_of(own.clone(), &trial).as_ref().is_some_and(Candidate::suits)
+            && let Some(_reservation) = reserve(RewriteCost { disk_bytes: 0, memory_bytes })
+        {
+            let basis = intern(Arc::new(Basis::fit(Isa::best(), dimensions, vectors.sample(FIT_VECTORS)?)));
+            let fitted_on = vectors.sampled_versions(FIT_VECTORS)?;
+            own.extend((basis.fitted_cost() <= MAX_USEFUL_COST).then_some(FittedBasis { basis, fitted_on }));
+        }
+        Ok(best_of(own.clone(), &trial).map(|best| best.fitted))
     }
 
     fn best_known(&self, vectors: &Vectors) -> Result<Option<Candidate>> {

@@ -2,6 +2,7 @@
 //! time.
 
 mod bases;
+mod divide;
 mod erase;
 mod memory;
 mod open;
@@ -20,6 +21,7 @@ use tideline_model::{CollectionUid, Result, Schema, Snapshot};
 use tideline_runtime::Disk;
 
 use self::bases::Bases;
+pub use self::divide::{Division, HistoryEnd};
 pub use self::memory::RemovalBytes;
 use self::open::{Reserve, load};
 use self::scrub::ScrubProgress;

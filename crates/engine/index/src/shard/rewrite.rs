@@ -160,20 +160,13 @@ impl ShardStore {
         let inputs = claim.segments.clone();
         // A file records only removals that are saved, so a version whose removal isn't counts as present.
         let saved = claim.shard.durable();
-        let removed = |input: &Arc<Segment>| {
-            Ok(input.removals.between(Snapshot(0), saved)?.iter().map(|it| it.1).collect())
-        };
-        let removed = inputs.iter().map(removed).collect::<Result<Vec<DocSet>>>()?;
-        let (present, past) = sources(&inputs).partition(|it| {
-            inputs[it.input].rows.is_upsert(it.ordinal) && !removed[it.input].contains(it.ordinal)
-        });
         let choose_basis = |shard: &Self, vectors: &Vectors| {
             shard.bases.count_merged(vectors.len());
             // The merge goes ahead without a fit if there is no memory for one.
             shard.known_or_fitted_basis(vectors, |cost| Ok(reserve(cost).ok()))
         };
         let mut outputs = Vec::new();
-        for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
+        for part in present_and_past(&inputs, sources(&inputs), saved)? {
             outputs.push(claim.write(&inputs, saved, part, choose_basis)?);
         }
         // Writes leave room only for a copy of the files that exist. If they have taken the rest meanwhile,
@@ -213,6 +206,35 @@ impl ShardStore {
             outputs.push(claim.write_unfolded(&inputs, saved, sources, &purged, &choose_basis)?);
         }
         claim.commit(outputs, Snapshot::default())
+    }
+
+    /// The files of the last checkpoint, in groups that one merge could take.
+    pub(super) fn files_in_batches(&self) -> Vec<Vec<Arc<Segment>>> {
+        let State { segments, durable, .. } = self.state();
+        let files = Vec::from_iter(segments.iter().filter(|it| it.file.is_some()).cloned());
+        let bytes = |file: &Arc<Segment>| size(file, durable, &self.settings).bytes;
+        let batches = policy::batches(&files, bytes, self.settings.max_segment_bytes);
+        batches.into_iter().map(<[_]>::to_vec).collect()
+    }
+
+    /// Writes some of the inputs' changes as files that don't join this shard. They record the removals up to `saved`.
+    /// They are deleted before this returns, and can be read only through the segments.
+    pub(super) fn write_apart(
+        &self,
+        inputs: &[Arc<Segment>],
+        sources: Vec<Source>,
+        saved: Snapshot,
+        choose_basis: impl Fn(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
+    ) -> Result<Vec<Segment>> {
+        let _writing = self.writing.read();
+        check_open(&self.closed)?;
+        let mut drafts = self.claim(true, |_| Vec::new());
+        let write = |part| {
+            let merge = Merge::new(&self.schema, inputs, part, &self.closed)?;
+            let basis = choose_basis(self, &merge.vectors()?)?;
+            drafts.save(&merge.rotating(basis).recording_removals(saved).adopting(Format::Two)?, Format::Two)
+        };
+        present_and_past(inputs, sources.into_iter(), saved)?.map(write).collect()
     }
 
     /// Removes files that are in no manifest. A crash, a failed commit or a failed removal can leave
@@ -411,6 +433,22 @@ impl Output {
 fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {
     let all = inputs.iter().enumerate();
     all.flat_map(|(input, segment)| (0..segment.rows.changes()).map(move |ordinal| Source { input, ordinal }))
+}
+
+/// Separates the versions that no write up to `saved` has ended from all other changes. It leaves out an empty group.
+fn present_and_past<S: Iterator<Item = Source>>(
+    inputs: &[Arc<Segment>],
+    sources: S,
+    saved: Snapshot,
+) -> Result<impl Iterator<Item = Vec<Source>> + use<S>> {
+    let removed = |input: &Arc<Segment>| {
+        Ok(input.removals.between(Snapshot(0), saved)?.iter().map(|it| it.1).collect())
+    };
+    let removed = inputs.iter().map(removed).collect::<Result<Vec<DocSet>>>()?;
+    let (present, past): (Vec<_>, Vec<_>) = sources.partition(|it| {
+        inputs[it.input].rows.is_upsert(it.ordinal) && !removed[it.input].contains(it.ordinal)
+    });
+    Ok([present, past].into_iter().filter(|group| !group.is_empty()))
 }
 
 /// A merge streams documents but holds all rows in memory. So changes that are only rows count for more than

@@ -1,0 +1,203 @@
+//! Splits a collection's shards while it serves. `docs/explanation/safety/splits.md` argues why that loses nothing.
+//!
+//! The shards that serve are the *parents*, and each gets several *children*. A child is a shard like any other, with
+//! its own replicas, queue and hash chain. A split goes through these steps, which `rules` carries out:
+//!
+//! 1. [`SplitStep::Begin`] places the children. From now on every write has parts for both generations.
+//! 2. [`SplitStep::Chain`] gives one parent's children their hash chains, which only a replica can compute.
+//! 3. The children's replicas copy their share of a parent's checkpoint, catch up, and report.
+//! 4. The last report *switches* the collection: the children serve, and the parents get no more writes.
+//! 5. [`SplitStep::Retire`] removes the parents, once the requests that began before the switch have ended.
+
+mod plan;
+mod rules;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, NodeId, ShardId, Snapshot};
+
+use crate::{ChainLink, Collection, ReplicaAssignment, ShardRef, ShardState};
+
+/// The commands of a split. They need cluster version 5.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SplitStep {
+    Begin {
+        collection: CollectionId,
+        /// The position that the sender had read, so that a late duplicate can't undo a cancellation.
+        seen: Snapshot,
+        /// The nodes for each child.
+        placements: Vec<Vec<NodeId>>,
+    },
+    Chain {
+        parent: ShardRef,
+        /// The parent's hash chain when the split began, as computed from the same rows as the children's.
+        cut: ChainLink,
+        children: Vec<ChildHistory>,
+    },
+    /// Removes the children, unless the collection has been switched to them.
+    Cancel { collection: CollectionId, seen: Snapshot },
+    /// Removes the parents, unless a later split has been switched since the position `seen`.
+    Retire { collection: CollectionId, seen: Snapshot },
+}
+
+/// What a child's state would have said when the split began, if the collection had always had that shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChildHistory {
+    pub shard: ShardId,
+    pub head: ChainLink,
+    pub last_purge: Snapshot,
+}
+
+/// What a shard is there for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ShardRole {
+    #[default]
+    Serving,
+    /// A child whose hash chain is not known yet. Its replicas only store parts. In its queue, each link has the
+    /// digest of that write's changes in place of a chain. `cut` is the parent's last write before them.
+    Unchained { cut: ChainLink },
+    /// A child whose replicas are catching up. Its writes up to `through` have no commit notes of their own, so the
+    /// replicas must have them in their checkpoints.
+    Incoming { through: Snapshot },
+    /// A parent after the switch. Only requests that began before it still read this shard.
+    Outgoing,
+}
+
+impl ShardRole {
+    pub fn is_serving(&self) -> bool {
+        *self == Self::Serving
+    }
+
+    pub fn is_child(self) -> bool {
+        matches!(self, Self::Unchained { .. } | Self::Incoming { .. })
+    }
+
+    pub fn is_unchained(self) -> bool {
+        matches!(self, Self::Unchained { .. })
+    }
+
+    /// Whether a write to the shard needs commit notes on its replicas.
+    pub fn takes_notes(self) -> bool {
+        matches!(self, Self::Serving | Self::Incoming { .. })
+    }
+}
+
+/// What splits have added to a collection's state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Splits {
+    /// The shards that don't serve: children before their switch, and parents after it.
+    pub(crate) others: BTreeMap<ShardId, Arc<ShardState>>,
+    /// The position at which a split last began, was cancelled or was switched.
+    changed_at: Snapshot,
+    switched_at: Snapshot,
+    /// Every number of shards that a split has set out for.
+    counts: BTreeSet<u32>,
+    /// The nodes that have yet to report that they deleted a cancelled child or a retired parent, each with the
+    /// position that took it away.
+    pub(crate) former_holders: Arc<BTreeMap<(NodeId, ShardId), Snapshot>>,
+}
+
+impl Splits {
+    pub(crate) fn are_none(&self) -> bool {
+        self.counts.is_empty()
+    }
+}
+
+impl Collection {
+    /// The number of shards that the split which is under way leads to.
+    pub fn splitting_into(&self) -> Option<u32> {
+        let (id, _) = self.splits.others.last_key_value().filter(|(_, last)| last.role.is_child())?;
+        id.split_into()
+    }
+
+    /// The children of the split that is under way.
+    pub fn children(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
+        self.other_shards().filter(|(_, shard)| shard.role.is_child())
+    }
+
+    /// The parents that have been switched from, and are not retired yet.
+    pub fn outgoing_shards(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
+        self.other_shards().filter(|(_, shard)| shard.role == ShardRole::Outgoing)
+    }
+
+    /// Every shard that has replicas, whether it serves or not.
+    pub fn all_shards(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
+        self.shards_with_refs().chain(self.other_shards())
+    }
+
+    fn other_shards(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
+        self.splits.others.iter().map(|(&shard, state)| (ShardRef { collection: self.id, shard }, state))
+    }
+
+    /// The serving shard that has all the documents of this child.
+    pub fn parent_of(&self, child: ShardId) -> ShardRef {
+        ShardRef { collection: self.id, shard: self.shard_id(child.index() % self.shard_count()) }
+    }
+
+    /// The children that the split which is under way gives this serving shard.
+    pub fn children_of(&self, parent: ShardId) -> Vec<ShardId> {
+        let Some(into) = self.splitting_into().filter(|_| self.serves(parent)) else { return Vec::new() };
+        let indexes = (parent.index()..into).step_by(self.shards.len());
+        indexes.map(|index| ShardId::after_split(index, into)).collect()
+    }
+
+    /// The serving shards that have documents of `other`, which may be of any generation, even one that only a lost
+    /// history had.
+    pub fn shards_overlapping(&self, other: ShardId) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
+        let count = other.split_into().or(self.shards_at_creation).unwrap_or(self.shard_count());
+        let divides_both = |&it: &u32| count.is_multiple_of(it) && self.shard_count().is_multiple_of(it);
+        let common = (1..=count).rfind(divides_both).expect("1 divides every number");
+        self.shards_with_refs().filter(move |(it, _)| it.shard.index() % common == other.index() % common)
+    }
+
+    /// Whether the collection has or has had this shard.
+    pub fn has_had(&self, shard: ShardId) -> bool {
+        match shard.split_into() {
+            Some(count) => shard.index() < count && self.splits.counts.contains(&count),
+            None => shard.index() < self.shards_at_creation.unwrap_or(self.shard_count()),
+        }
+    }
+
+    /// Whether the shard is of an earlier generation than those that serve. No commit will count on it again.
+    pub fn has_outgrown(&self, shard: ShardId) -> bool {
+        shard < self.shard_id(0)
+    }
+
+    /// Whether new writes go to this shard.
+    pub fn writes_to(&self, shard: ShardId) -> bool {
+        self.shard(shard).is_some_and(|shard| shard.role != ShardRole::Outgoing)
+    }
+
+    /// Whether a write with parts for these shards has been cut for every generation that takes writes. A coordinator
+    /// cuts the whole write for a generation, or none of it.
+    pub fn is_reached_by(&self, mut shards: impl Iterator<Item = ShardId> + Clone) -> bool {
+        let has = |generation| shards.clone().any(|shard| shard.split_into() == generation);
+        let has_children = self.splitting_into().is_none_or(|into| has(Some(into)));
+        has(self.shard_id(0).split_into()) && has_children || shards.next().is_none()
+    }
+
+    /// The nodes on which shards that take no more writes may still hold purged documents. No purge reaches those.
+    pub(crate) fn holders_beyond_purges(&self) -> impl Iterator<Item = NodeId> {
+        let last_purge = self.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
+        let outgoing = self.outgoing_shards().filter(move |_| last_purge > Snapshot(0));
+        let outgoing = outgoing.flat_map(|(_, shard)| shard.holders().map(|replica| replica.node));
+        let former = self.splits.former_holders.keys().filter(move |_| last_purge > Snapshot(0));
+        outgoing.chain(former.map(|&(node, _)| node))
+    }
+}
+
+impl ShardState {
+    /// Whether this replica of a child has a checkpoint from which the child's own queue leads on.
+    pub fn is_ready_for_switch(&self, replica: &ReplicaAssignment) -> bool {
+        let ShardRole::Incoming { through } = self.role else { return false };
+        replica.durable >= Some(through.max(self.trimmed.number))
+    }
+
+    /// The link for a new write, whose changes to this shard have this digest.
+    pub(crate) fn next_link(&self, number: Snapshot, changes: tideline_model::Digest) -> ChainLink {
+        let chain = if self.role.is_unchained() { changes } else { self.head().chain.then(number, changes) };
+        ChainLink { number, chain }
+    }
+}

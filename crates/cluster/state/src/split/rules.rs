@@ -1,0 +1,219 @@
+//! What each step of a split does to the cluster state, and when it is refused.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, ShardId, Snapshot};
+
+use super::{ChildHistory, ShardRole, SplitStep};
+use crate::{Backlog, ChainLink, ClusterState, Collection, Outcome, Refusal, ShardRef, ShardState};
+
+impl Collection {
+    /// Whether a split into so many shards would have to begin, or why it would be refused.
+    pub fn would_split_into(&self, shards: u32) -> Result<bool, Error> {
+        self.require_whole()?;
+        let (name, count) = (&self.name, self.shard_count());
+        let conflict = |message| Err(Error::new(ErrorCode::Conflict, message));
+        match self.splitting_into() {
+            _ if !(1..=Self::MAX_SHARDS).contains(&shards) => {
+                Err(Error::invalid(format!("shards: must be from 1 to {}", Self::MAX_SHARDS)))
+            }
+            Some(into) if into == shards => Ok(false),
+            Some(into) => conflict(format!("{name} is being split into {into} shards: wait, or cancel that")),
+            None if shards.is_multiple_of(count) => Ok(shards > count),
+            None => {
+                conflict(format!("{name} has {count} shards, and can only be split into a multiple of that"))
+            }
+        }
+    }
+
+    pub(crate) fn shard_mut(&mut self, id: ShardId) -> &mut ShardState {
+        Arc::make_mut(match self.serves(id) {
+            true => &mut self.shards[id.index() as usize],
+            false => self.splits.others.get_mut(&id).expect("the shard was looked up"),
+        })
+    }
+
+    fn add_children(&mut self, at: Snapshot, placements: &[Vec<NodeId>]) {
+        let into = placements.len() as u32;
+        let size = Some(self.size_of_a_child(into));
+        for (index, nodes) in (0..).zip(placements) {
+            let id = ShardId::after_split(index, into);
+            let cut = self.shards[(index % self.shard_count()) as usize].head();
+            let role = ShardRole::Unchained { cut };
+            self.splits
+                .others
+                .insert(id, Arc::new(ShardState { role, size, ..ShardState::new(nodes.clone(), at) }));
+            // What a cancelled split left on such a node is the beginning of this child's history.
+            let former_holders = Arc::make_mut(&mut self.splits.former_holders);
+            nodes.iter().for_each(|&node| _ = former_holders.remove(&(node, id)));
+        }
+        self.splits.counts.insert(into);
+        self.splits.changed_at = at;
+    }
+
+    fn switch(&mut self, at: Snapshot) {
+        let parent_ids = self.shard_ids();
+        let children = Vec::from_iter(self.splits.others.extract_if(.., |_, shard| shard.role.is_child()));
+        let serving = children.into_iter().map(|(_, mut child)| {
+            Arc::make_mut(&mut child).role = ShardRole::Serving;
+            child
+        });
+        let parents = std::mem::replace(&mut self.shards, serving.collect());
+        assert!(self.shards.len().is_multiple_of(parents.len()), "each parent has as many children");
+        self.shards_at_creation.get_or_insert(parents.len() as u32);
+        for (id, parent) in parent_ids.zip(parents) {
+            let mut parent = ShardState { role: ShardRole::Outgoing, ..Arc::unwrap_or_clone(parent) };
+            let ended = parent.moving.take();
+            parent.note_former_holders(at, ended);
+            parent.placed_at = at;
+            self.splits.others.insert(id, Arc::new(parent));
+        }
+        (self.splits.changed_at, self.splits.switched_at) = (at, at);
+    }
+}
+
+impl ShardState {
+    /// Puts a child's history before its queue, and computes the hash chains of the queued writes.
+    fn chain(&mut self, at: Snapshot, history: &ChildHistory) {
+        let mut chain = history.head.chain;
+        for write in &mut self.pending {
+            assert!(history.head.number < write.link.number, "a child's history precedes its queue");
+            chain = chain.then(write.link.number, write.link.chain);
+            write.link.chain = chain;
+        }
+        self.trimmed = history.head;
+        self.last_purge = self.last_purge.max(history.last_purge);
+        let through = self.last_write();
+        self.role = ShardRole::Incoming { through };
+        // A node reports a replica only once it has recorded the position that gave it the shard. So if the log loses
+        // this command after the parent has been deleted, the node notices, and keeps the child.
+        self.replicas.iter_mut().for_each(|replica| replica.since = at);
+        if let Some(moving) = &mut self.moving {
+            (moving.to.since, moving.through) = (at, through);
+        }
+        self.placed_at = at;
+    }
+
+    /// A majority would be enough to lose no write. But the switch waits for all, so that it leaves no shard with
+    /// fewer copies than it had, and makes no node unready.
+    fn can_serve(&self) -> bool {
+        let is_ready = |replica: &_| self.is_ready_for_switch(replica);
+        self.replicas.iter().all(is_ready) && self.has_quorum(is_ready)
+    }
+}
+
+impl ClusterState {
+    pub(crate) fn split(&mut self, at: Snapshot, step: &SplitStep) -> Outcome {
+        match *step {
+            SplitStep::Begin { collection, seen, ref placements } => {
+                self.begin_split(at, collection, seen, placements)
+            }
+            SplitStep::Chain { parent, cut, ref children } => self.chain_children(at, parent, cut, children),
+            SplitStep::Cancel { collection, seen } => {
+                if self.collection_by_id(collection)?.splits.changed_at > seen {
+                    return Err(Refusal::Outdated);
+                }
+                self.collection_mut(collection).splits.changed_at = at;
+                Ok(self.remove_shards(at, collection, ShardRole::is_child))
+            }
+            SplitStep::Retire { collection, seen } => {
+                if self.collection_by_id(collection)?.splits.switched_at > seen {
+                    return Err(Refusal::Outdated);
+                }
+                Ok(self.remove_shards(at, collection, |role| role == ShardRole::Outgoing))
+            }
+        }
+    }
+
+    fn begin_split(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        seen: Snapshot,
+        placements: &[Vec<NodeId>],
+    ) -> Outcome {
+        let collection = self.collection_by_id(id)?;
+        if !collection.would_split_into(placements.len() as u32)? {
+            return Ok(self.position);
+        }
+        if collection.splits.changed_at > seen
+            || placements.iter().flatten().any(|&it| self.node(it).is_none())
+        {
+            return Err(Refusal::Outdated);
+        }
+        if placements.iter().any(|nodes| nodes.is_empty() || BTreeSet::from_iter(nodes).len() < nodes.len()) {
+            return Err(Error::invalid("each shard needs replicas, on different nodes").into());
+        }
+        self.collection_mut(id).add_children(at, placements);
+        self.placed_at = at;
+        Ok(at)
+    }
+
+    fn chain_children(
+        &mut self,
+        at: Snapshot,
+        parent: ShardRef,
+        cut: ChainLink,
+        histories: &[ChildHistory],
+    ) -> Outcome {
+        let collection = self.collection_by_id(parent.collection)?;
+        let is_awaited = |history: &ChildHistory| {
+            let role = collection.shard(history.shard).map(|child| child.role);
+            role == Some(ShardRole::Unchained { cut }) && history.head.number <= cut.number
+        };
+        let has_all = histories.iter().map(|it| it.shard).eq(collection.children_of(parent.shard));
+        if histories.is_empty() || !has_all || !histories.iter().all(is_awaited) {
+            return Err(Refusal::Outdated);
+        }
+        let collection = self.collection_mut(parent.collection);
+        histories.iter().for_each(|history| collection.shard_mut(history.shard).chain(at, history));
+        self.placed_at = at;
+        Ok(at)
+    }
+
+    /// Follows a report about this shard. It may complete a split, or let the queues of children be trimmed.
+    pub(crate) fn advance_split(&mut self, at: Snapshot, reported: ShardRef, keep: Backlog) {
+        let collection = &self.collections[&reported.collection];
+        if collection.splitting_into().is_none() {
+            return;
+        }
+        if collection.children().all(|(_, child)| child.can_serve()) {
+            self.collection_mut(reported.collection).switch(at);
+            self.placed_at = at;
+        } else {
+            self.trim_children(reported, keep);
+        }
+    }
+
+    /// Keeps children that are slow to catch up from filling their queues, which would refuse writes. The parent's
+    /// checkpoints have what it has trimmed, and a replica of the child that lacks those writes copies one.
+    fn trim_children(&mut self, parent: ShardRef, keep: Backlog) {
+        let saved = self.shard(parent).expect("the shard has reported").trimmed.number;
+        let collection = self.collection_mut(parent.collection);
+        for id in collection.children_of(parent.shard) {
+            let child = collection.shard(id).expect("the split is under way").clone();
+            let mut backlog = child.backlog_after(Snapshot(0));
+            for write in child.pending.iter().take_while(|it| it.link.number <= saved) {
+                if child.role.is_unchained() || !backlog.exceeds(keep) {
+                    break;
+                }
+                let child = collection.shard_mut(id);
+                child.pending.pop_front();
+                child.trimmed = write.link;
+                backlog = Backlog { writes: backlog.writes - 1, bytes: backlog.bytes - write.bytes };
+            }
+        }
+    }
+
+    /// Removes the shards with some roles, whose holders then delete them, and their parts.
+    fn remove_shards(&mut self, at: Snapshot, id: CollectionId, goes: fn(ShardRole) -> bool) -> Snapshot {
+        let splits = &mut self.collection_mut(id).splits;
+        for (id, shard) in splits.others.extract_if(.., |_, shard| goes(shard.role)) {
+            let nodes = shard.holders().map(|it| it.node).chain(shard.former_holders.keys().copied());
+            Arc::make_mut(&mut splits.former_holders).extend(nodes.map(|node| ((node, id), at)));
+        }
+        (self.placed_at, self.discarded_at) = (at, at);
+        at
+    }
+}
