@@ -1,6 +1,6 @@
-//! Tells which pages of a mapped file the page cache holds, nearly always without a system call.
+//! Tells which pages of a mapped file the page cache holds, mostly without a system call.
 //!
-//! The kernel is asked with `mincore`, and its answer is believed until the clock's next second. A page that it
+//! The kernel is asked with `mincore`, and a page that it holds is believed to stay until the clock's next second. A page that it
 //! evicts in between costs one page fault, which is slow but gives the right bytes.
 
 use std::ops::Range;
@@ -9,9 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rustix::time::{ClockId, clock_gettime};
 
 const PAGES_PER_WORD: usize = 32;
-/// Where all pages were cached last time, so many words are renewed by one call. Elsewhere it is one word,
-/// since the kernel takes ten times as long over a page that is not mapped.
-const WORDS_AT_ONCE: usize = 16;
+/// A *region* has so many words. The kernel is asked only about the pages that are needed, since it takes time over each,
+/// and most f32 vectors are the only ones read in their region. After so many calls in one second it is asked about all.
+const WORDS_PER_REGION: usize = 16;
+const PAGES_PER_REGION: usize = WORDS_PER_REGION * PAGES_PER_WORD;
+const CALLS_BEFORE_WHOLE_REGION: u32 = 4;
 
 #[cfg(target_os = "linux")]
 const CLOCK: ClockId = ClockId::MonotonicCoarse;
@@ -19,16 +21,19 @@ const CLOCK: ClockId = ClockId::MonotonicCoarse;
 const CLOCK: ClockId = ClockId::Monotonic;
 
 pub struct Residency {
-    /// The high half of a word is the second in which the kernel was asked. The low half has a bit for each page.
+    /// The high half of a word is the second in which the kernel was asked. The low half has a bit for each page
+    /// that is known to be cached.
     words: Box<[AtomicU64]>,
+    /// For each region, a second likewise, and the number of calls in it.
+    calls: Box<[AtomicU64]>,
     page_shift: u32,
 }
 
 impl Residency {
     pub fn new(file_bytes: usize) -> Self {
         let page_bytes = rustix::param::page_size();
-        let words = (0..file_bytes.div_ceil(page_bytes * PAGES_PER_WORD)).map(|_| AtomicU64::new(0));
-        Self { words: words.collect(), page_shift: page_bytes.ilog2() }
+        let zeros = |pages| (0..file_bytes.div_ceil(page_bytes * pages)).map(|_| AtomicU64::new(0)).collect();
+        Self { words: zeros(PAGES_PER_WORD), calls: zeros(PAGES_PER_REGION), page_shift: page_bytes.ilog2() }
     }
 
     /// Whether all of a range of `map` is cached. The range must not be empty.
@@ -36,11 +41,11 @@ impl Residency {
     pub fn holds(&self, map: &[u8], range: Range<usize>) -> bool {
         let now = second();
         self.masks(range).all(|(place, mask)| {
-            let mut word = self.words[place].load(Relaxed);
-            if word >> PAGES_PER_WORD != now {
-                word = self.renew(map, place, now);
+            let has_all = || low_half(&self.words[place], now) & mask == mask;
+            has_all() || {
+                self.renew(map, place, mask, now);
+                has_all()
             }
-            word & mask == mask
         })
     }
 
@@ -61,19 +66,37 @@ impl Residency {
     }
 
     #[cold]
-    fn renew(&self, map: &[u8], place: usize, now: u64) -> u64 {
-        let was_full = self.words[place].load(Relaxed) as u32 == u32::MAX;
-        let count = if was_full { WORDS_AT_ONCE } else { 1 };
-        let first = place - place % count;
-        let offset_of = |place: usize| map.len().min((place * PAGES_PER_WORD) << self.page_shift);
-        let mut flags = [0; WORDS_AT_ONCE * PAGES_PER_WORD];
-        ask_kernel(&map[offset_of(first)..offset_of(first + count)], &mut flags);
-        for (word, flags) in self.words[first..].iter().zip(flags.chunks(PAGES_PER_WORD)).take(count) {
-            let pages = flags.iter().rev().fold(0, |bits, flag| bits << 1 | u64::from(flag & 1));
-            word.store(now << PAGES_PER_WORD | pages, Relaxed);
+    fn renew(&self, map: &[u8], place: usize, mask: u64, now: u64) {
+        let region = place / WORDS_PER_REGION;
+        let calls = low_half(&self.calls[region], now) as u32;
+        self.calls[region].store(now << PAGES_PER_WORD | u64::from(calls.saturating_add(1)), Relaxed);
+        let pages = match calls == CALLS_BEFORE_WHOLE_REGION {
+            true => region * PAGES_PER_REGION..(region + 1) * PAGES_PER_REGION,
+            false => {
+                let [first, last] =
+                    [mask.trailing_zeros(), mask.ilog2()].map(|bit| place * PAGES_PER_WORD + bit as usize);
+                first..last + 1
+            }
+        };
+        let offset_of = |page: usize| map.len().min(page << self.page_shift);
+        let mut flags = [0; PAGES_PER_REGION];
+        let skipped = pages.start % PAGES_PER_WORD;
+        ask_kernel(&map[offset_of(pages.start)..offset_of(pages.end)], &mut flags[skipped..]);
+        let flags = flags[..skipped + pages.len()].chunks(PAGES_PER_WORD);
+        for (word, flags) in self.words[pages.start / PAGES_PER_WORD..].iter().zip(flags) {
+            let cached = flags.iter().rev().fold(0, |bits, flag| bits << 1 | u64::from(flag & 1));
+            // A later second makes the word larger, so this clears the bits of an earlier one.
+            word.fetch_max(now << PAGES_PER_WORD, Relaxed);
+            word.fetch_or(cached, Relaxed);
         }
-        self.words[place].load(Relaxed)
     }
+}
+
+/// It is 0 if the high half is an earlier second than `now`.
+#[inline]
+fn low_half(word: &AtomicU64, now: u64) -> u64 {
+    let word = word.load(Relaxed);
+    if word >> PAGES_PER_WORD >= now { u64::from(word as u32) } else { 0 }
 }
 
 /// The current second. It is never 0, which marks a word that has not been filled yet.
