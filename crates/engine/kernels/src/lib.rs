@@ -47,9 +47,27 @@ pub fn prefetch<T>(value: &T) {
 /// Like [`prefetch`], for every cache line of the value.
 #[inline(always)]
 pub fn prefetch_whole<T: ?Sized>(value: &T) {
+    lines_of(value).for_each(prefetch_address);
+}
+
+/// Like [`prefetch_whole`], for a value that will be written, and that another core may have written last.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn prefetch_to_write<T: ?Sized>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    for line in lines_of(value) {
+        // SAFETY: a hint, which the processors that lack it ignore.
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) line, options(readonly, nostack, preserves_flags))
+        };
+    }
+}
+
+#[inline(always)]
+fn lines_of<T: ?Sized>(value: &T) -> impl Iterator<Item = *const u8> {
     let start = std::ptr::from_ref(value).cast::<u8>();
     let lines = (start.addr() % LINE_BYTES + size_of_val(value)).div_ceil(LINE_BYTES);
-    (0..lines).for_each(|line| prefetch_address(start.wrapping_add(line * LINE_BYTES)));
+    (0..lines).map(move |line| start.wrapping_add(line * LINE_BYTES))
 }
 
 #[inline(always)]

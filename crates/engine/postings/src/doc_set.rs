@@ -58,6 +58,7 @@ impl DocSet {
     }
 
     /// No member lies outside this range.
+    #[inline]
     pub fn bounds(&self) -> Range<u32> {
         self.bounds.clone()
     }
@@ -66,6 +67,13 @@ impl DocSet {
     /// false even if all its bits are set.
     pub fn is_range(&self) -> bool {
         self.bits.is_none()
+    }
+
+    /// Whether both are the same part of one set. Unlike `==`, this reads no bits.
+    #[inline]
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let address = |set: &Self| set.bits.as_ref().map(|bits| Arc::as_ptr(&bits.words));
+        self.bounds == other.bounds && address(self) == address(other)
     }
 
     /// The memory of the set's bits, unless another set shares them.

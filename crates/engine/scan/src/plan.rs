@@ -21,16 +21,26 @@ pub struct Plan {
 }
 
 /// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Slice {
     pub segment: u32,
     /// The documents that the snapshot holds and the filter passes. Never empty.
     pub passing: DocSet,
     pub documents: u32,
     pub position: ScanPosition,
+    /// In a weighted sum, the places of the best texts that lie within its bounds.
+    pub best_texts: [u32; 2],
 }
 
 impl Slice {
+    /// About so many of its first documents.
+    pub fn beginning(&self, documents: u32) -> Self {
+        let start = self.passing.bounds().start;
+        let span = (f64::from(documents) / self.share_passing()).ceil() as u32;
+        let passing = self.passing.within(start..start.saturating_add(span));
+        Self { documents: passing.len(), passing, ..*self }
+    }
+
     /// The share of the ordinals within its bounds that pass.
     pub fn share_passing(&self) -> f64 {
         f64::from(self.documents) / self.passing.bounds().len() as f64
@@ -101,7 +111,13 @@ impl Slicer<'_> {
                 self.cut(&passing, span / 2, slices);
             } else {
                 let position = ScanPosition::new(self.reader, rows.start / self.rows, first);
-                slices.push(Slice { segment: self.segment, documents: passing.len(), passing, position });
+                slices.push(Slice {
+                    segment: self.segment,
+                    documents: passing.len(),
+                    passing,
+                    position,
+                    best_texts: [0; 2],
+                });
             }
         }
     }

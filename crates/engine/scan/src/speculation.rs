@@ -9,6 +9,8 @@
 //! other speculative cutoff. It is too high only if every slice swept so far was richer in hits than the average.
 //! Until there is such a score, a sample of the slice stands in for it.
 //!
+//! Before the first sweep, a job scouts for a few estimates to begin with.
+//!
 //! **A speculative cutoff proves nothing, and never becomes part of the floor.** A slice that was swept
 //! under one is remembered as unproven. At the end of the scan either a proven cutoff has reached the
 //! speculative one, and so covers all that was left out, or those documents are swept again.
@@ -38,6 +40,8 @@ pub struct Speculation {
     /// How many hits the slices so far would hold if all were alike, and the estimate at a generous multiple of that.
     expected_hits: f64,
     early: Option<f32>,
+    /// The estimates that were found before the first sweep, the highest first. They stand in for too few leaders.
+    scouted: Vec<f32>,
     /// The lowest score at which any slice's share of the hits has ended.
     lowest: Option<f32>,
     /// Set if a slice fell short of the speculative cutoff by an unknown amount.
@@ -68,7 +72,7 @@ pub fn estimate_share(dimensions: usize) -> f32 {
     (1.0 - (MARGIN_DEVIATIONS / (dimensions as f32).sqrt()).min(1.0)) / 2.0
 }
 
-fn early_rank(expected_hits: f64) -> usize {
+pub fn early_rank(expected_hits: f64) -> usize {
     (EARLY_EXCESS * expected_hits) as usize + EARLY_SPARE_HITS
 }
 
@@ -77,20 +81,23 @@ impl Speculation {
         Self { leaders: Leaders::new(limit as usize), ..Self::default() }
     }
 
-    /// Takes an estimate that more than the limit of the documents are known to reach, before any slice is swept.
-    pub fn begin_at(&mut self, estimate: f32) {
-        self.reached = Some(estimate);
+    /// Takes the estimates of some distinct documents, before any slice is swept.
+    pub fn begin_with(&mut self, mut scouted: Vec<f32>, limit: u32) {
+        scouted.sort_unstable_by(|a, b| b.total_cmp(a));
+        self.reached = scouted.get(limit as usize).copied();
+        self.scouted = scouted;
     }
 
     /// For a slice that would hold `expected_hits` if all were alike. `threshold` is a true cutoff.
     pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
         let is_off = self.is_suspended || self.is_over || expected_hits < MIN_EXPECTED_HITS;
+        let scouted = || self.scouted.get(self.rank_to_follow(limit, expected_hits)?).copied();
         match self
             .lowest
             .filter(|_| !is_off)
             .into_iter()
             .chain(self.reached)
-            .chain(self.early)
+            .chain(self.early.or_else(scouted))
             .reduce(f32::max)
         {
             Some(speculative) if speculative > threshold => Shortlist::speculative(limit, speculative),
@@ -163,12 +170,7 @@ mod tests {
     const NO_CUTOFF: f32 = f32::NEG_INFINITY;
 
     fn slice() -> Slice {
-        Slice {
-            segment: 0,
-            passing: DocSet::range(0..100),
-            documents: 100,
-            position: ScanPosition::default(),
-        }
+        Slice { segment: 0, passing: DocSet::range(0..100), documents: 100, ..Slice::default() }
     }
 
     /// Sweeps a slice in which the document `n` surely scores `best - n`.
@@ -223,6 +225,23 @@ mod tests {
         assert_eq!(speculation.rank_to_follow(LIMIT, 1.0), Some(18));
         speculation.take_missed(NO_CUTOFF, &[slice()]);
         assert_eq!((speculative(&speculation), speculation.rank_to_follow(LIMIT, 1.0)), (None, None));
+    }
+
+    #[test]
+    fn scouted_estimates_are_cutoffs_until_their_ranks_run_out_or_the_sweep_is_over() {
+        let mut speculation = Speculation::new(LIMIT);
+        speculation.begin_with((200..210).map(|it| it as f32).collect(), LIMIT);
+        let cutoffs = [(); 2].map(|()| {
+            let cutoff = speculation.shortlist(LIMIT, NO_CUTOFF, 1.0).speculative_threshold();
+            sweep(&mut speculation, 1.0, 100.0);
+            cutoff
+        });
+        assert_eq!(cutoffs, [Some(203.0), None]);
+        assert_eq!(speculation.take_missed(150.0, &[slice()]).len(), 1);
+        assert_eq!(speculation.shortlist(1, NO_CUTOFF, 1.0).speculative_threshold(), None);
+        let mut shallow = Speculation::new(1);
+        shallow.begin_with(vec![7.0, 9.0, 8.0], 1);
+        assert_eq!(shallow.shortlist(1, NO_CUTOFF, 1.0).speculative_threshold(), Some(8.0));
     }
 
     #[test]

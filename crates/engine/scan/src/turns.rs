@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tideline_kernels::prefetch_to_write;
 use tideline_scheduler::{Lane, RequestContext, Scheduler, Turn};
 use tokio::time::{Instant, sleep_until};
 
@@ -14,6 +15,8 @@ use crate::shared_scans::{JobSlice, Joined, MemberId, SharedScans};
 /// A job that has used a whole turn, and has more that could run at once, wakes this many idle threads.
 /// Each of them does the same. So a lone search soon uses every core, and a busy node wakes none.
 const HELPERS_A_TURN: usize = 4;
+/// A loop over the jobs of a sweep fetches each of them this many steps early.
+const JOBS_AHEAD: usize = 2;
 
 pub struct Turns {
     pub scheduler: Scheduler,
@@ -108,6 +111,10 @@ impl Turns {
 
     fn sweep(self: &Arc<Self>, participants: Vec<JobSlice>, turn: &mut Turn) {
         let began = Instant::now();
+        for (number, (job, place)) in participants.iter().enumerate() {
+            participants.get(number + JOBS_AHEAD).into_iter().for_each(|(later, _)| later.prefetch());
+            job.prefetch_parts(&job.plan().slices[*place]);
+        }
         let (participants, unwanted): (Vec<_>, Vec<_>) =
             participants.into_iter().partition(|(job, _)| job.or_fail(job.check_wanted()).is_some());
         let slices: Vec<_> =
@@ -116,7 +123,9 @@ impl Turns {
         match catch_unwind(AssertUnwindSafe(|| sweep(&slices))) {
             Err(_) => participants.iter().for_each(|(job, _)| job.abandon()),
             Ok(queries) => {
-                for ((job, _), (query, output)) in participants.iter().zip(queries) {
+                for (number, ((job, _), (query, output))) in participants.iter().zip(queries).enumerate() {
+                    participants.get(number + JOBS_AHEAD).into_iter().for_each(|(later, _)| later.prefetch());
+                    prefetch_to_write(&*job.context);
                     if guard(job, || job.or_fail(query.deliver(output))) == Some(Some(true)) {
                         need_turns.push(job.clone());
                     }

@@ -154,6 +154,19 @@ impl<'a> Block<'a> {
         }
     }
 
+    /// A quick guess at up to `count` of the best among the `wanted` documents. Codes without a basis allow none.
+    pub fn most_promising(&self, coded: &CodedQuery, wanted: &[u64], count: usize) -> Vec<u32> {
+        match self.rows {
+            Rows::None | Rows::Whole(_) => Vec::new(),
+            Rows::Passages(rows) => rows.most_promising(coded.passages(), wanted, count),
+            Rows::Planar(rows) => {
+                let rows = rows.most_promising(coded.planar(), &self.rows_of(wanted), count).into_iter();
+                rows.map(|row| self.documents.map_or(row, |documents| documents[row as usize].into()))
+                    .collect()
+            }
+        }
+    }
+
     pub(crate) fn is_well_formed(&self) -> bool {
         let present = (0..self.firsts.len()).filter(|&document| has_bit(self.presence, document));
         let are_rows_sane = match self.rows {

@@ -17,6 +17,7 @@ mod ahead;
 mod kernel;
 mod pairs;
 mod plan;
+mod promising;
 mod query;
 mod scan;
 #[cfg(test)]

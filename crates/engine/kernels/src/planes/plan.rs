@@ -6,8 +6,8 @@
 //! The costs were measured on a Zen 5. See `journal/planar-codes.md`.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use super::{GROUP_ROWS, MAX_PLANES, Shape};
 
@@ -35,6 +35,9 @@ pub struct Forecast {
     /// The bits of an `f32`: the threshold at which all rows pass that cut, in scales. Threads may overwrite each other's.
     origin: AtomicU32,
     groups_seen: AtomicU32,
+    /// Its latest [`Start`] in the low two bytes, and what that was chosen for in the others. Most blocks of a
+    /// scan need the same one.
+    latest: AtomicU64,
 }
 
 /// What a plan is made from, for one request.
@@ -44,6 +47,8 @@ pub(super) struct Demand<'a> {
     pub groups: Range<usize>,
     density: f32,
     has_gaps: bool,
+    /// The share of the planned groups that are among its own.
+    presence: f32,
     /// The share of rows that pass the cut with the least radius, at the threshold of the moment. It may exceed 1.
     least_share: f32,
 }
@@ -74,7 +79,7 @@ impl Forecast {
         let rough_weights = rough_radii.iter().map(weight).collect();
         let close_weights = close_radii.iter().skip(1).step_by(2).map(weight).collect();
         let origin = AtomicU32::new((FIRST_ORIGIN / SCALE + least * per_scale).to_bits());
-        Self { per_scale, rough_weights, close_weights, origin, groups_seen: AtomicU32::new(0) }
+        Self { per_scale, rough_weights, close_weights, origin, groups_seen: 0.into(), latest: 0.into() }
     }
 
     pub(super) fn groups_seen(&self) -> usize {
@@ -97,15 +102,11 @@ impl<'a> Demand<'a> {
         }
         let density = rows as f32 / (groups.len() * GROUP_ROWS).max(1) as f32;
         let has_gaps = (rows as usize) < groups.len() * GROUP_ROWS;
-        Self { forecast, groups, density, has_gaps, least_share: 1.0 }
+        Self { forecast, groups, density, has_gaps, presence: 1.0, least_share: 1.0 }
     }
 
-    #[inline]
-    pub fn wants_all_of(&self, groups: &Range<usize>) -> bool {
-        !self.has_gaps && self.groups.start <= groups.start && groups.end <= self.groups.end
-    }
-
-    pub fn expect(&mut self, threshold: i32) {
+    pub fn expect(&mut self, threshold: i32, planned: &Range<usize>) {
+        self.presence = overlap(&self.groups, planned).len() as f32 / planned.len() as f32;
         self.least_share = power(self.forecast.origin() - threshold as f32 * self.forecast.per_scale);
     }
 
@@ -135,6 +136,27 @@ impl<'a> Demand<'a> {
     #[inline]
     fn share(&self, weights: &[f32]) -> f32 {
         self.density * weights.last().map_or(1.0, |weight| (self.least_share * weight).min(1.0))
+    }
+
+    /// Like [`Self::cheapest`], but it keeps the query's latest start while nothing has changed by much.
+    fn start(&self, shape: Shape, streamed: usize, all: usize) -> Start {
+        if self.presence == 0.0 {
+            return Start { depth: 0, planes: all };
+        }
+        // These are the exponent and the first bit of the fraction.
+        let coarse = |share: f32| u64::from(share.to_bits() >> 22);
+        let case = [coarse(self.least_share), coarse(self.density), coarse(shape.cut_ns)]
+            .into_iter()
+            .fold(((all << 6 | streamed) << 1 | usize::from(shape.takes_whole_planes)) as u64, |case, it| {
+                case << 9 | it
+            });
+        let latest = self.forecast.latest.load(Relaxed);
+        if latest >> 16 == case {
+            return Start { depth: usize::from((latest >> 8) as u8), planes: usize::from(latest as u8) };
+        }
+        let start = self.cheapest(shape, streamed, all);
+        self.forecast.latest.store(case << 16 | (start.depth << 8 | start.planes) as u64, Relaxed);
+        start
     }
 
     /// The cheapest start, if the first `streamed` of `all` planes are in the cache anyway.
@@ -171,11 +193,15 @@ impl<'a> Demand<'a> {
 /// How many planes are streamed, and how each request starts. A plane is streamed if fetching it for each pair that needs
 /// it would cost more.
 pub(super) fn plan(demands: &[Demand], shape: Shape, planes: usize) -> (usize, Vec<Start>) {
-    let pairs = |plane: usize| demands.iter().map(|it| it.close_share(plane)).sum::<f32>();
+    let pairs = |plane: usize| demands.iter().map(|it| it.presence * it.close_share(plane)).sum::<f32>();
     let worth = |pair_ns: f32| (0..planes).take_while(|&it| pairs(it) * pair_ns > STREAM_NS).count();
     let deepest = worth(TEST_NS + PLANE_NS + FETCH_NS);
-    let starts = Vec::from_iter(demands.iter().map(|it| it.cheapest(shape, deepest, planes)));
+    let starts = Vec::from_iter(demands.iter().map(|it| it.start(shape, deepest, planes)));
     (starts.iter().map(|it| it.depth.div_ceil(2)).fold(worth(FETCH_NS), usize::max), starts)
+}
+
+pub(super) fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
+    a.start.max(b.start)..a.end.min(b.end)
 }
 
 fn power(exponent: f32) -> f32 {

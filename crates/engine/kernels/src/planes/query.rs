@@ -3,10 +3,12 @@
 use bytemuck::cast;
 
 use super::{CUT_DIMENSIONS, Forecast, Measures, PLANE_DIMENSIONS};
-use crate::{CODE_BIAS, Isa};
+use crate::{CODE_BIAS, Isa, prefetch, prefetch_whole};
 
 /// No bound is this large in size, so a threshold can be clamped to it.
 const BEYOND_BOUNDS: i32 = 1 << 30;
+/// The dense part seldom goes deeper.
+const USUAL_CUTS: usize = 8;
 
 /// What a row's measures at one cut are multiplied by. Neither is negative.
 #[derive(Clone, Copy, Debug, Default)]
@@ -112,6 +114,13 @@ impl PlaneQuery {
         let close = close.values.as_chunks().0.iter().zip(ends);
         let close = close.map(|(values, (bias, &factors))| ClosePlane::new(values, bias, factors)).collect();
         Self { isa, words, rough, shift, close, forecast }
+    }
+
+    /// Starts to fetch what the dense part needs first.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch_whole(&self.rough[..self.rough.len().min(USUAL_CUTS)]);
+        prefetch(&self.words[0]);
     }
 
     /// The least rough bound that reaches a close `threshold`.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::ahead::{Ahead, first_lines};
 use super::kernel::{Kernel, Pack, Slot};
 use super::pairs::Pairs;
-use super::plan::{Demand, Start, plan};
+use super::plan::{Demand, Start, overlap, plan};
 use super::{GROUP_ROWS, Measures, Plane, PlaneRequest, Shape, Survivor};
 use crate::tiles::Line;
 use crate::{Isa, LINE_BYTES, prefetch};
@@ -32,8 +32,8 @@ struct Scan<'a> {
     streamed: usize,
     starts: Vec<Start>,
     /// For each slot.
-    outlets: Vec<Outlet>,
-    /// For each group of a window and each slot, the wanted rows that passed.
+    outlets: Vec<Outlet<'a>>,
+    /// For each group of a window and each slot, the rows that passed, whether they are wanted or not.
     left: Vec<u64>,
     pairs: Pairs<'a>,
 }
@@ -46,7 +46,10 @@ struct PlannedPack {
 }
 
 /// Where the rows go that pass one slot's test. It is small, since the dense part pushes it out of the nearest cache.
-struct Outlet {
+struct Outlet<'a> {
+    wanted: &'a [u64],
+    /// The threshold that the slot has.
+    aimed_at: Option<i32>,
     request: u16,
     planes: u16,
     /// How many rows have passed under this plan.
@@ -67,6 +70,7 @@ pub(super) fn scan(
     );
     assert!(planes.iter().all(|it| it.codes.len() == rows && it.measures.len() == rows), "planes are alike");
     assert!(requests.iter().all(|it| it.query.isa == isa), "a query is coded for the kernel that scans");
+    requests.iter().for_each(|it| it.query.prefetch());
     let mut demands = Vec::with_capacity(requests.len());
     isa.vectorize(
         #[inline(always)]
@@ -112,7 +116,9 @@ impl Scan<'_> {
     }
 
     fn plan_and_run(&mut self, groups: Range<usize>) {
-        self.demands.iter_mut().zip(&self.pairs.thresholds).for_each(|(it, &threshold)| it.expect(threshold));
+        for (demand, &threshold) in self.demands.iter_mut().zip(&self.pairs.thresholds) {
+            demand.expect(threshold, &groups);
+        }
         (self.streamed, self.starts) = plan(&self.demands, self.shape, self.planes.len());
         let alone = self.arrange();
         self.share_fetches();
@@ -154,6 +160,8 @@ impl Scan<'_> {
         self.kernel.arrange(&self.slots);
         self.left.resize(WINDOW_GROUPS * self.slots.len(), 0);
         let outlet = |it: &Slot| Outlet {
+            wanted: self.requests[it.request].wanted,
+            aimed_at: None,
             request: it.request as u16,
             planes: self.starts[it.request].planes as u16,
             passed: 0,
@@ -181,18 +189,12 @@ impl Scan<'_> {
     #[inline(never)]
     fn multiply(&mut self, window: Range<usize>) {
         let fetched_first = &self.fetched[..self.packs[0].fetched.start];
-        let count = self.slots.len();
-        self.left.fill(u64::MAX);
-        for (number, slot) in self.slots.iter_mut().enumerate() {
-            let PlaneRequest { query, wanted, .. } = self.requests[slot.request];
-            slot.aim_at(query, self.pairs.thresholds[slot.request]);
-            if self.demands[slot.request].wants_all_of(&window) {
-                continue;
+        self.left.fill(0);
+        for (slot, outlet) in self.slots.iter_mut().zip(&mut self.outlets) {
+            let threshold = self.pairs.thresholds[slot.request];
+            if outlet.aimed_at.replace(threshold) != Some(threshold) {
+                slot.aim_at(self.requests[slot.request].query, threshold);
             }
-            for (group, left) in window.clone().zip(self.left[number..].iter_mut().step_by(count)) {
-                *left = wanted.get(group).copied().unwrap_or(0);
-            }
-            wanted.get(window.end + WINDOW_GROUPS - 1).into_iter().for_each(prefetch);
         }
         self.kernel.begin_window();
         for (group, left) in window.zip(self.left.chunks_mut(self.slots.len())) {
@@ -200,11 +202,16 @@ impl Scan<'_> {
             let planes = &self.planes[..self.slots[deepest.slots.start].depth.div_ceil(2)];
             fetch_measures(&self.planes[..self.streamed], group + 1);
             self.kernel.load(planes, group, Ahead::new(fetched_first, group));
-            for (number, pack) in self.packs.iter().enumerate().filter(|(_, it)| it.groups.contains(&group)) {
+            left.fill(u64::MAX);
+            for (number, pack) in self.packs.iter().enumerate() {
+                let left = &mut left[pack.slots.clone()];
+                if !pack.groups.contains(&group) {
+                    left.fill(0);
+                    continue;
+                }
                 let (slots, ahead) =
                     (&self.slots[pack.slots.clone()], Ahead::new(&self.fetched[pack.fetched.clone()], group));
-                self.kernel
-                    .test(&Pack { planes, group, number, slots, ahead }, &mut left[pack.slots.clone()]);
+                self.kernel.test(&Pack { planes, group, number, slots, ahead }, left);
             }
         }
         self.kernel.end_window();
@@ -223,8 +230,9 @@ impl Scan<'_> {
                     },
                 );
                 for_each_bit(number, slots, |slot| {
-                    let Outlet { request, planes, passed } = &mut self.outlets[slot];
-                    for_each_bit(group, left[slot % u64::BITS as usize], |row| {
+                    let Outlet { wanted, request, planes, passed, .. } = &mut self.outlets[slot];
+                    let wanted = wanted.get(group).copied().unwrap_or(0);
+                    for_each_bit(group, left[slot % u64::BITS as usize] & wanted, |row| {
                         *passed += 1;
                         self.pairs.start((*request).into(), row, self.streamed..(*planes).into());
                     });
@@ -248,7 +256,7 @@ impl Scan<'_> {
 
 /// Calls `visit` with the place of each set bit, in a set of which this `word` has this `number`.
 #[inline(always)]
-fn for_each_bit(number: usize, mut word: u64, mut visit: impl FnMut(usize)) {
+pub(super) fn for_each_bit(number: usize, mut word: u64, mut visit: impl FnMut(usize)) {
     while word != 0 {
         visit(number * u64::BITS as usize + word.trailing_zeros() as usize);
         word &= word - 1;
@@ -266,8 +274,4 @@ fn fetch_measures(planes: &[Plane], group: usize) {
 fn hull<'a>(demands: impl Iterator<Item = &'a Demand<'a>>) -> Range<usize> {
     let ranges = demands.map(|it| it.groups.clone()).filter(|groups| !groups.is_empty());
     ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
-}
-
-fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
-    a.start.max(b.start)..a.end.min(b.end)
 }

@@ -216,6 +216,29 @@ proptest! {
     }
 }
 
+proptest! {
+    #[test]
+    fn the_most_promising_rows_are_the_wanted_ones_with_the_best_first_planes(seed in any::<u64>()) {
+        let chance = &mut Chance(seed);
+        let (rows, count) = (Rows::new(chance, 5 * GROUP_ROWS), chance.one_of(&[0, 1, 7, 400]));
+        let wanted = wanted_rows(chance, 5 * GROUP_ROWS);
+        let is_wanted = |row: &usize| wanted.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1);
+        for isa in Isa::available() {
+            let query = Query::new(chance, isa, &rows);
+            let products = |of: Vec<usize>| {
+                let mut products = Vec::from_iter(of.into_iter().map(|row| -rows.product(row, &query.close, 2)));
+                products.sort_unstable();
+                products
+            };
+            let found = query.coded.most_promising(rows.planes()[0], &wanted, count);
+            let found = Vec::from_iter(found.into_iter().map(|row| row as usize));
+            assert!(found.iter().all(is_wanted));
+            let all = products((0..5 * GROUP_ROWS).filter(is_wanted).collect());
+            assert_eq!(products(found), all[..count.min(all.len())]);
+        }
+    }
+}
+
 /// The twin, with one of its instructions broken.
 struct Faulty(Twin, usize);
 
@@ -266,7 +289,7 @@ fn a_plan_follows_the_threshold_the_filter_and_the_rows_that_passed() {
     let shape = Shape { pack: 4, takes_whole_planes: false, cut_ns: 0.08, fetches_per_cut: 0 };
     let start = |wanted: u64, threshold| -> Start {
         let mut demands = Vec::from_iter((0..8).map(|_| Demand::new(&forecast, &[wanted])));
-        demands.iter_mut().for_each(|it| it.expect(threshold));
+        demands.iter_mut().for_each(|it| it.expect(threshold, &(0..1)));
         plan(&demands, shape, PLANES).1[0]
     };
     let usual = start(u64::MAX, 450);
@@ -274,7 +297,7 @@ fn a_plan_follows_the_threshold_the_filter_and_the_rows_that_passed() {
     assert_eq!(start(1, 450).depth, 0, "a sparse filter needs no dense part");
     assert_eq!(start(u64::MAX, i32::MIN), Start { depth: 0, planes: PLANES }, "no test can rule out a row");
     let mut demand = Demand::new(&forecast, &[u64::MAX]);
-    demand.expect(450);
+    demand.expect(450, &(0..1));
     demand.learn(usual, 100, 5000);
     assert!(start(u64::MAX, 450).depth > usual.depth);
 }

@@ -2,9 +2,6 @@
 //!
 //! How many there are affects only speed. What matters is that they are exactly the matches that reach some level.
 
-use std::collections::HashMap;
-use std::ops::Range;
-
 use parking_lot::Mutex;
 use tideline_model::{Held, Result, Room, Score, score};
 use tideline_postings::{DocSet, Scored};
@@ -12,7 +9,7 @@ use tideline_vectors::BLOCK_ROWS;
 
 use super::Job;
 use crate::filtering::{Passing, Progress};
-use crate::plan::TEXT_SLICE_FACTOR;
+use crate::plan::{Slice, TEXT_SLICE_FACTOR};
 
 /// Of `n` documents, the best `m` texts leave about `k * n / m` others whose vectors are good enough to need a look at
 /// their text, or fewer if the two sides agree. So the work is least if `m` is a multiple of `sqrt(k * n)`.
@@ -38,8 +35,6 @@ pub struct BestTexts {
     least: u64,
     /// Once all are found, they ascend by segment and ordinal.
     pub documents: Vec<BestText>,
-    /// Where those of each block are. A sweep leaves nothing in the cache, so a binary search would be slow.
-    blocks: HashMap<(u32, u32), Range<usize>>,
     held: Held,
 }
 
@@ -49,21 +44,17 @@ impl BestTexts {
         self.least.checked_sub(1).map(score::text)
     }
 
-    /// The `ordinals` must lie in one block of codes.
-    pub fn within(&self, segment: u32, ordinals: Range<u32>) -> &[BestText] {
-        let places = self.blocks.get(&(segment, ordinals.start / BLOCK_ROWS)).cloned();
-        let block = &self.documents[places.unwrap_or_default()];
-        let before = |ordinal| block.iter().take_while(|it| it.ordinal < ordinal).count();
-        &block[before(ordinals.start)..before(ordinals.end)]
+    /// Tells each slice where its own are. A sweep leaves nothing in the cache, so searching for them then would be slow.
+    pub fn deal_to(&self, slices: &mut [Slice]) {
+        for Slice { segment, passing, best_texts, .. } in slices {
+            let before =
+                |ordinal| self.documents.partition_point(|it| (it.segment, it.ordinal) < (*segment, ordinal));
+            *best_texts = [passing.bounds().start, passing.bounds().end].map(|it| before(it) as u32);
+        }
     }
 
-    fn sort(&mut self) {
-        self.documents.sort_by_key(|it| (it.segment, it.ordinal));
-        let mut start = 0;
-        for block in self.documents.chunk_by(|a, b| a.block() == b.block()) {
-            self.blocks.insert(block[0].block(), start..start + block.len());
-            start += block.len();
-        }
+    pub fn of(&self, slice: &Slice) -> &[BestText] {
+        &self.documents[slice.best_texts[0] as usize..slice.best_texts[1] as usize]
     }
 
     /// `scored` must have all of some documents that reach a level that this has had. About `wanted` are kept in all.
@@ -131,7 +122,7 @@ impl BestTextSearch {
             return Ok(Progress::Turns(state.stretches.len()));
         };
         let mut best = std::mem::take(&mut state.best);
-        best.sort();
+        best.documents.sort_by_key(|it| (it.segment, it.ordinal));
         assert!(job.best_texts.set(best).is_ok(), "one turn ends the search");
         Ok(Progress::Done(passing))
     }

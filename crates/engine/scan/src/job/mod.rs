@@ -10,6 +10,7 @@ mod listing;
 mod parking;
 mod required;
 mod rescore;
+mod scout;
 mod sorted;
 mod sweep;
 mod text;
@@ -20,6 +21,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
+use tideline_kernels::{prefetch_to_write, prefetch_whole};
 use tideline_model::{
     Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, Room, ShardHits, ShardQuery,
 };
@@ -195,6 +197,20 @@ impl Job {
         self.shards.segments().expect("the plan was made from them")
     }
 
+    /// Starts to fetch what a sweep needs of the job itself. The last sweep has pushed that out of this core's
+    /// cache, and the others have written to it.
+    pub fn prefetch(&self) {
+        prefetch_to_write(self);
+    }
+
+    /// The second step of [`Self::prefetch`], for what the job points to.
+    pub fn prefetch_parts(&self, slice: &Slice) {
+        prefetch_whole(slice);
+        prefetch_whole(&*self.query);
+        prefetch_whole(&*self.advisor);
+        self.rotated.prefetch();
+    }
+
     pub fn abandon(&self) {
         self.fail(Error::new(ErrorCode::Incomplete, "the scan panicked"));
     }
@@ -302,12 +318,13 @@ impl Job {
                 assert!(self.confirming.set(confirming).is_ok(), "one turn ends the filtering");
             }
             let mut plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
-            if let Some(cutoff) = self.best_texts.get().and_then(|texts| sweep::first_cutoff(self, texts)) {
-                self.speculate(cutoff);
-            }
+            self.best_texts.get().into_iter().for_each(|texts| texts.deal_to(&mut plan.slices));
             // A predicted cutoff relies on each node's beginning at a random slice.
             let first = self.advisor.seed() as usize % plan.slices.len().max(1);
             plan.slices.rotate_left(first);
+            if self.has_vector() {
+                self.speculate(self.scout(&plan));
+            }
             // A small scan would wait longer for others than it takes alone, and one with many terms, or one that
             // streams planes from the disk, would hold the others up.
             let is_long = plan.documents >= self.turn_documents().into();

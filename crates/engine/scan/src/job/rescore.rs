@@ -183,9 +183,9 @@ impl Job {
         survivor.estimate(estimate_share(self.vector().len()))
     }
 
-    /// Sets a speculative cutoff before the first slice.
-    pub(super) fn speculate(&self, cutoff: f32) {
-        self.rescore_queue.lock().speculation.begin_at(cutoff);
+    /// Sets speculative cutoffs before the first slice.
+    pub(super) fn speculate(&self, scouted: Vec<f32>) {
+        self.rescore_queue.lock().speculation.begin_with(scouted, self.query.limit);
     }
 
     pub(super) fn expected_hits(&self, slice: &Slice) -> f64 {
@@ -273,17 +273,11 @@ mod tests {
     use tideline_postings::DocSet;
 
     use super::*;
-    use crate::plan::ScanPosition;
     use crate::shortlist::tests::survivor;
 
     #[test]
     fn any_work_that_is_left_keeps_the_queue_from_being_settled() {
-        let slice = Slice {
-            segment: 0,
-            passing: DocSet::range(0..1),
-            documents: 1,
-            position: ScanPosition::default(),
-        };
+        let slice = Slice { segment: 0, passing: DocSet::range(0..1), documents: 1, ..Slice::default() };
         let is_settled = |change: &dyn Fn(&mut RescoreQueue)| {
             let mut rescore_queue = RescoreQueue::new(1);
             change(&mut rescore_queue);

@@ -140,7 +140,7 @@ impl Rows<'_> {
 
     /// Like [`Block::sweep`]. `visit` gets a request's place, a document, and its close bounds.
     pub fn sweep(&self, isa: Isa, requests: &[Request], visit: &mut dyn FnMut(usize, u32, [f32; 2]) -> f32) {
-        let Some(documents) = self.wanted_by_any(requests) else { return };
+        let Some(documents) = self.hull(requests.iter().map(|it| it.wanted)) else { return };
         let mut all = Vec::from_iter(requests.iter().map(Progress::new));
         for number in blocks_of(self.entries(documents)) {
             let wanted = Vec::from_iter(all.iter().map(|progress| self.widened(&progress.unseen, number)));
@@ -179,6 +179,23 @@ impl Rows<'_> {
         largest
     }
 
+    pub fn most_promising(&self, coded: &CodedQuery, wanted: &[u64], count: usize) -> Vec<u32> {
+        let Some(hull) = self.hull([wanted].into_iter()).filter(|_| self.codes.has_basis()) else {
+            return Vec::new();
+        };
+        let numbers = blocks_of(self.entries(hull));
+        let each = count.div_ceil(numbers.len().max(1));
+        let mut documents = Vec::from_iter(numbers.take(count).flat_map(|number| {
+            let (block, coded) = (self.codes.block_of_entries(number), self.coded_for(coded, number));
+            let entries = block.most_promising(coded, &self.widened(wanted, number), each);
+            entries.into_iter().map(move |entry| self.owner(number * BLOCK_ROWS + entry))
+        }));
+        documents.sort_unstable();
+        documents.dedup();
+        documents.truncate(count);
+        documents
+    }
+
     fn documents(&self) -> u32 {
         self.starts.len() as u32 - 1
     }
@@ -202,10 +219,10 @@ impl Rows<'_> {
         })
     }
 
-    /// A range that holds every document that some request wants.
-    fn wanted_by_any(&self, requests: &[Request]) -> Option<Range<u32>> {
-        let first = requests.iter().filter_map(|it| it.wanted.iter().position(|&word| word != 0)).min()?;
-        let last = requests.iter().filter_map(|it| it.wanted.iter().rposition(|&word| word != 0)).max()?;
+    /// A range that holds every document of these sets.
+    fn hull<'s>(&self, sets: impl Iterator<Item = &'s [u64]> + Clone) -> Option<Range<u32>> {
+        let first = sets.clone().filter_map(|it| it.iter().position(|&word| word != 0)).min()?;
+        let last = sets.filter_map(|it| it.iter().rposition(|&word| word != 0)).max()?;
         let [start, end] = [first, last + 1].map(|word| self.documents().min(64 * word as u32));
         Some(start..end)
     }

@@ -19,7 +19,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tideline_kernels::{GROUP_ROWS, Isa, PLANE_DIMENSIONS, Plane, prefetch};
+use tideline_kernels::{GROUP_ROWS, Isa, PLANE_DIMENSIONS, Plane, prefetch, prefetch_to_write};
 use tideline_model::Result;
 
 use bound::RotatedQuery;
@@ -30,6 +30,9 @@ pub use sweep::Request;
 use crate::Probe;
 use crate::layout::Parts;
 use crate::{Basis, whole};
+
+/// Fewer planes seldom rule out a row that was chosen for being likely to win.
+const FIRST_PROBED_PLANES: usize = 3;
 
 /// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a few blocks in company.
 #[derive(Default)]
@@ -54,6 +57,12 @@ pub struct Rows<'a> {
 }
 
 impl RotatedQueries {
+    /// Starts to fetch what a sweep needs first.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.0.get().into_iter().for_each(|(first, _)| prefetch_to_write(&**first));
+    }
+
     pub(crate) fn by(&self, isa: Isa, query: &[f32], basis: &Basis) -> &Arc<RotatedQuery> {
         let (first, others) =
             self.0.get_or_init(|| (Arc::new(RotatedQuery::new(isa, query, basis)), Box::default()));
@@ -100,11 +109,18 @@ impl<'a> Rows<'a> {
         if let (Some(codes), Some(place)) = (self.outlier_codes, self.outlier_place(row)) {
             return codes.close_bounds(coded.for_outliers(), place);
         }
-        let late = coded.late.get_or_init(|| self.late_in_memory().collect());
+        let late = self.late_for(coded);
         let mut planes = [Plane::default(); Basis::MAX_DIMENSIONS / PLANE_DIMENSIONS];
         let planes = &mut planes[..self.planes.pinned.len() + late.len()];
         planes.iter_mut().zip(self.planes_with(late)).for_each(|(room, plane)| *room = plane);
         coded.rotated.scale.scores(coded.rotated.integers.close_bounds(planes, row))
+    }
+
+    pub fn most_promising(&self, coded: &CodedQuery, wanted: &[u64], count: usize) -> Vec<u32> {
+        let first = self.planes.pinned[0].rows(self.place());
+        let mut rows = coded.rotated.integers.most_promising(first, wanted, count);
+        rows.retain(|&row| (row as usize) < self.count);
+        rows
     }
 
     /// Takes the rows through ever more planes, and fetches those only for the rows that are left.
@@ -117,11 +133,12 @@ impl<'a> Rows<'a> {
                 None => left.push(Probe { place, row, threshold: scale.threshold(threshold) }),
             }
         }
-        let late = Vec::from_iter(self.late_in_memory());
-        let planes = Vec::from_iter(self.planes_with(&late));
+        let planes = Vec::from_iter(self.planes_with(self.late_for(coded)));
+        let can_rule_out = left.iter().any(|it| it.threshold > i32::MIN);
         let mut depth = 0;
         while depth < planes.len() {
-            let (fetched, used) = (depth, &planes[..planes.len().min(2 * depth + 1)]);
+            let next = if can_rule_out { FIRST_PROBED_PLANES.max(2 * depth) } else { usize::MAX };
+            let (fetched, used) = (depth, &planes[..planes.len().min(next)]);
             depth = used.len();
             for &Probe { row, .. } in &left {
                 used[fetched..].iter().for_each(|plane| prefetch(&plane.codes[row]));
@@ -140,6 +157,10 @@ impl<'a> Rows<'a> {
     #[inline]
     fn outlier_place(&self, row: usize) -> Option<usize> {
         self.outliers.binary_search(&(row as u16)).ok()
+    }
+
+    fn late_for<'b>(&self, coded: &'b CodedQuery) -> &'b [PlaneBytes] {
+        coded.late.get_or_init(|| self.late_in_memory().collect())
     }
 
     /// Its rows in the late planes that are in memory.

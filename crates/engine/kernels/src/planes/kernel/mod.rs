@@ -18,6 +18,7 @@ pub(crate) use amx::has_sound_amx;
 
 use bytemuck::Zeroable;
 
+pub(super) use portable::product;
 use transposed::Transposed;
 
 use super::ahead::Ahead;

@@ -46,6 +46,6 @@ pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
 
 /// It never wraps. A check for that would keep the loop from being vectorized.
 #[inline(always)]
-fn product(line: &[u8; PLANE_DIMENSIONS], integers: &[i16; PLANE_DIMENSIONS]) -> i32 {
+pub fn product(line: &[u8; PLANE_DIMENSIONS], integers: &[i16; PLANE_DIMENSIONS]) -> i32 {
     line.iter().zip(integers).fold(0, |sum, (&x, &k)| sum.wrapping_add(i32::from(x) * i32::from(k)))
 }

@@ -3,10 +3,8 @@
 mod sum;
 mod together;
 
-use std::borrow::Cow;
-
 use tideline_index::SegmentView;
-use tideline_kernels::Isa;
+use tideline_kernels::{Isa, prefetch};
 use tideline_model::{Result, Score};
 use tideline_postings::DocSet;
 use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
@@ -18,7 +16,6 @@ use crate::shortlist::{Shortlist, Survivor, nth_highest};
 use crate::speculation::SAMPLED_ONE_IN;
 use crate::top::reaches;
 use sum::SumScan;
-pub use sum::first_cutoff;
 
 /// One job's part in the sweep of one slice.
 pub struct SweepQuery<'a> {
@@ -31,8 +28,6 @@ pub struct SweepQuery<'a> {
     /// The ordinal of the block's row 0.
     pub base: u32,
     pub coded: CodedQuery,
-    /// A bit for each row of the block that passes the filter and has a vector, but for a sum's best texts.
-    pub wanted: Cow<'a, [u64]>,
     /// In a weighted sum, those that lie within the slice's bounds.
     best_texts: &'a [BestText],
 }
@@ -69,10 +64,18 @@ pub fn sampled_estimate(job: &Job, slice: &Slice, rank: u32, threshold: f32) -> 
 
 fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput]) {
     let Some(first) = queries.first() else { return };
-    let requests = queries.iter().zip(&*outputs);
-    let requests = requests.map(|(it, output)| Request {
+    // Unfiltered searches of one snapshot all want the same documents.
+    let mut distinct: Vec<(&DocSet, Vec<u64>)> = Vec::new();
+    let places = Vec::from_iter(queries.iter().map(|SweepQuery { slice, block, .. }| {
+        distinct.iter().position(|(passing, _)| passing.is_same_as(&slice.passing)).unwrap_or_else(|| {
+            distinct.push((&slice.passing, wanted_in(block, slice)));
+            distinct.len() - 1
+        })
+    }));
+    let requests = queries.iter().zip(&*outputs).zip(places);
+    let requests = requests.map(|((it, output), place)| Request {
         coded: &it.coded,
-        wanted: &it.wanted,
+        wanted: &distinct[place].1,
         threshold: output.threshold(),
     });
     first.block.sweep(first.isa, &Vec::from_iter(requests), |place, uppers| {
@@ -86,6 +89,15 @@ fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput]) {
         }
         output.threshold()
     });
+}
+
+/// A bit for each document of the block that is in the slice and has a vector.
+pub fn wanted_in(block: &Block, slice: &Slice) -> Vec<u64> {
+    let bounds = slice.passing.bounds();
+    let base = bounds.start - bounds.start % BLOCK_ROWS;
+    let mut wanted = block.presence()[..(bounds.end - base).div_ceil(64) as usize].to_vec();
+    slice.passing.keep_members(base / 64, &mut wanted);
+    wanted
 }
 
 impl Job {
@@ -116,16 +128,9 @@ impl<'a> SweepQuery<'a> {
 
     fn on((segment, block): (&'a SegmentView, Block<'a>), job: &'a Job, slice: &'a Slice) -> Self {
         let isa = job.settings.isa;
-        let bounds = slice.passing.bounds();
-        let base = bounds.start - bounds.start % BLOCK_ROWS;
-        let mut wanted = Cow::Borrowed(&block.presence()[..(bounds.end - base).div_ceil(64) as usize]);
-        if !(slice.passing.is_range() && bounds.len() == BLOCK_ROWS as usize) {
-            slice.passing.keep_members(base / 64, wanted.to_mut());
-        }
-        let best_texts = job.best_texts.get().map_or(&[][..], |texts| texts.within(slice.segment, bounds));
-        for text in best_texts {
-            wanted.to_mut()[(text.ordinal - base) as usize / 64] &= !(1 << (text.ordinal % 64));
-        }
+        let base = slice.passing.bounds().start / BLOCK_ROWS * BLOCK_ROWS;
+        let best_texts = job.best_texts.get().map_or(&[][..], |texts| texts.of(slice));
+        best_texts.first().into_iter().for_each(prefetch);
         Self {
             isa,
             slice,
@@ -134,7 +139,6 @@ impl<'a> SweepQuery<'a> {
             block,
             base,
             coded: block.code_query(isa, job.vector(), &job.rotated),
-            wanted,
             best_texts,
         }
     }

@@ -10,22 +10,20 @@
 
 use tideline_model::{Ranking, Result, Score, score};
 use tideline_postings::{Scored, least_units};
-use tideline_vectors::{BLOCK_ROWS, UpperBounds};
+use tideline_vectors::UpperBounds;
 
 use super::SweepQuery;
 use crate::job::Job;
-use crate::job::best_texts::{BestText, BestTexts};
-use crate::shortlist::{Shortlist, Survivor, nth_highest};
+use crate::job::best_texts::BestText;
+use crate::shortlist::Shortlist;
 
-/// The first cutoff is guessed from this many of the best texts for each hit, and from at most so many in all.
-const GUESSING_TEXTS_PER_HIT: usize = 8;
-const MAX_GUESSING_TEXTS: usize = 2048;
 /// A smaller batch of look-ups would spend most of its time on opening the lists.
 const FIRST_BATCH: usize = 128;
 
 /// A slice's scan, from before its sweep until after it.
 pub struct SumScan {
     ordinary: Option<Score>,
+    has_listed_best: bool,
     /// The lowest vector score that lifts an ordinary text to `threshold`, which the shortlist has had.
     vector_needed: f32,
     threshold: f32,
@@ -37,12 +35,17 @@ pub struct SumScan {
 }
 
 impl SumScan {
-    /// Shortlists the slice's best texts. They come first, because they are the likeliest to raise the threshold.
+    /// The slice's best texts are the likeliest to raise the threshold, so without one they are listed first. Otherwise
+    /// they wait until the sweep has brought their rows into the cache.
     pub fn begin(ordinary: Option<Score>, query: &SweepQuery, shortlist: &mut Shortlist) -> Self {
-        list_best_texts(query, shortlist);
+        let has_listed_best = shortlist.threshold() == f32::NEG_INFINITY;
+        if has_listed_best {
+            list_best_texts(query, shortlist);
+        }
         let (vector_needed, threshold) = (f32::NEG_INFINITY, f32::NEG_INFINITY);
         let mut scan = Self {
             ordinary,
+            has_listed_best,
             vector_needed,
             threshold,
             kept: Vec::new(),
@@ -68,6 +71,7 @@ impl SumScan {
 
     pub fn take(&mut self, uppers: &UpperBounds, query: &SweepQuery, shortlist: &mut Shortlist) {
         uppers.closely_reaching(self.vector_needed, |row, bounds| match self.ordinary {
+            _ if query.is_best_text(query.base + row) => {}
             None => query.list(query.base + row, Score::ZERO, bounds, shortlist),
             Some(_) => self.kept.push((query.base + row, bounds)),
         });
@@ -81,6 +85,9 @@ impl SumScan {
     /// Shortlists the other documents that may win.
     pub fn finish(mut self, query: &SweepQuery, shortlist: &mut Shortlist) -> Result<()> {
         self.outcome.clone()?;
+        if !self.has_listed_best {
+            list_best_texts(query, shortlist);
+        }
         self.look_up_kept(query, shortlist)?;
         if self.ordinary.is_some_and(|text| query.job.blend(text, 0.0).value() >= shortlist.threshold()) {
             Self::scan_without_vectors(query, shortlist)?;
@@ -115,13 +122,18 @@ impl SumScan {
         }
         let lists = job.lists_of(slice.segment)?;
         let mut scorer = job.scorer(slice.segment, &lists, &documents, documents.len())?;
-        let is_best = |ordinal| query.best_texts.binary_search_by_key(&ordinal, |it| it.ordinal).is_ok();
         while let Some((_, scored)) = scorer.next_window(units_needed(job, 0.0, shortlist)) {
-            for it in scored.iter().filter(|it| !is_best(it.ordinal)) {
+            for it in scored.iter().filter(|it| !query.is_best_text(it.ordinal)) {
                 query.list(it.ordinal, score::text(it.units), [0.0; 2], shortlist);
             }
         }
         Ok(())
+    }
+}
+
+impl SweepQuery<'_> {
+    fn is_best_text(&self, ordinal: u32) -> bool {
+        self.best_texts.binary_search_by_key(&ordinal, |it| it.ordinal).is_ok()
     }
 }
 
@@ -136,35 +148,6 @@ fn list_best_texts(query: &SweepQuery, shortlist: &mut Shortlist) {
     query.block.bound_each(&query.coded, &documents, |place, bounds| {
         query.list(best[place].ordinal, score::text(best[place].units), bounds, shortlist);
     });
-}
-
-/// A score that more than the job's limit of its very best texts probably reach. Most of a sum's hits are among
-/// those, so as a speculative cutoff this spares the first slices the cost of a low threshold.
-pub fn first_cutoff(job: &Job, texts: &BestTexts) -> Option<f32> {
-    let limit = job.query.limit as usize;
-    let count = (GUESSING_TEXTS_PER_HIT * (limit + 1)).min(MAX_GUESSING_TEXTS).min(texts.documents.len());
-    if count <= 2 * limit {
-        return None;
-    }
-    let mut best = texts.documents.clone();
-    best.select_nth_unstable_by_key(count - 1, |it| std::cmp::Reverse(it.units));
-    best.truncate(count);
-    best.sort_unstable_by_key(BestText::block);
-    let mut estimates = Vec::with_capacity(count);
-    for neighbours in best.chunk_by(|a, b| a.block() == b.block()) {
-        let (segment, number) = neighbours[0].block();
-        let block = job.segments()[segment as usize].codes()?.block(number);
-        let coded = block.code_query(job.settings.isa, job.vector(), &job.rotated);
-        for &BestText { ordinal, units, .. } in neighbours {
-            let text = score::text(units);
-            let [lower, upper] =
-                block.close_bounds(&coded, ordinal % BLOCK_ROWS).map(|it| job.blend(text, it).value());
-            if job.query.after.as_ref().is_none_or(|after| upper < after.score.value()) {
-                estimates.push(job.estimate(&Survivor { lower, upper, text, segment, ordinal }));
-            }
-        }
-    }
-    (limit < estimates.len()).then(|| nth_highest(&mut estimates, limit))
 }
 
 /// A vector score whose sum with `text` falls short of `threshold`, and nearly the highest such, or else minus
