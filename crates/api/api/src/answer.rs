@@ -1,9 +1,10 @@
 //! The JSON of a search's answer, and a fast path for encoding many hits.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
-use tideline_model::{Answer, Details, DocId, Document, Hit, Include, Profile, RankKey, Snapshot, Value};
+use tideline_model::{Answer, Details, DocId, Document, Hit, HitForm, Include, Profile, RankKey, Snapshot, Value, excerpt};
 use utoipa::ToSchema;
 
 use crate::attribute::converted;
@@ -68,6 +69,31 @@ pub struct HitBody {
     pub passage: Option<BestPassageBody>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highlights: Option<Vec<Highlight>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub excerpt: Option<Excerpt>,
+}
+
+/// Up to 300 bytes of a document's text: from around words that matched, or else from its beginning. The headers
+/// of a message are passed over.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Excerpt {
+    /// The offset at which it starts, in bytes of UTF-8.
+    pub start: usize,
+    /// The offset just after its last byte.
+    pub end: usize,
+    /// Its text, cut into parts that are alternately plain and highlighted. The first and the last are plain, and
+    /// may be empty.
+    pub parts: Vec<String>,
+}
+
+impl Excerpt {
+    fn new(text: &str, highlights: &[Range<usize>]) -> Self {
+        let Range { start, end } = excerpt(text, highlights);
+        let shown = highlights.iter().filter(|it| start < it.end && it.start < end);
+        let cuts = shown.flat_map(|it| [it.start.max(start), it.end.min(end)]).chain([end]);
+        let parts = cuts.scan(start, |from, to| Some(text[std::mem::replace(from, to)..to].to_owned()));
+        Self { start, end, parts: parts.collect() }
+    }
 }
 
 /// A part of the document's text that matched.
@@ -83,23 +109,26 @@ pub struct Highlight {
 impl SearchResponse {
     /// Encodes the response to `answer` as JSON. The hits are converted one at a time and spliced
     /// into the empty `hits` list, so that they are never all in memory twice.
-    pub fn write(answer: Answer, receipt: Receipt, include: Include, profile: bool) -> Vec<u8> {
+    pub fn write(answer: Answer, receipt: Receipt, include: Include, form: &HitForm, profile: bool) -> Vec<u8> {
         let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
         // A buffer that has to grow is in memory twice.
-        let content_bytes = |hit: &Hit| hit.document.as_deref().map_or(0, Document::total_bytes);
+        let content_bytes = |hit: &Hit| {
+let bytes = |it: &Document| it.total_bytes() - if include.text { 0 } else { it.text.len() };
+hit.document.as_deref().map_or(0, bytes)
+};
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
         append(&mut json, &Self { snapshot, hits: Vec::new(), count, facets, receipt, profile });
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
-        if include == Include::default() && sorts.is_empty() {
+        if include == Include::default() && !form.excerpt && sorts.is_empty() {
             append_bare_hits(&mut json, &hits);
         } else {
             let mut sorts = sorts.into_iter().map(|sort| sort.map(Attribute::from));
             for hit in hits {
-                append_hit(&mut json, hit, sorts.next(), include);
+                append_hit(&mut json, hit, sorts.next(), include, form);
             }
         }
         json.pop_if(|byte| *byte == b',');
@@ -114,9 +143,9 @@ fn append(json: &mut Vec<u8>, value: &impl Serialize) {
 
 /// Writes a [`HitBody`] and a comma. The text and the attributes are most of a large answer, so they are
 /// written last, straight from the document.
-fn append_hit(json: &mut Vec<u8>, mut hit: Hit, sort: Option<Option<Attribute>>, include: Include) {
+fn append_hit(json: &mut Vec<u8>, mut hit: Hit, sort: Option<Option<Attribute>>, include: Include, form: &HitForm) {
     let attributes = hit.document.as_mut().map(|it| std::mem::take(&mut it.attributes)).unwrap_or_default();
-    let mut body = HitBody { sort, attributes: None, ..HitBody::new(hit, include) };
+    let mut body = HitBody { sort, attributes: None, ..HitBody::new(hit, include, form) };
     let text = body.text.take();
     append(json, &body);
     assert_eq!(json.pop(), Some(b'}'), "a hit is an object");
@@ -126,10 +155,15 @@ fn append_hit(json: &mut Vec<u8>, mut hit: Hit, sort: Option<Option<Attribute>>,
     }
     if include.attributes {
         json.extend_from_slice(br#","attributes":"#);
-        let entries = attributes.into_iter().map(|(name, value)| (name, Attribute::from(value)));
+        let entries = chosen(attributes, form);
         serde_json::Serializer::new(&mut *json).collect_map(entries).expect("attributes have names for keys");
     }
     json.extend_from_slice(b"},");
+}
+
+fn chosen(attributes: BTreeMap<String, Value>, form: &HitForm) -> impl Iterator<Item = (String, Attribute)> {
+    let is_chosen = |(name, _): &(String, Value)| form.attributes.as_ref().is_none_or(|it| it.contains(name));
+    attributes.into_iter().filter(is_chosen).map(|(name, value)| (name, value.into()))
 }
 
 /// Writes the same bytes as serde would, which looks at one byte at a time. This copies each stretch that needs no
@@ -214,9 +248,11 @@ impl HitBody {
         After { score_bits, sort: self.sort.clone(), id: self.id.clone() }
     }
 
-    pub fn new(hit: Hit, include: Include) -> Self {
+    pub fn new(hit: Hit, include: Include, form: &HitForm) -> Self {
         let Document { text, vector, passages, attributes, .. } =
             hit.document.map(|it| *it).unwrap_or_default();
+        let excerpt = form.excerpt.then(|| Excerpt::new(&text, &hit.highlights));
+        let encoded = if form.packs_vectors { Vector::Packed } else { Vector::Numbers };
         let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
             start: span.start,
             end: span.end,
@@ -228,10 +264,11 @@ impl HitBody {
             score_bits: ScoreBits(hit.key.score),
             sort: None,
             highlights: include.highlights.then(|| highlights.collect()),
+            excerpt,
             text: include.text.then_some(text),
-            attributes: include.attributes.then(|| converted(attributes)),
-            vector: vector.filter(|_| include.vector).map(Vector::Numbers),
-            passages: PassageBody::list(passages, Vector::Numbers).filter(|_| include.vector),
+            attributes: include.attributes.then(|| chosen(attributes, form).collect()),
+            vector: vector.filter(|_| include.vector).map(encoded),
+            passages: PassageBody::list(passages, encoded).filter(|_| include.vector),
             passage: hit.passage.map(|best| (*best).into()),
         }
     }
@@ -274,7 +311,7 @@ mod tests {
         });
         for include in [Include::default(), Include { text: true, attributes: true, ..Include::default() }] {
             for hits in [&hits[..], &[]] {
-                let bodies = hits.iter().map(|hit| HitBody::new(hit.clone(), include)).collect();
+                let bodies = hits.iter().map(|hit| HitBody::new(hit.clone(), include, &HitForm::default())).collect();
                 let snapshot = Snapshot(7);
                 let count = Some(9);
                 let receipt = Receipt::default();
@@ -287,7 +324,7 @@ mod tests {
                     profile: None,
                 };
                 let answer = Answer { snapshot, hits: hits.to_vec(), count, ..Answer::default() };
-                let json = SearchResponse::write(answer, Receipt::default(), include, false);
+                let json = SearchResponse::write(answer, Receipt::default(), include, &HitForm::default(), false);
                 assert_eq!(String::from_utf8(json).unwrap(), serde_json::to_string(&expected).unwrap());
             }
         }

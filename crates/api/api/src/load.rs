@@ -19,10 +19,13 @@ pub struct LoadRequest {
     pub replace: bool,
     /// Also writes the ids that were removed in one of these ways.
     pub bring_back: Vec<Removal>,
-    /// Unless this is false, the collection's model, if it has one, gives a vector to each document that is written
-    /// with a text and without a vector.
+    /// Unless this is false, the collection's model, if it has one, embeds each document that is written with a
+    /// text and without a vector. A text that is too long for the model gets passages.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub embed: Option<bool>,
+    /// With `replace`: the model also embeds the documents that have a vector or passages already.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub reembed: bool,
     /// Says what would be done, and writes nothing.
     pub dry_run: bool,
     /// If the request is sent again with the same key, nothing more is written, and the answer names what

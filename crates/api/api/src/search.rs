@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    AccessFilter, DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Scope, Score, Search,
+    AccessFilter, DocId, Error, HitForm, Include, Query, RankKey, Ranking, Result, Rrf, Scope, Score, Search,
     Snapshot, Sort, Syntax, TextQuery, Value, Weights,
 };
 use utoipa::ToSchema;
@@ -68,6 +68,12 @@ pub struct SearchRequest {
     /// Which parts of each hit's document to return.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub include: Vec<Included>,
+    /// Return these attributes of each hit, and no others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attributes: Option<Vec<String>>,
+    /// How to write the hits' vectors. Defaults to `numbers`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector_encoding: Option<VectorEncoding>,
     /// The search fails with `incomplete` if it takes longer than this.
     #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -194,6 +200,16 @@ pub enum Included {
     Highlights,
     /// The passage that gave the document its vector score. The search must have a vector.
     Passage,
+    /// A few lines of the text, from around words that matched.
+    Excerpt,
+}
+
+/// One of the two forms of a vector. `base64` is a quarter as long, and far quicker to write and to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VectorEncoding {
+    Numbers,
+    Base64,
 }
 
 impl SearchRequest {
@@ -223,7 +239,9 @@ impl SearchRequest {
             after: After::of(search),
             count: search.count,
             facets: UniqueMap(converted(search.facets.clone())),
-            include: listed(search.include),
+            include: listed(search.include, &search.form),
+            attributes: search.form.attributes.clone().map(Vec::from_iter),
+            vector_encoding: search.form.packs_vectors.then_some(VectorEncoding::Base64),
             timeout_ms: options.timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u32::MAX)),
             profile: options.profile,
             watch: false,
@@ -269,10 +287,15 @@ impl SearchRequest {
         let wants = |part| self.include.contains(&part);
         let include = Include {
             text: wants(Included::Text),
-            attributes: wants(Included::Attributes),
+            attributes: wants(Included::Attributes) || self.attributes.is_some(),
             vector: wants(Included::Vector),
             highlights: wants(Included::Highlights),
             passage: wants(Included::Passage),
+        };
+        let form = HitForm {
+            excerpt: wants(Included::Excerpt),
+            attributes: self.attributes.map(FromIterator::from_iter),
+            packs_vectors: self.vector_encoding == Some(VectorEncoding::Base64),
         };
         let text = self.text.as_deref().map(TextQuery::new);
         let query = sorted(query(text, self.vector.map(Vec::from), self.fusion)?, self.sort)?;
@@ -288,6 +311,7 @@ impl SearchRequest {
             count: self.count,
             facets: converted(self.facets.0),
             include,
+            form,
             collapse: self.collapse.map(|collapse| collapse.by),
         };
         Ok((search, SearchOptions { timeout, profile: self.profile, request_id: self.request_id }))
@@ -326,13 +350,14 @@ fn spelled_out(query: &TextQuery) -> String {
     words.collect::<Vec<_>>().join(" ")
 }
 
-fn listed(include: Include) -> Vec<Included> {
+fn listed(include: Include, form: &HitForm) -> Vec<Included> {
     let parts = [
         (include.text, Included::Text),
         (include.attributes, Included::Attributes),
         (include.vector, Included::Vector),
         (include.highlights, Included::Highlights),
         (include.passage, Included::Passage),
+        (form.excerpt, Included::Excerpt),
     ];
     parts.into_iter().filter_map(|(wanted, part)| wanted.then_some(part)).collect()
 }

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Number, Value};
 use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse, UniqueMap};
-use tideline_model::{Document, Hit, Include, RankKey, Search, TokenRule, highlights};
+use tideline_model::{Document, Hit, HitForm, Include, RankKey, Search, TokenRule, highlights};
 
 /// A receipt, and the hits that were saved with it.
 pub struct SavedAnswer {
@@ -119,18 +119,19 @@ pub(crate) fn check_content(
     rule: TokenRule,
 ) -> Result<()> {
     let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: true };
-    let highlights = match saved.highlights {
-        Some(_) => highlights(&document.text, search, rule, &|| false)?,
-        None => Vec::new(),
+    let highlights = match saved.highlights.is_some() || saved.excerpt.is_some() {
+        true => highlights(&document.text, search, rule, &|| false)?,
+        false => Vec::new(),
     };
     let passage = search.query.vector().and_then(|query| document.best_passage(query)).map(Box::new);
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
+    let form = HitForm { excerpt: saved.excerpt.is_some(), ..search.form.clone() };
     let truth =
-        HitBody::new(Hit { key, document: Some(document.clone().into()), highlights, passage }, include);
+        HitBody::new(Hit { key, document: Some(document.clone().into()), highlights, passage }, include, &form);
     let (saved_json, truth) = (serde_json::to_value(saved)?, serde_json::to_value(truth)?);
     for (field, value) in saved_json.as_object().context("a hit is an object")? {
         let is_content =
-            ["text", "attributes", "vector", "passages", "passage", "highlights"].contains(&field.as_str());
+            ["text", "attributes", "vector", "passages", "passage", "highlights", "excerpt"].contains(&field.as_str());
         ensure!(!is_content || *value == truth[field], "the {field} of {} is not the archive's", saved.id);
     }
     Ok(())

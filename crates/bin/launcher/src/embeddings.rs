@@ -14,6 +14,8 @@ pub struct EmbeddingSettings {
     /// A file with a key that is sent to the endpoint as a bearer token.
     pub key_file: Option<PathBuf>,
     pub timeout_ms: Option<u64>,
+    /// How many tokens of a text the model reads.
+    pub max_tokens: Option<usize>,
     pub max_characters: Option<usize>,
     /// Text to put before each query, such as `search_query: `, for a model that was trained to
     /// expect it.

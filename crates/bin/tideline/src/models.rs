@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tideline_launcher::EmbeddingSettings;
 use tideline_server::{EmbeddingModels, ModelEndpoint};
 
 const DEFAULT_TIMEOUT_MS: u64 = 20_000;
-/// This is about 500 tokens of English, which is as much as most small models read.
-const DEFAULT_MAX_CHARACTERS: usize = 2000;
+/// The window of all-MiniLM, which is among the smallest.
+const DEFAULT_MAX_TOKENS: usize = 256;
+/// About twice as many as English has, so that by default the limit on tokens decides.
+const CHARACTERS_A_TOKEN: usize = 8;
 
 #[derive(clap::Args)]
 pub struct ModelFlags {
@@ -32,12 +34,16 @@ impl ModelFlags {
 
 fn endpoint(settings: EmbeddingSettings) -> Result<ModelEndpoint> {
     let read = |path| std::fs::read_to_string(&path).with_context(|| format!("can't read {path:?}"));
+    let max_tokens = settings.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
+    let max_characters = settings.max_characters.unwrap_or(max_tokens.saturating_mul(CHARACTERS_A_TOKEN));
+    ensure!(max_tokens > 0 && max_characters > 0, "max_tokens and max_characters can't be 0");
     Ok(ModelEndpoint {
         key: settings.key_file.map(read).transpose()?.map(|key| key.trim().to_owned()),
         model: settings.model,
         url: settings.url,
         timeout: Duration::from_millis(settings.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
-        max_characters: settings.max_characters.unwrap_or(DEFAULT_MAX_CHARACTERS),
+        max_tokens,
+        max_characters,
         query_prefix: settings.query_prefix,
         document_prefix: settings.document_prefix,
     })

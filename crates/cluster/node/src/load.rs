@@ -39,6 +39,8 @@ pub struct Load {
     pub brings_back_purged: bool,
     /// Whether the caller gives the documents of each plan the vectors that they lack, if there is a model.
     pub embeds: bool,
+    /// Whether a document with a text loses the vectors that its record doesn't give, so that it is embedded again.
+    pub reembeds: bool,
 }
 
 /// One document of a load, as far as the input describes it.
@@ -147,6 +149,9 @@ impl Load {
         if let Some(name) = self.columns.iter().find(|&name| !schema.attributes.contains_key(name)) {
             return Err(Error::invalid(format!("columns: the collection has no attribute {name:?}")));
         }
+        if self.reembeds && !(self.replaces && self.embeds && schema.model.is_some()) {
+            return Err(Error::invalid("reembed: it needs `replace`, `embed` and a collection with a model"));
+        }
         let mut ids = BTreeSet::new();
         for (place, Record { document, .. }) in self.records.iter_mut().enumerate() {
             let located = |error| Error::invalid(format!("documents[{place}].{error}"));
@@ -160,13 +165,17 @@ impl Load {
 
     fn digest(&self) -> Digest {
         let flags =
-            [self.replaces, self.brings_back_deleted, self.brings_back_purged, self.embeds].map(u8::from);
+            [self.replaces, self.brings_back_deleted, self.brings_back_purged, self.embeds, self.reembeds].map(u8::from);
         let columns = Digest::of_fields(self.columns.iter().map(String::as_bytes));
         let records = Digest::of_set(self.records.iter().map(|record| {
             let fields = [&record.document.digest().0[..], &[record.has_text.into()]];
             Digest::of_fields(fields.into_iter().chain(record.emptied.iter().map(String::as_bytes)))
         }));
         Digest::of_fields([&b"load"[..], &flags, &columns.0, &records.0])
+    }
+
+    fn renews(&self, document: &Document) -> bool {
+        self.reembeds && !document.text.trim().is_empty()
     }
 
     /// Whether the record says what the attribute's value is, or that it has none.
@@ -209,7 +218,7 @@ impl Load {
             stored.passages.clear();
             stored.vector.take_if(|_| schema.model.is_some());
         }
-        if vector.is_some() || !passages.is_empty() {
+        if vector.is_some() || !passages.is_empty() || self.renews(&stored) {
             (stored.vector, stored.passages) = (vector.clone(), passages.clone());
         }
         stored.attributes.retain(|name, _| !self.owns(record, name) || outdated.contains(name));
@@ -224,7 +233,7 @@ impl LoadPlan {
         self.documents.values()
     }
 
-    /// Lets the caller add a validated vector to each of those, or take it out by giving it another verdict.
+    /// Lets the caller add validated vectors to each of those, or take it out by giving it another verdict.
     pub fn revise(&mut self, mut revise: impl FnMut(&mut Document) -> Option<Verdict>) {
         self.documents.retain(|&place, document| {
             let Some(verdict) = revise(document) else { return true };
@@ -415,7 +424,7 @@ impl<'a> Loader<'a> {
             false if !is_same && !load.replaces => Verdict::Different(differences),
             _ if !doubtful.is_empty() => Verdict::Different(doubtful),
             true => Verdict::Inserted,
-            false if !is_same => Verdict::Replaced,
+            false if !is_same || load.renews(&stored) => Verdict::Replaced,
             false if load.replaces && self.embeds() && lacks_vector(&stored) => Verdict::Replaced,
             false if !overruled.is_empty() => Verdict::Overruled,
             false => Verdict::Unchanged,

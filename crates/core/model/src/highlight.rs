@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crate::excerpt::REACH_BYTES;
+use crate::gist::body_start;
 use crate::{Filter, Held, Match, Pacer, Pattern, Result, Search, TokenRule, TokenTest, analyzer, run_steps};
 
 /// A text is analyzed in pieces of about this size.
@@ -14,8 +16,13 @@ const WORD_EFFORT: usize = 100;
 const TOKEN_EFFORT: usize = 50;
 const TEST_EFFORT: usize = 10;
 
-/// A token, and the bytes of the text that it came from.
-type Token = (String, Range<usize>);
+/// The tokens of one piece of a text. They share one buffer, since most are dropped at once.
+#[derive(Default)]
+struct Tokens {
+    joined: String,
+    /// Where each token lies in `joined`, and the bytes of the text that it came from.
+    places: Vec<[Range<usize>; 2]>,
+}
 
 /// The byte ranges of `text` to highlight, ascending and disjoint. The search must have been
 /// validated for a collection with this `rule`.
@@ -23,6 +30,8 @@ type Token = (String, Range<usize>);
 /// They cover each term of the query, and each word or phrase that a `match` filter asks for and
 /// doesn't negate. The sides of a `W/n` are highlighted wherever they occur, whether or not they
 /// are near each other. A search of an attribute highlights nothing in the text.
+///
+/// If the search wants them only for an excerpt, those beyond its reach may be left out.
 pub fn highlights(
     text: &str,
     search: &Search,
@@ -47,18 +56,30 @@ pub async fn highlights_in_steps(
     if let Some(filter) = &search.filter {
         filter.wanted_phrases(true, &mut phrases);
     }
+    if terms.is_empty() && phrases.is_empty() {
+        return Ok(Vec::new());
+    }
     pace.spend(WORD_EFFORT * phrases.iter().map(Vec::len).sum::<usize>()).await;
     let mut recent = RecentTokens::new(phrases.iter().map(|phrase| phrase.len()).max().unwrap_or(0));
     let mut marked = Vec::new();
     let mut held = pace.room.held();
     let mut end = 0;
-    while end < text.len() {
+    let body = (search.form.excerpt && !search.include.highlights).then(|| body_start(text));
+    let is_beyond_reach = |marked: &[Range<usize>], recent: &RecentTokens, end: usize| {
+        let first = body.and_then(|body| marked.get(marked.partition_point(|it| it.start < body)));
+        // A phrase that has begun may still lengthen a highlight.
+        let settled = recent.tokens.back().map_or(end, |&(_, start)| start);
+        first.is_some_and(|first| settled >= first.start + REACH_BYTES)
+    };
+    while end < text.len() && !is_beyond_reach(&marked, &recent, end) {
         let piece = end..analyzer::cut_from(text, end + PIECE_BYTES);
         end = piece.end;
         pace.spend(BYTE_EFFORT * piece.len()).await;
         let mut held_for_piece = pace.room.held();
-        for (token, bytes) in tokens_of(text, piece, rule, &mut held_for_piece)? {
-            let is_term = terms.binary_search_by(|term| term.term.as_str().cmp(&token)).is_ok();
+        let Tokens { joined, places } = tokens_of(text, piece, rule, &mut held_for_piece)?;
+        for [token, bytes] in places {
+            let token = &joined[token];
+            let is_term = terms.binary_search_by(|term| term.term.as_str().cmp(token)).is_ok();
             recent.push(token, bytes.start);
             let starts = [recent.first_start(&phrases, pace).await, is_term.then_some(bytes.start)];
             if let Some(start) = starts.into_iter().flatten().min() {
@@ -72,13 +93,17 @@ pub async fn highlights_in_steps(
 }
 
 /// Some texts can't be cut anywhere, so even the tokens of a piece must be reserved.
-fn tokens_of(text: &str, piece: Range<usize>, rule: TokenRule, held: &mut Held) -> Result<Vec<Token>> {
+fn tokens_of(text: &str, piece: Range<usize>, rule: TokenRule, held: &mut Held) -> Result<Tokens> {
     held.add(analyzer::memory_for_marks(&text[piece.clone()]))?;
-    let mut tokens = Ok(Vec::new());
+    let mut tokens = Ok(Tokens::default());
     rule.for_each_token(&text[piece.clone()], |token, bytes| {
         let Ok(found) = &mut tokens else { return };
-        match held.add(2 * size_of::<Token>() + token.len()) {
-            Ok(()) => found.push((token.to_owned(), piece.start + bytes.start..piece.start + bytes.end)),
+        match held.add(2 * (size_of::<[Range<usize>; 2]>() + token.len())) {
+            Ok(()) => {
+let start = found.joined.len();
+found.joined.push_str(token);
+found.places.push([start..found.joined.len(), piece.start + bytes.start..piece.start + bytes.end]);
+}
             Err(error) => tokens = Err(error),
         }
     });
@@ -105,10 +130,12 @@ impl RecentTokens {
         Self { tokens: VecDeque::new(), most }
     }
 
-    fn push(&mut self, token: String, start: usize) {
+    fn push(&mut self, token: &str, start: usize) {
         if self.most > 0 {
-            self.tokens.push_front((token, start));
-            self.tokens.truncate(self.most);
+            let oldest = if self.tokens.len() == self.most { self.tokens.pop_back() } else { None };
+            let (mut buffer, _) = oldest.unwrap_or_default();
+            token.clone_into(&mut buffer);
+            self.tokens.push_front((buffer, start));
         }
     }
 

@@ -12,9 +12,11 @@ mod date;
 mod digest;
 mod document;
 mod error;
+mod excerpt;
 mod expression;
 mod facet;
 mod filter;
+mod gist;
 mod grant;
 mod held;
 mod highlight;
@@ -48,9 +50,11 @@ pub use date::Date;
 pub use digest::Digest;
 pub use document::{Change, Document, HistoryPage, PatchGroup, Presence, Write};
 pub use error::{Error, ErrorCode, Result};
+pub use excerpt::excerpt;
 pub use expression::{Match, Pattern, Position, Syntax, TokenTest, looks_like_expression};
 pub use facet::{Bucket, Details, Facet, Period};
 pub use filter::{Filter, Related, Similar, Written};
+pub use gist::Gist;
 pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
 pub use held::{Held, Reserved, Room};
 pub use highlight::{highlights, highlights_in_steps};
@@ -60,7 +64,7 @@ pub use like::Like;
 pub use passage::{BestPassage, Passage};
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{
-    Answer, CutoffChange, Hit, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking, RankingKind, Rrf,
+    Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking, RankingKind, Rrf,
     Search, TextQuery, Weights,
 };
 pub use rank::{RankKey, Score};

@@ -1,6 +1,6 @@
 //! Searches and their answers, as nodes see them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,6 +33,9 @@ pub struct Search {
     /// The facets to compute, by the name of their attribute.
     pub facets: BTreeMap<String, Facet>,
     pub include: Include,
+    /// Only the coordinator needs it, so it is in no message.
+    #[serde(skip)]
+    pub form: HitForm,
 }
 
 impl Search {
@@ -53,6 +56,7 @@ impl Search {
             count: false,
             facets: BTreeMap::new(),
             include,
+            form: HitForm::default(),
         }
     }
 
@@ -205,6 +209,17 @@ pub struct Include {
     /// The passage that gave the document its vector score.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub passage: bool,
+}
+
+/// The ways in which a reply can be made smaller than the parts that it includes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HitForm {
+    /// Whether each hit has a few lines of its text, with their highlights.
+    pub excerpt: bool,
+    /// The only attributes to return.
+    pub attributes: Option<BTreeSet<String>>,
+    /// Whether vectors are returned in base64, and not as numbers.
+    pub packs_vectors: bool,
 }
 
 /// The result of a search, which has been proven complete.

@@ -28,7 +28,9 @@ pub struct ModelEndpoint {
     pub url: String,
     pub key: Option<String>,
     pub timeout: Duration,
-    /// Texts are cut to this length, because a model reads only so much of one.
+    /// The model's window. A document's passages are made to fit it.
+    pub max_tokens: usize,
+    /// No longer text is sent. A query is cut to this length.
     pub max_characters: usize,
     pub query_prefix: String,
     pub document_prefix: String,

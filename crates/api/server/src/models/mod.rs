@@ -3,25 +3,28 @@
 //! Only the node's configuration can name an endpoint. If a request could, any API key could make
 //! the node send documents to an outsider, or reach hosts behind the firewall.
 
+mod coverage;
 mod endpoint;
-mod gist;
 mod run;
+mod splitter;
 mod supply;
 
 use std::collections::BTreeMap;
 
 use tideline_api::{EmbedRequest, TextRole};
-use tideline_model::{Document, Error, ErrorCode, Result, Schema};
+use tideline_model::{Document, Error, ErrorCode, Gist, Result, Schema};
 use tokio::time::Instant;
 
+use self::coverage::Unfinished;
 pub use self::endpoint::ModelEndpoint;
 use self::endpoint::{Endpoint, Fault};
-use self::run::{Embedded, Run};
+use self::run::{Embedded, Reading, Run};
 pub use self::supply::VectorSupply;
 
 /// The embedding models that this node is configured for, by name.
 pub struct EmbeddingModels {
     endpoints: BTreeMap<String, Endpoint>,
+    unfinished: Unfinished,
 }
 
 impl EmbeddingModels {
@@ -40,7 +43,7 @@ impl EmbeddingModels {
                 return Err(Error::invalid(format!("model {model:?} is configured twice")));
             }
         }
-        Ok(Self { endpoints: by_model })
+        Ok(Self { endpoints: by_model, unfinished: Unfinished::default() })
     }
 
     /// Returns one vector for each text, from the collection's model. It fails unless they have the
@@ -53,6 +56,11 @@ impl EmbeddingModels {
         if texts.iter().any(|text| text.trim().is_empty()) {
             return Err(Error::invalid("a text to embed can't be blank"));
         }
+        let most = endpoint.settings.max_characters;
+        let texts = Vec::from_iter(texts.iter().map(|text| match role {
+            TextRole::Query => text.trim().chars().take(most).collect(),
+            TextRole::Document => Gist::of(text, most).text().to_owned(),
+        }));
         let texts = Vec::from_iter(texts.iter().map(String::as_str));
         let mut run = Run::new(endpoint, role, texts.len());
         let mut vectors = Vec::new();
@@ -61,7 +69,7 @@ impl EmbeddingModels {
             for embedded in checked(next, schema)? {
                 let place = vectors.len() + 1;
                 let refused = |reason| Error::invalid(format!("the model refuses text {place}: {reason}"));
-                vectors.push(embedded.map_err(refused)?);
+                vectors.push(embedded.map_err(refused)?.vector);
             }
         }
         Ok(vectors)
@@ -85,7 +93,7 @@ fn checked(outcome: Result<Vec<Embedded>, Fault>, schema: &Schema) -> Result<Vec
     let model = schema.model.as_deref().unwrap_or_default();
     let error = |fault| error_for(fault).within(format_args!("model {model:?}"));
     let embedded = outcome.map_err(error)?;
-    for vector in embedded.iter().flatten() {
+    for Reading { vector, .. } in embedded.iter().flatten() {
         if let Some(dimensions) = schema.dimensions.filter(|&it| it as usize != vector.len()) {
             let message = format!(
                 "model {model:?} gives {} dimensions, but the collection has {dimensions}",

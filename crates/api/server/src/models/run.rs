@@ -9,7 +9,6 @@ use tideline_api::{EmbedRequest, TextRole};
 use tokio::time::Instant;
 
 use super::endpoint::{Endpoint, Fault};
-use super::gist::gist;
 
 /// A transformer on one core takes a fifth of a second for a text, and several loads are embedded at
 /// once. Calls of a fixed size would then pass the timeout, and each retry would add to the queue.
@@ -21,7 +20,13 @@ const SHORTEST_CUT_CHARACTERS: usize = 100;
 const HARMLESS_TEXT: &str = "hello";
 
 /// A text's vector, or why the model has none for it.
-pub type Embedded = Result<Vec<f32>, String>;
+pub type Embedded = Result<Reading, String>;
+
+pub struct Reading {
+    pub vector: Vec<f32>,
+    /// How much of the text it is of. That is all, unless the text had to be cut.
+    pub bytes: usize,
+}
 
 pub struct Run<'a> {
     endpoint: &'a Endpoint,
@@ -36,14 +41,15 @@ impl<'a> Run<'a> {
 
     /// Embeds the first of the texts, and as many more as fit into the same call.
     pub async fn embed_next(&mut self, texts: &[&str]) -> Result<Vec<Embedded>, Fault> {
-        let mut inputs = Vec::from_iter(texts.iter().take(self.call_size).map(|text| self.input(text)));
+        let mut inputs = Vec::from_iter(texts.iter().take(self.call_size).map(|&text| text.to_owned()));
         while inputs.len() > 1 {
             let began = Instant::now();
             match self.endpoint.call(&inputs, self.role).await {
                 Err(Fault::Refused { .. }) => inputs.truncate(inputs.len() / 2),
                 vectors => {
                     self.call_size = next_call_size(inputs.len(), began.elapsed());
-                    return Ok(vectors?.into_iter().map(Ok).collect());
+                    let whole = |(vector, text): (_, &String)| Ok(Reading { vector, bytes: text.len() });
+return Ok(vectors?.into_iter().zip(&inputs).map(whole).collect());
                 }
             }
         }
@@ -53,21 +59,13 @@ impl<'a> Run<'a> {
         Ok(vec![embedded])
     }
 
-    fn input(&self, text: &str) -> String {
-        let most = self.endpoint.settings.max_characters;
-        match self.role {
-            TextRole::Query => text.trim().chars().take(most).collect(),
-            TextRole::Document => gist(text, most),
-        }
-    }
-
     async fn embed_alone(&self, mut text: String) -> Result<Embedded, Fault> {
         let mut is_second_try = false;
         loop {
             let (reason, may_be_chance) =
                 match self.endpoint.call(std::slice::from_ref(&text), self.role).await {
                     Err(Fault::Refused { reason, may_be_chance }) => (reason, may_be_chance),
-                    vectors => return Ok(Ok(vectors?.swap_remove(0))),
+                    vectors => return Ok(Ok(Reading { vector: vectors?.swap_remove(0), bytes: text.len() })),
                 };
             // If this fails too, the text is not to blame.
             self.endpoint.call(&[HARMLESS_TEXT.to_owned()], self.role).await?;

@@ -1,18 +1,20 @@
-//! Gives vectors to the documents that a load is about to write.
+//! Gives vectors or passages to the documents that a load is about to write.
 //!
 //! A model may need minutes for a batch, and a client waits only seconds. So one request embeds for a limited time
 //! and writes what it has by then, and the client sends the rest again. See journal/embedding-in-the-load.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tideline_api::{EmbedRequest, TextRole};
-use tideline_model::{Digest, Document, Result, Schema};
+use tideline_model::{Digest, Result, Schema};
 use tideline_node::{LoadPlan, Verdict, lacks_vector};
-use tideline_runtime::{Charge, Memory, Purpose};
+use tideline_runtime::{Charge, Env, Purpose};
 use tokio::time::{Instant, sleep_until};
 
-use super::endpoint::{Fault, Pause};
+use super::coverage::Coverage;
+use super::endpoint::{Fault, ModelEndpoint, Pause};
+use super::splitter::Window;
 use super::run::{Embedded, Run};
 use super::{EmbeddingModels, checked};
 
@@ -20,32 +22,38 @@ use super::{EmbeddingModels, checked};
 const TIME_FOR_A_REQUEST: Duration = Duration::from_secs(10);
 /// Nor is one begun once the vectors have this size, since a body of short texts doesn't bound it.
 const MAX_VECTOR_BYTES: usize = 8 << 20;
+/// No further document is written once those before it have been given vectors of this size.
+const MAX_GIVEN_BYTES: usize = 4 * MAX_VECTOR_BYTES;
 /// A load waits for an endpoint that asks for pauses, unless they add up to more than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(10 * 60);
+/// Besides the gist, there is the copy that goes to the splitter's thread, and the splitter's own.
+const COPIES_WHILE_SPLITTING: u64 = 2;
 
 /// The vectors of one request, which may need several plans.
 pub struct VectorSupply<'a> {
     models: &'a EmbeddingModels,
-    memory: &'a Memory,
+    env: &'a Env,
     /// It is set at the first call, so that a slow plan can't use up the time.
     deadline: Option<Instant>,
-    /// By the digest of the text, so that equal texts are embedded once.
-    embedded: BTreeMap<Digest, Embedded>,
-    charges: Vec<Charge>,
+    /// By [`key_of`] the text, so that equal texts are embedded once.
+    embedded: BTreeMap<Digest, Coverage>,
+    vector_bytes: usize,
+    /// The memory of the vectors in the last plan.
+    given: Option<Charge>,
 }
 
 impl<'a> VectorSupply<'a> {
-    pub fn new(models: &'a EmbeddingModels, memory: &'a Memory) -> Self {
-        Self { models, memory, deadline: None, embedded: BTreeMap::new(), charges: Vec::new() }
+    pub fn new(models: &'a EmbeddingModels, env: &'a Env) -> Self {
+        Self { models, env, deadline: None, embedded: BTreeMap::new(), vector_bytes: 0, given: None }
     }
 
-    /// Afterwards every document of the plan that has a text has a vector. The others have been taken out.
+    /// Afterwards every document of the plan that has a text is embedded. The others have been taken out.
     pub async fn complete(&mut self, plan: &mut LoadPlan, schema: &Schema) -> Result<()> {
         let mut wanted = BTreeMap::new();
         let (mut missing, mut seen) = (Vec::new(), BTreeSet::new());
         for document in plan.documents().filter(|document| lacks_vector(document)) {
             tokio::task::coop::consume_budget().await;
-            let digest = Digest::of(document.text.as_bytes());
+            let digest = key_of(&document.text, schema);
             if !self.embedded.contains_key(&digest) && seen.insert(digest) {
                 missing.push((digest, document.text.as_str()));
             }
@@ -54,51 +62,99 @@ impl<'a> VectorSupply<'a> {
         if !missing.is_empty() {
             self.embed(&missing, schema).await?;
         }
+        // Each copy of a text gets a copy of its vectors, so these are bounded too.
+        let mut given_bytes = 0;
         plan.revise(|document| match self.embedded.get(wanted.get(&document.id)?) {
-            Some(Ok(vector)) => {
-                document.vector = Some(vector.clone());
-                None
+            Some(coverage) if given_bytes < MAX_GIVEN_BYTES => {
+                given_bytes += coverage.vector_bytes();
+                coverage.give_to(document).err().map(Verdict::Unembedded)
             }
-            Some(Err(reason)) => Some(Verdict::Unembedded(reason.clone())),
-            None => Some(Verdict::Pending),
+            _ => Some(Verdict::Pending),
         });
+        self.given = Some(self.env.memory.reserve(given_bytes as u64, Purpose::Growth)?);
         Ok(())
     }
 
     /// Embeds texts in order until a limit is reached. A failure is left for the next request to meet, if this one
     /// has vectors that would be lost with it.
-    async fn embed(&mut self, mut rest: &[(Digest, &str)], schema: &Schema) -> Result<()> {
+    async fn embed(&mut self, texts: &[(Digest, &str)], schema: &Schema) -> Result<()> {
+        let mut begun = VecDeque::new();
+        let outcome = self.advance(&mut begun, texts.iter(), schema).await;
+        // Pieces are sent in order, so only the first of the texts can have gained any vectors.
+        if let Some((key, coverage)) = begun.pop_front() {
+            self.models.unfinished.keep(key, coverage);
+        }
+        outcome
+    }
+
+    async fn advance(
+        &mut self,
+        begun: &mut VecDeque<(Digest, Coverage)>,
+        mut rest: std::slice::Iter<'_, (Digest, &str)>,
+        schema: &Schema,
+    ) -> Result<()> {
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + TIME_FOR_A_REQUEST);
-        let vector_bytes = schema.dimensions.unwrap_or(0) as usize * size_of::<f32>();
-        let mut run = Run::new(self.models.endpoint(schema)?, TextRole::Document, 1);
-        while !rest.is_empty()
-            && Instant::now() < deadline
-            && self.embedded.len() * vector_bytes < MAX_VECTOR_BYTES
-        {
-            let texts = Vec::from_iter(rest.iter().take(EmbedRequest::MAX_TEXTS).map(|(_, text)| *text));
-            let embedded = match run.embed_next(&texts).await {
+        let endpoint = self.models.endpoint(schema)?;
+        let mut run = Run::new(endpoint, TextRole::Document, 1);
+        while Instant::now() < deadline && self.vector_bytes < MAX_VECTOR_BYTES {
+            let pieces = next_pieces(begun);
+            if pieces.len() < EmbedRequest::MAX_TEXTS
+                && let Some(&(key, text)) = rest.next()
+            {
+                match self.begin(&key, text, &endpoint.settings).await? {
+                    coverage if coverage.is_finished() => _ = self.embedded.insert(key, coverage),
+                    coverage => begun.push_back((key, coverage)),
+                }
+                continue;
+            }
+            if pieces.is_empty() {
+                break;
+            }
+            match run.embed_next(&pieces).await {
                 Err(Fault::Paused(Pause { since, until, .. })) if until - since <= LONGEST_WAIT => {
-                    sleep_until(until.min(deadline)).await;
-                    continue;
+                    sleep_until(until.min(deadline)).await
                 }
                 Err(_) if !self.embedded.is_empty() => break,
-                outcome => checked(outcome, schema)?,
-            };
-            // Each vector is held here, and in the plan.
-            self.charges
-                .push(self.memory.reserve((2 * embedded.len() * vector_bytes) as u64, Purpose::Growth)?);
-            let (done, later) = rest.split_at(embedded.len());
-            let scaled = embedded.into_iter().map(|embedded| scaled(embedded?, schema));
-            self.embedded.extend(done.iter().map(|(digest, _)| *digest).zip(scaled));
-            rest = later;
+                outcome => self.hand_out(checked(outcome, schema)?, begun, schema)?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn begin(&self, key: &Digest, text: &str, model: &ModelEndpoint) -> Result<Coverage> {
+        if let Some(coverage) = self.models.unfinished.take(key) {
+            return Ok(coverage);
+        }
+        let window = Window::new(model.max_tokens, model.max_characters, &model.document_prefix);
+        let bytes = text.len() as u64;
+        let _while_splitting = self.env.memory.reserve(COPIES_WHILE_SPLITTING * bytes, Purpose::Growth)?;
+        let (charge, text) = (self.env.memory.reserve(bytes, Purpose::Growth)?, text.to_owned());
+        Ok(self.env.compute(bytes, move || Coverage::begin(&text, window, charge)).await)
+    }
+
+    /// Gives the answers of one call to the texts whose pieces they are for.
+    fn hand_out(
+        &mut self,
+        answers: Vec<Embedded>,
+        begun: &mut VecDeque<(Digest, Coverage)>,
+        schema: &Schema,
+    ) -> Result<()> {
+        for answer in answers {
+            self.vector_bytes += answer.as_ref().map_or(0, |reading| size_of_val(&reading.vector[..]));
+            begun.front_mut().expect("a piece was sent").1.accept(answer, schema, &self.env.memory)?;
+            self.embedded.extend(begun.pop_front_if(|(_, coverage)| coverage.is_finished()));
         }
         Ok(())
     }
 }
 
-/// The vector as the collection stores it. Under `cosine` that can't be the zero vector.
-fn scaled(vector: Vec<f32>, schema: &Schema) -> Embedded {
-    let document = Document { id: "any".into(), vector: Some(vector), ..Document::default() };
-    let document = schema.validate_document(document).map_err(|error| format!("the model's {error}"))?;
-    Ok(document.vector.expect("validation keeps a vector"))
+/// As many of the waiting pieces as one call may have.
+fn next_pieces(begun: &VecDeque<(Digest, Coverage)>) -> Vec<&str> {
+    begun.iter().flat_map(|(_, coverage)| coverage.waiting()).take(EmbedRequest::MAX_TEXTS).collect()
+}
+
+/// Equal keys stand for equal passages. The metric counts because it decides whether vectors are scaled.
+fn key_of(text: &str, schema: &Schema) -> Digest {
+    let model = schema.model.as_deref().unwrap_or_default();
+    Digest::of_fields([model.as_bytes(), &[schema.metric as u8], text.as_bytes()])
 }

@@ -5,6 +5,7 @@ mod batch;
 mod cluster;
 mod collections;
 mod console;
+mod defaults;
 mod documents;
 mod embed;
 mod health;
@@ -105,7 +106,7 @@ pub fn router(app: Arc<App>) -> Router {
     describe_users(&mut description);
     let patterns: Arc<[String]> = description.paths.paths.keys().cloned().collect();
     // It needs no key, so all who ask share one copy.
-    let description = Bytes::from(to_json(&description));
+    let description = Bytes::from(to_json(&defaults::in_words(&description)));
     router
         .route("/openapi.json", get(move || async move { encoded(description) }))
         .route_layer(middleware::from_fn_with_state(app.clone(), authorize))

@@ -95,7 +95,7 @@ fn check_confinement(caller: &Caller, asked: &OriginalRequest) -> Result<()> {
 }
 
 async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Options) -> HandlerResult {
-    let include = search.include;
+    let (include, form) = (search.include, search.form.clone());
     let window = if let Query::Rrf(rrf) = &search.query { Some(rrf.window) } else { None };
     let candidates = app.responses.reserve(&search)?;
     let answer = answer_again(&app.node, &receipt, search, options).await?;
@@ -107,7 +107,7 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
     app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     let count = answer.count;
     let response =
-        app.responses.send(bytes, move || SearchResponse::write(answer, receipt, include, false)).await?;
+        app.responses.send(bytes, move || SearchResponse::write(answer, receipt, include, &form, false)).await?;
     Ok(with_audited_snapshot(name, snapshot, with_window(window, count, response)))
 }
 

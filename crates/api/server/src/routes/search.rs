@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use tideline_api::{Done, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse};
-use tideline_model::{Answer, Error, ErrorCode, Include, Result, Search};
+use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search};
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
 use tideline_signature::SecretKey;
@@ -32,6 +32,7 @@ pub(super) struct ReplyForm {
     /// The request as the receipt will record it.
     request: SearchRequest,
     include: Include,
+    hits: HitForm,
     has_profile: bool,
 }
 
@@ -40,7 +41,7 @@ impl SearchParts {
         let essentials = request.essentials();
         let is_watched = request.watch;
         let (search, asked) = request.into_parts()?;
-        let form = ReplyForm { request: essentials, include: search.include, has_profile: asked.profile };
+        let form = ReplyForm { request: essentials, include: search.include, hits: search.form.clone(), has_profile: asked.profile };
         Ok(Self { form, is_watched, search, asked })
     }
 }
@@ -64,7 +65,7 @@ impl ReplyForm {
     ) -> Vec<u8> {
         let mut receipt = Receipt::new(collection, &self.request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);
-        SearchResponse::write(answer, receipt.signed(key), self.include, self.has_profile)
+        SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile)
     }
 }
 

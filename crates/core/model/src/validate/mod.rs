@@ -148,6 +148,9 @@ impl Schema {
                 self.validate_vector(&mut rrf.vector)?;
             }
         }
+        for name in search.form.attributes.iter().flatten() {
+            self.kind_of(name).map_err(|error| error.within("attributes"))?;
+        }
         if search.include.passage && search.query.vector().is_none() {
             return Err(Error::invalid("include: `passage` needs a search with a vector"));
         }

@@ -1,32 +1,84 @@
-//! Chooses the part of a document that a model is given.
+//! Chooses the part of a document that says what it is about, for a model to embed and for an excerpt.
 //!
 //! The text of a message begins with its headers, whether it comes from a mailbox or from a load file. A list of
 //! recipients can fill all that a model reads, and the message could then not be found by what it says.
 
+use std::ops::Range;
+
+/// A body is looked for no further than this, since that is done for each hit of a search.
+const MAX_HEADING_BYTES: usize = 64 << 10;
 /// The headers that say nothing of what a message is about. So do all with a hyphen, such as `Message-ID`.
 const ROUTING_HEADERS: [&str; 9] =
     ["from", "to", "cc", "bcc", "date", "sent", "sender", "received", "attachments"];
 
-/// The text with each block of headers reduced to its subject, cut to `max_characters`. A block may also come
-/// after a banner, or begin a forwarded message. A text that would leave nothing stays whole.
-pub fn gist(text: &str, max_characters: usize) -> String {
-    let (text, mut kept) = (text.trim(), String::new());
-    let mut rest = text;
-    // No character has more than four bytes.
-    while !rest.is_empty() && kept.len() / 4 < max_characters {
-        let block = Block::at(rest);
-        if block.headers >= 2 && block.has_address {
-            kept.extend(block.subject.iter().filter(|it| !it.is_empty()).flat_map(|it| [*it, "\n\n"]));
-            rest = block.rest.trim_start();
-        } else {
-            let line = rest.split_inclusive('\n').next().map_or(0, str::len);
-            let (passed, later) = rest.split_at(line.max(rest.len() - block.rest.len()));
-            kept.push_str(passed);
-            rest = later;
+/// A text with each block of headers reduced to its subject. A block may also come after a banner, or begin a
+/// forwarded message. A text that would leave nothing stays whole.
+pub struct Gist {
+    text: String,
+    /// For each stretch that was copied, where it begins here and where it lies in the original.
+    stretches: Vec<(usize, Range<usize>)>,
+}
+
+impl Gist {
+    /// The gist is cut to `max_characters`.
+    pub fn of(original: &str, max_characters: usize) -> Self {
+        let mut gist = Self { text: String::new(), stretches: Vec::new() };
+        let mut rest = original.trim();
+        // No character has more than four bytes.
+        while !rest.is_empty() && gist.text.len() / 4 < max_characters {
+            let block = Block::at(rest);
+            if block.is_of_message() {
+                if let Some(subject) = block.subject.filter(|it| !it.is_empty()) {
+                    gist.copy(subject, original);
+                    gist.text.push_str("\n\n");
+                }
+                rest = block.rest.trim_start();
+            } else {
+                let line = rest.split_inclusive('\n').next().map_or(0, str::len);
+                let (passed, later) = rest.split_at(line.max(rest.len() - block.rest.len()));
+                gist.copy(passed, original);
+                rest = later;
+            }
         }
+        if gist.text.is_empty() {
+            gist.copy(original.trim(), original);
+        }
+        let kept = gist.text.trim_end();
+        gist.text.truncate(kept.char_indices().nth(max_characters).map_or(kept.len(), |(end, _)| end));
+        gist
     }
-    let kept = Some(kept.trim_end()).filter(|it| !it.is_empty()).unwrap_or(text);
-    kept.chars().take(max_characters).collect()
+
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// The range of the original that this range of the gist was made from, with any headers in between.
+    pub fn origin(&self, range: Range<usize>) -> Range<usize> {
+        let origin = |at: usize, byte: usize| {
+            let (start, stretch) = &self.stretches[self.stretches.partition_point(|it| it.0 <= byte) - 1];
+            stretch.end.min(stretch.start + (at - start))
+        };
+        origin(range.start, range.start)..origin(range.end, range.start.max(range.end.saturating_sub(1)))
+    }
+
+    /// Appends `part`, which is a slice of the original.
+    fn copy(&mut self, part: &str, original: &str) {
+        let start = part.as_ptr().addr() - original.as_ptr().addr();
+        match self.stretches.last_mut() {
+            Some((_, last)) if last.end == start => last.end += part.len(),
+            _ => self.stretches.push((self.text.len(), start..start + part.len())),
+        }
+        self.text.push_str(part);
+    }
+}
+
+/// Where the text begins after any blanks, and after a message's headers if something follows those.
+pub(crate) fn body_start(text: &str) -> usize {
+    let whole = text.trim_start();
+    let head = &whole[..whole.floor_char_boundary(MAX_HEADING_BYTES)];
+    let block = Block::at(head);
+    let body = Some(block.rest.trim_start()).filter(|body| block.is_of_message() && !body.is_empty());
+    text.len() - whole.len() + body.map_or(0, |body| head.len() - body.len())
 }
 
 /// The headers with which a text begins.
@@ -56,6 +108,11 @@ impl<'a> Block<'a> {
             block.rest = spaced.or_else(wrapped).unwrap_or(later);
         }
         block
+    }
+
+    /// A lone line that begins like a header may be prose.
+    fn is_of_message(&self) -> bool {
+        self.headers >= 2 && self.has_address
     }
 }
 
@@ -104,7 +161,7 @@ mod tests {
             ("From: a@x\n\nTo: b@x\n\nSubject: Price\n\nDate: Monday", "Price\n\nDate: Monday"),
             ("From: a@x\nTo: b@x\n\nSee\n--\nFrom: c@x\nTo: d@x\n\nHold", "See\n--\nHold"),
         ] {
-            assert_eq!(gist(text, 100), expected);
+            assert_eq!(Gist::of(text, 100).text(), expected);
         }
     }
 
@@ -117,8 +174,18 @@ mod tests {
             "Q: Who?\nTo: b@x\nHe did.",
             "é: 東",
         ] {
-            assert_eq!(gist(text, 100), text);
+            assert_eq!(Gist::of(text, 100).text(), text);
         }
-        assert_eq!(gist(" café au lait", 4), "café");
+        assert_eq!(Gist::of(" café au lait", 4).text(), "café");
+    }
+
+    #[test]
+    fn each_word_leads_back_to_its_place_in_the_original() {
+        let text = " From: a@x\nSubject: Café\nTo: b@x\n\nSee\n--\nFrom: c@x\nTo: d@x\n\nHold 東京\n";
+        let gist = Gist::of(text, usize::MAX);
+        for word in ["Café", "See", "--\n", "Hold", "東京"] {
+            let start = gist.text().find(word).unwrap();
+            assert_eq!(&text[gist.origin(start..start + word.len())], word);
+        }
     }
 }

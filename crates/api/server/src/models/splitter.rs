@@ -1,0 +1,98 @@
+//! Cuts a text into overlapping pieces that each fit a model's window.
+//!
+//! An endpoint doesn't tell its tokenizer, and silently drops what is beyond its window. So tokens are estimated
+//! on the high side, and the overlap makes up for a piece that is still a little too long. See
+//! journal/splitting-at-import.md.
+
+use std::ops::Range;
+
+use text_splitter::{ChunkConfig, ChunkSizer, TextSplitter};
+
+/// One part in this many of a window is left for the end of the piece before.
+const OVERLAP_DIVISOR: usize = 6;
+/// What one token is worth, in the units in which a character is weighed.
+const TOKEN: usize = 12;
+
+/// How much of a text a model reads.
+#[derive(Clone, Copy)]
+pub struct Window {
+    tokens: usize,
+    characters: usize,
+}
+
+impl Window {
+    /// The room that is left beside the prefix, and the two tokens with which a model frames a text.
+    pub fn new(max_tokens: usize, max_characters: usize, prefix: &str) -> Self {
+        let tokens = max_tokens.saturating_sub(2 + estimated_tokens(prefix));
+        Self { tokens: tokens.max(1), characters: max_characters.max(1) }
+    }
+
+    /// The pieces in order, or `None` if there are more than `most`. Only blanks lie outside all of them.
+    pub fn split(self, text: &str, most: usize) -> Option<Vec<Range<usize>>> {
+        match self.size(text) {
+            size if size <= self.tokens => return Some(Vec::from_iter(std::iter::once(0..text.len()))),
+            size if size > most.saturating_mul(self.tokens) => return None,
+            _ => {}
+        }
+        let config = ChunkConfig::new(self.tokens - self.tokens / OVERLAP_DIVISOR).with_sizer(self);
+        // The library would rather cut at a line break than after a sentence, but mail and extracted text break
+        // their lines anywhere.
+        let unbroken = text.replace(['\r', '\n'], " ");
+        let splitter = TextSplitter::new(config);
+        let chunks = splitter.chunk_indices(&unbroken).map(|(start, chunk)| start..start + chunk.len());
+        let pieces = chunks.scan(0, |previous, chunk| {
+            Some(self.overlap_start(text, std::mem::replace(previous, chunk.start), &chunk)..chunk.end)
+        });
+        Some(Vec::from_iter(pieces.take(most + 1))).filter(|pieces| pieces.len() <= most)
+    }
+
+    /// Where a piece begins if it has the last words of the previous chunk too. The library's own overlap takes
+    /// only whole sentences, and so none after a long one.
+    fn overlap_start(self, text: &str, previous: usize, chunk: &Range<usize>) -> usize {
+        let starts = Vec::from_iter(text[previous..chunk.start].char_indices().map(|(at, _)| previous + at));
+        let is_too_early = |&start: &usize| self.size(&text[start..chunk.start]) > self.tokens / OVERLAP_DIVISOR;
+        let start = starts.get(starts.partition_point(is_too_early)).map_or(chunk.start, |&it| it);
+        let overlap = &text[start..chunk.start];
+        let first_blank = overlap.trim_end().find(char::is_whitespace).filter(|_| start > previous);
+        chunk.start - overlap[first_blank.unwrap_or(0)..].trim_start().len()
+    }
+}
+
+impl ChunkSizer for Window {
+    /// The tokens of a piece, or more if it is nearer to the limit on characters.
+    fn size(&self, piece: &str) -> usize {
+        estimated_tokens(piece).max(piece.chars().count().saturating_mul(self.tokens).div_ceil(self.characters))
+    }
+}
+
+/// Each word and each sign begins a token. Capitals, digits and other alphabets are rare in a vocabulary, so they
+/// take more of one than small Latin letters do.
+fn estimated_tokens(text: &str) -> usize {
+    let mut previous = ' ';
+    let weight = |character: char| match (std::mem::replace(&mut previous, character), character) {
+        (_, blank) if blank.is_whitespace() => 0,
+        ('a'..='z' | 'A'..='Z', 'a'..='z') => TOKEN / 12,
+        ('A'..='Z', 'A'..='Z') => TOKEN / 4,
+        ('0'..='9', '0'..='9') => TOKEN / 2,
+        _ => TOKEN,
+    };
+    text.chars().map(weight).sum::<usize>().div_ceil(TOKEN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_fit_and_leave_out_only_blanks() {
+        let window = Window::new(64, 2000, "passage: ");
+        for unit in ["The price\r\nholds. ", "東京", "x", "1,234.50\t", "e\u{301}", "Yes.\n\n\n"] {
+            let text = unit.repeat(1000);
+            let pieces = window.split(&text, 4096).unwrap();
+            assert!(pieces.len() > 1 && pieces.iter().all(|it| window.size(&text[it.clone()]) <= window.tokens));
+            assert!(pieces.windows(2).all(|pair| pair[1].start < pair[0].end), "{unit:?} has no overlap");
+            assert_eq!((pieces[0].start, pieces.last().unwrap().end), (0, text.trim_end().len()));
+            assert_eq!(window.split(&text, pieces.len() - 1), None);
+        }
+    }
+}

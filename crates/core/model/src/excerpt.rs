@@ -1,0 +1,78 @@
+//! Chooses the few lines of a text that stand for it in a list of hits.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use crate::gist::body_start;
+
+const EXCERPT_BYTES: usize = 300;
+/// How much is shown before the first highlight.
+const LEAD_BYTES: usize = 44;
+/// The excerpt is chosen among the highlights that end this near to the start of the body's first one. The rest of
+/// a long text then needn't be analyzed.
+pub(crate) const REACH_BYTES: usize = 16 << 10;
+
+/// The part of the text to show, given its highlights. Of the stretches within reach, it is the first in which the
+/// distinct highlights are longest together. A message's headers are passed over, since a list has columns for them.
+pub fn excerpt(text: &str, highlights: &[Range<usize>]) -> Range<usize> {
+    let body = body_start(text);
+    let in_body = &highlights[highlights.partition_point(|it| it.start < body)..];
+    let reach = in_body.first().map_or(0, |first| first.start + REACH_BYTES);
+    let near = &in_body[..in_body.partition_point(|it| it.end <= reach)];
+    let best = (0..near.len()).min_by_key(|&first| Reverse(weight(text, &near[first..])));
+    let anchor = best.map_or(body, |first| near[first].start);
+    let start = match text.ceil_char_boundary(anchor.saturating_sub(LEAD_BYTES)) {
+        start if start <= body => body,
+        start => text[start..anchor].split_once(char::is_whitespace).map_or(start, |it| anchor - it.1.len()),
+    };
+    match text.floor_char_boundary(start + EXCERPT_BYTES) {
+        end if end == text.len() => start..end,
+        end => {
+            let tail = text.floor_char_boundary(end - LEAD_BYTES);
+            start..text[tail..end].rfind(char::is_whitespace).map_or(end, |blank| tail + blank)
+        }
+    }
+}
+
+/// The bytes of the distinct highlights that begin within a line of the first of them. Short words are the
+/// commonest, so they count least.
+fn weight(text: &str, highlights: &[Range<usize>]) -> usize {
+    let end = highlights[0].start + 2 * LEAD_BYTES;
+    let word = |place: usize| &text[highlights[place].clone()];
+    let is_new = |&place: &usize| !(0..place).any(|earlier| word(earlier).eq_ignore_ascii_case(word(place)));
+    let places = 0..highlights.iter().take_while(|it| it.start < end).count();
+    places.filter(is_new).map(|place| word(place).len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Ranking, Search, TextQuery, TokenRule, highlights};
+
+    fn shown<'a>(text: &'a str, words: &str, stops_early: bool) -> &'a str {
+        let mut search = Search::top(1, Ranking::Text(TextQuery::new(words)));
+        search.form.excerpt = stops_early;
+        &text[excerpt(text, &highlights(text, &search, TokenRule::V1, &|| false).unwrap())]
+    }
+
+    #[test]
+    fn it_shows_where_the_words_come_together_and_no_headers() {
+        let filler = "and so to bed. ".repeat(100);
+        let text = format!("From: a@x\nTo: price@caps\n\nHello. {filler}The price caps hold. {filler}");
+        assert!(shown(&text, "to price caps", true).contains("price caps hold"));
+        assert!(shown(&text, "absent", true).starts_with("Hello."));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+        #[test]
+        fn stopping_early_changes_no_excerpt(parts in prop::collection::vec(("[abé東 \n]{1,6}", 1..3000usize), 0..12)) {
+            let text = String::from_iter(parts.iter().map(|(unit, times)| unit.repeat(*times)));
+            let early = shown(&text, "a ab 東", true);
+            prop_assert!(early.len() <= EXCERPT_BYTES);
+            prop_assert_eq!(early.as_bytes().as_ptr_range(), shown(&text, "a ab 東", false).as_bytes().as_ptr_range());
+        }
+    }
+}
