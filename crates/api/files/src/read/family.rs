@@ -5,23 +5,28 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
-use tideline_model::AttributeKind;
+use tideline_model::{AttributeKind, Digest};
 
 use super::cells::addresses::in_entry;
 use super::mime::{self, Content, Part};
+use super::threads::{Replies, digest_of_words, spelt};
 use super::{Record, calendar, charset, html, mail_date, transfer};
 
 /// Each member takes over a kilobyte here, however few bytes it has in the message.
 const MAX_MEMBERS: usize = 100_000;
-/// No line of a message may be longer. Every member gets a copy of the thread's id, so it needs a bound.
-const MAX_THREAD_BYTES: usize = 998;
 /// How deeply parts may be nested. What lies deeper is marked as not read.
 const MAX_DEPTH: usize = 100;
 /// What an encoded attached message counts for in that depth, since each one is held as a copy.
 const ENCODED_DEPTH: usize = 20;
 
+/// The attribute that copies of a message or of an attachment share.
+pub const BODY_DIGEST: &str = "body_digest";
+/// The attributes that only group messages. A thread depends on the rest of an import too, so a message that has other
+/// values for them is still the same.
+pub const MAIL_GROUPINGS: [&str; 2] = ["thread", BODY_DIGEST];
+
 /// Every attribute that a member of a family can have.
-pub const ATTRIBUTES: [(&str, AttributeKind); 15] = [
+pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [
     ("from", AttributeKind::Keyword),
     ("to", AttributeKind::Keywords),
     ("cc", AttributeKind::Keywords),
@@ -30,6 +35,7 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 15] = [
     ("sent", AttributeKind::Date),
     ("message_id", AttributeKind::Keyword),
     ("thread", AttributeKind::Keyword),
+    (BODY_DIGEST, AttributeKind::Keyword),
     ("family", AttributeKind::Keyword),
     ("family_date", AttributeKind::Date),
     ("is_attachment", AttributeKind::Boolean),
@@ -41,7 +47,7 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 15] = [
 
 /// The message first, then its attachments, with those of an attached message after that one.
 /// Their ids are `id`, `id.0001` and so on, so that in the order of ids a family stays together.
-pub fn records(raw: &[u8], id: &str, source: &str) -> Result<Vec<Record>> {
+pub fn records(raw: &[u8], id: &str, source: &str, replies: &Replies) -> Result<Vec<Record>> {
     let part = Part::parse(raw);
     let message = part.headers();
     let is_mail =
@@ -52,7 +58,7 @@ pub fn records(raw: &[u8], id: &str, source: &str) -> Result<Vec<Record>> {
     let shared = fields(json!({
         "family": id,
         "family_date": sent(&message),
-        "thread": thread(&message).filter(|thread| thread.len() <= MAX_THREAD_BYTES).unwrap_or(id),
+        "thread": replies.thread_of(&message).as_deref().unwrap_or(id),
         "source": source,
     }));
     let mut family: Vec<Record> = family.members.into_iter().chain(family.uuencoded).collect();
@@ -177,7 +183,7 @@ impl Family {
             _ if kind.starts_with("text") || kind.starts_with("multipart") => {
                 text_record(self.text_in(content, kind, headers)?)
             }
-            _ => fields(json!({"text_missing": true})),
+            _ => binary_record(&content.bytes),
         };
         self.members.push(record);
         Ok(())
@@ -280,13 +286,20 @@ fn message_record(message: &Message, body: &Body) -> Record {
         "subject": message.subject(),
         "sent": sent(message),
         "message_id": message.message_id(),
+        BODY_DIGEST: digest_of_words(&body.text).filter(|_| !body.is_text_missing).map(spelt),
         "media_type": "message/rfc822",
         "text_missing": body.is_text_missing || heading.contains(char::REPLACEMENT_CHARACTER),
     }))
 }
 
+/// A damaged text has no digest, since two of them may differ in what was lost.
 fn text_record(text: charset::Text) -> Record {
-    fields(json!({"text": text.text, "text_missing": text.is_damaged}))
+    let digest = digest_of_words(&text.text).filter(|_| !text.is_damaged).map(spelt);
+    fields(json!({"text": text.text, "text_missing": text.is_damaged, BODY_DIGEST: digest}))
+}
+
+fn binary_record(bytes: &[u8]) -> Record {
+    fields(json!({"text_missing": true, BODY_DIGEST: (!bytes.is_empty()).then(|| spelt(Digest::of(bytes)))}))
 }
 
 /// Such a file has no media type, so its name must tell whether it is text.
@@ -294,7 +307,7 @@ fn uuencoded_record(name: &str, bytes: &[u8]) -> Record {
     let mut record = match name.rsplit('.').next().unwrap_or_default().to_lowercase().as_str() {
         "txt" | "csv" => text_record(charset::decode(bytes, None)),
         "htm" | "html" => text_record(html::text_of(bytes, None)),
-        _ => fields(json!({"text_missing": true})),
+        _ => binary_record(bytes),
     };
     record.insert("file_name".into(), name.into());
     record
@@ -389,12 +402,6 @@ fn is_placeholder(group: &str) -> bool {
 /// `None` for a date that can't be read. It is still in the text, as it was written.
 fn sent(message: &Message) -> Option<String> {
     Some(mail_date::parse(message.header_raw("Date")?)?.to_string())
-}
-
-/// The Message-ID of the thread's first message, as far as this one's headers tell.
-fn thread<'a>(message: &'a Message) -> Option<&'a str> {
-    let first = |header: &'a HeaderValue| Some(header.as_text_list()?.first()?.as_ref());
-    first(message.references()).or_else(|| first(message.in_reply_to())).or(message.message_id())
 }
 
 fn fields(object: Value) -> Record {

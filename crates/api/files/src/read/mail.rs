@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
@@ -14,6 +15,8 @@ use walkdir::WalkDir;
 
 use super::line_ends::with_line_feeds;
 use super::mailbox::{self, Mailbox, Message};
+use super::mime::Part;
+use super::threads::Replies;
 use super::{Record, Records, family};
 
 /// Attachments make a message far larger than the text that is taken from it.
@@ -51,10 +54,11 @@ pub struct Messages {
     /// The members of its family that have yet to be returned.
     family: VecDeque<Record>,
     constants: String,
+    replies: Arc<Replies>,
 }
 
 impl Messages {
-    pub fn open(path: &Path, constants: &BTreeMap<String, String>) -> Result<Self> {
+    pub fn open(path: &Path, constants: &BTreeMap<String, String>, replies: Arc<Replies>) -> Result<Self> {
         let path = path.canonicalize()?;
         let mut files = Vec::new();
         for entry in WalkDir::new(&path).sort_by_file_name() {
@@ -74,7 +78,15 @@ impl Messages {
             source: String::new(),
             family: VecDeque::new(),
             constants: serde_json::to_string(constants)?,
+            replies,
         })
+    }
+
+    /// Reads only the headers of all messages. What is wrong with any is reported once its records are read.
+    pub fn note_replies(mut self, replies: &mut Replies) {
+        while let Ok(Some(message)) = self.next_message() {
+            message.iter().for_each(|(_, bytes)| replies.observe(&Part::parse(bytes).headers()));
+        }
     }
 
     fn next_message(&mut self) -> Result<Option<Result<Identified>>> {
@@ -201,7 +213,7 @@ impl Records for Messages {
         if self.family.is_empty() {
             let Some(message) = self.next_message()? else { return Ok(None) };
             let headers = self.is_joined.then(|| self.joined_headers.pop_front()).flatten();
-            match message.and_then(|(id, message)| family::records(&message, &id, &self.source)) {
+            match message.and_then(|(id, message)| family::records(&message, &id, &self.source, &self.replies)) {
                 Ok(family) => self.family = family.into(),
                 Err(reason) => return Ok(Some(Err(reason))),
             }

@@ -18,15 +18,18 @@ mod mailbox;
 mod mime;
 mod npy;
 mod parquet;
+mod parquet_vectors;
 mod profile;
 mod table;
 mod text;
 mod text_files;
+mod threads;
 mod transfer;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 pub use cells::addresses::AS_WRITTEN;
@@ -34,6 +37,7 @@ pub use cells::dates::{DateNumbers, DateOrder, parse_time_zone};
 pub use cells::lists::Backslashes;
 pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
+pub use family::MAIL_GROUPINGS;
 pub use fields::Fields;
 pub use profile::{ProposedSchema, profile};
 use serde::Serialize;
@@ -44,6 +48,7 @@ use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{AttributeKind, DocId, Document, Schema};
 
 use self::cells::Ambiguous;
+use self::family::BODY_DIGEST;
 use self::fields::Untyped;
 pub use self::parquet::parquet_being_decoded;
 use self::text_files::TextFiles;
@@ -64,6 +69,11 @@ trait Records: Send {
     fn place(&self) -> String;
     /// How much of the source has been read, from 0 to 1.
     fn fraction_read(&self) -> f64;
+
+    /// The vector of the last record, for a format that reads it apart from the fields.
+    fn take_vector(&mut self) -> Option<Vec<f32>> {
+        None
+    }
 
     /// The id of the last record, for a format that can know it even if the record is bad.
     fn last_id(&self) -> Option<String> {
@@ -121,10 +131,12 @@ pub struct Source {
     pub path: PathBuf,
     /// A .npy file with one row for each record.
     pub vectors: Option<PathBuf>,
-    /// How it spells each attribute. [`profile`] fills this in, and the next field too.
+    /// How it spells each attribute. [`profile`] fills this in, and the next fields too.
     spellings: BTreeMap<String, Spelling>,
     /// Whether at least half of its texts look like the paths of files.
     has_mostly_paths: bool,
+    /// The replies among the mail of all sources.
+    replies: Arc<threads::Replies>,
 }
 
 impl Source {
@@ -143,6 +155,7 @@ impl Source {
             vectors: vectors.map(Path::to_owned),
             spellings: BTreeMap::new(),
             has_mostly_paths: false,
+            replies: Arc::default(),
         };
         Ok(files.into_iter().map(source).collect())
     }
@@ -302,7 +315,13 @@ impl Reader {
             let text = &self.fields.text;
             self.has_text = !self.fields.ignored.contains(text)
                 && (record.contains_key(text) || self.records.columns().contains(text));
-            self.fields.split_record(record, self.records.is_exact())?.with_vector(row)
+            // A collection that was made without this attribute still takes mail.
+            let digest = self.fields.renamed.get(BODY_DIGEST).map_or(BODY_DIGEST, String::as_str);
+            if self.format == Format::Mail && !self.schema.attributes.contains_key(digest) {
+                record.remove(BODY_DIGEST);
+            }
+            let untyped = self.fields.split_record(record, self.records.is_exact())?;
+            untyped.with_vector(self.records.take_vector())?.with_vector(row)
         })))
     }
 
@@ -349,7 +368,10 @@ fn open_records(
     let path = &source.path;
     let fields = options.fields.clone();
     let (records, fields): (Box<dyn Records>, _) = match format {
-        Format::Mail => return Ok((Box::new(mail::Messages::open(path, &fields.constants)?), fields)),
+        Format::Mail => {
+let messages = mail::Messages::open(path, &fields.constants, source.replies.clone())?;
+return Ok((Box::new(messages), fields));
+}
         Format::Csv | Format::Dat => {
             let (rows, fields) = table::Rows::open(path, options, schema)?;
             return Ok((Box::new(rows), fields));

@@ -17,6 +17,7 @@ use parquet::schema::types::{Type, TypePtr};
 use serde_json::{Number, Value};
 use tideline_model::Date;
 
+use super::parquet_vectors::VectorColumn;
 use super::{Fields, Record, Records};
 
 const DAY_MS: i64 = 86_400_000;
@@ -47,6 +48,9 @@ pub struct Rows {
     rows: RowIter<'static>,
     /// The types of the columns that are read. The library gives some timestamps as plain integers.
     columns: Type,
+    /// The vectors, if they are read apart from the other columns.
+    vectors: Option<VectorColumn>,
+    last_vector: Option<Vec<f32>>,
     number: u64,
     total: u64,
 }
@@ -71,13 +75,15 @@ impl Rows {
         };
         let indexes: Vec<String> = names.filter(is_unused_index).collect();
         fields.ignored.extend(indexes);
-        let wanted =
-            schema.get_fields().iter().filter(|column| !fields.ignored.iter().any(|it| it == column.name()));
+        let vectors = VectorColumn::find(Box::new(SerializedFileReader::new(File::open(&path)?)?), &fields.vector);
+        let vectors = vectors.filter(|_| !fields.ignored.contains(&fields.vector));
+        let unwanted = || fields.ignored.iter().chain(vectors.as_ref().map(|_| &fields.vector));
+        let wanted = schema.get_fields().iter().filter(|column| !unwanted().any(|it| it == column.name()));
         let wanted =
             Type::group_type_builder(schema.name()).with_fields(wanted.cloned().collect()).build()?;
         check_columns(&wanted)?;
         let rows = RowIter::from_file_into(Box::new(file)).project(Some(wanted.clone()))?;
-        Ok((Self { path, rows, columns: wanted, number: 0, total }, fields))
+        Ok((Self { path, rows, columns: wanted, vectors, last_vector: None, number: 0, total }, fields))
     }
 }
 
@@ -155,8 +161,16 @@ fn check_compression(metadata: &ParquetMetaData) -> Result<()> {
 impl Records for Rows {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         self.number += 1;
-        let row = decoding(&self.path, || self.rows.next()).transpose()?;
-        Ok(row.map(|row| Ok(columns(&row, &self.columns)?.into_iter().collect())))
+        let Some(row) = decoding(&self.path, || self.rows.next()).transpose()? else { return Ok(None) };
+        let vector = self.vectors.as_mut().map_or(Ok(Ok(None)), |it| decoding(&self.path, || it.next_row()))?;
+        Ok(Some(vector.and_then(|vector| {
+            self.last_vector = vector;
+            Ok(columns(&row, &self.columns)?.into_iter().collect())
+        })))
+    }
+
+    fn take_vector(&mut self) -> Option<Vec<f32>> {
+        self.last_vector.take()
     }
 
     fn columns(&self) -> Vec<String> {

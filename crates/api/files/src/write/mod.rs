@@ -1,27 +1,31 @@
 mod csv;
 mod dat;
 mod parquet;
+mod parquet_vectors;
 
 use std::fmt;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 pub use csv::SafeCsv;
-use tideline_api::{Attribute, HitBody};
+use tideline_api::{Attribute, HitBody, Vector};
 use tideline_model::AttributeKind;
 
 use crate::Format;
 use crate::load_file::{TEXT_PATH, join_list};
 
 const FIXED_COLUMNS: [&str; 4] = ["rank", "id", "score", "text"];
+const VECTOR_COLUMNS: [&str; 2] = ["vector", "passages"];
 
 /// What a table has after `rank`, `id` and `score`.
 #[derive(Clone, Debug)]
 pub struct Columns {
     pub attributes: Vec<(String, AttributeKind)>,
     pub text: bool,
+    /// Whether each hit has its vector or its passages.
+    pub vectors: bool,
     /// Whether the hits have scores. If not, a load file has no `rank` and no `score`.
     pub is_ranked: bool,
 }
@@ -67,7 +71,9 @@ impl fmt::Display for Cell<'_> {
 impl Writer {
     /// Writes to `file` in the format that `name` ends in.
     pub fn new(file: File, name: &Path, columns: Columns) -> Result<Self> {
-        let table = match Format::of(name).with_context(|| name.display().to_string())? {
+        let format = Format::of(name).with_context(|| name.display().to_string())?;
+        ensure!(!(columns.vectors && format.is_table()), "only .jsonl and .parquet files can hold vectors");
+        let table = match format {
             Format::Csv => Table::Csv(Box::new(SafeCsv::new(file, &columns.names())?)),
             Format::Dat => Table::Dat(dat::Table::new(file, name, &columns)?),
             Format::Mail => {
@@ -84,7 +90,7 @@ impl Writer {
         match &mut self.table {
             Table::Csv(csv) => rows.try_for_each(|row| csv.cells(&row))?,
             Table::Dat(table) => rows.try_for_each(|row| table.append(&row))?,
-            Table::Parquet(table) => table.append(&rows.collect::<Vec<_>>())?,
+            Table::Parquet(table) => table.append(&rows.collect::<Vec<_>>(), self.columns.vectors.then_some(hits))?,
             Table::Jsonl(file) => hits.iter().try_for_each(|hit| {
                 serde_json::to_writer(&mut *file, &self.columns.narrowed(hit))?;
                 file.write_all(b"\n")
@@ -111,6 +117,7 @@ impl Columns {
         let [rank, id, score, text] = FIXED_COLUMNS.map(str::to_owned);
         let attributes = self.attributes.iter().map(|(name, _)| {
             let clashes = FIXED_COLUMNS.contains(&name.as_str())
+                || (self.vectors && VECTOR_COLUMNS.contains(&name.as_str()))
                 || name == TEXT_PATH
                 || name.starts_with("attributes.");
             if clashes { format!("attributes.{name}") } else { name.clone() }
@@ -118,11 +125,15 @@ impl Columns {
         [rank, id, score].into_iter().chain(attributes).chain(self.text.then_some(text)).collect()
     }
 
-    /// The hit with only the attributes that are columns.
+    /// The hit with only the attributes that are columns, and with its vectors as numbers, which any tool reads.
     fn narrowed(&self, hit: &HitBody) -> HitBody {
         let mut hit = hit.clone();
         if let Some(attributes) = &mut hit.attributes {
             attributes.retain(|name, _| self.attributes.iter().any(|(column, _)| column == name));
+        }
+        let of_passages = hit.passages.iter_mut().flatten().map(|passage| &mut passage.vector);
+        for vector in hit.vector.iter_mut().chain(of_passages) {
+            *vector = Vector::Numbers(vector.clone().into());
         }
         hit
     }

@@ -3,16 +3,17 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parquet::basic::{Compression, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::column::writer::{ColumnWriter, ColumnWriterImpl};
 use parquet::data_type::{ByteArrayType, DataType};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::Type;
+use parquet::schema::types::{SchemaDescriptor, Type};
+use tideline_api::HitBody;
 use tideline_model::{AttributeKind, Date};
 
-use super::{Cell, Columns};
+use super::{Cell, Columns, parquet_vectors};
 
 pub struct Table(SerializedFileWriter<File>);
 
@@ -23,17 +24,29 @@ impl Table {
         let kinds =
             first.into_iter().chain(attributes).chain(columns.text.then_some(Some(AttributeKind::Text)));
         let fields = columns.names().into_iter().zip(kinds).map(|(name, kind)| field(&name, kind));
+        let vectors = columns.vectors.then(parquet_vectors::fields);
         let schema = Type::group_type_builder(crate::EXPORT_SCHEMA)
-            .with_fields(fields.collect::<Result<_>>()?)
+            .with_fields(fields.chain(vectors.into_iter().flatten().map(Ok)).collect::<Result<_>>()?)
             .build()?;
-        let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-        Ok(Self(SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties.build()))?))
+        let schema = Arc::new(schema);
+        let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+        // The components of vectors hardly ever repeat, so looking for repeats would only take time.
+        for leaf in SchemaDescriptor::new(schema.clone()).columns() {
+            if leaf.physical_type() == Physical::FLOAT && leaf.max_rep_level() > 0 {
+                properties = properties
+                    .set_column_dictionary_enabled(leaf.path().clone(), false)
+                    .set_column_compression(leaf.path().clone(), Compression::UNCOMPRESSED);
+            }
+        }
+        Ok(Self(SerializedFileWriter::new(file, schema, Arc::new(properties.build()))?))
     }
 
-    pub fn append(&mut self, rows: &[Vec<Cell>]) -> Result<()> {
+    /// `with_vectors` has the hits of the rows, if the table has columns for their vectors.
+    pub fn append(&mut self, rows: &[Vec<Cell>], with_vectors: Option<&[HitBody]>) -> Result<()> {
+        let Some(first) = rows.first() else { return Ok(()) };
         let mut group = self.0.next_row_group()?;
-        let mut index = 0;
-        while let Some(mut column) = group.next_column()? {
+        for index in 0..first.len() {
+            let mut column = group.next_column()?.context("each cell has a column")?;
             let cells = rows.iter().map(|row| row[index]);
             match column.untyped() {
                 ColumnWriter::ByteArrayColumnWriter(to) if to.get_descriptor().max_rep_level() > 0 => {
@@ -46,8 +59,8 @@ impl Table {
                 _ => unreachable!("the schema has no other type"),
             }?;
             column.close()?;
-            index += 1;
         }
+        with_vectors.map(|hits| parquet_vectors::append(&mut group, hits)).transpose()?;
         group.close()?;
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The commands that put documents in and get results out.
 
+mod batch;
 mod collection;
 mod condition;
 mod explain;

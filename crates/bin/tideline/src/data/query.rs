@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tideline_api::{FilterBody, Fusion, SearchRequest, SimilarBody, SortBody, SyntaxBody, TextRole, Vector};
+use tideline_api::{CollapseBody, FilterBody, Fusion, SearchRequest, SimilarBody, SortBody, SyntaxBody, TextRole, Vector};
 use tideline_model::{
     DocId, Document, Filter, Match, Schema, Snapshot, Syntax, Written, looks_like_expression,
 };
@@ -87,6 +87,9 @@ pub struct QueryArguments {
     /// Sort in a random order that anyone with this seed can repeat
     #[arg(long, value_name = "SEED", conflicts_with = "sort")]
     sample: Option<String>,
+    /// Keep only the first hit for each value of this keyword, such as thread or body_digest
+    #[arg(long, value_name = "ATTRIBUTE", conflicts_with = "by")]
+    collapse: Option<String>,
     #[command(flatten)]
     pub scope: FilterArguments,
     #[command(flatten)]
@@ -197,6 +200,7 @@ impl QueryArguments {
         let sort =
             SortBody { by: self.sort, descending: self.descending.then_some(true), sample: self.sample };
         request.sort = (sort.by.is_some() || sort.sample.is_some()).then_some(sort);
+        request.collapse = self.collapse.map(|by| CollapseBody { by });
         let request = SearchRequest { text: self.text, fusion: self.fusion, ..request };
         Ok(PreparedSearch { request, before_families })
     }

@@ -1,14 +1,16 @@
 //! `tideline search`, which prints the best hits and any facets as tables.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tideline_api::{
-    Attribute, BucketBody, CollapseBody, FacetBody, HitBody, Included, SearchRequest, UniqueMap,
+    Attribute, BucketBody, Excerpt, FacetBody, HitBody, Included, SearchRequest, SearchResponse, UniqueMap,
 };
 use tideline_model::{AttributeKind, Period, Schema};
 
 use super::Remote;
+use super::batch::{self, Line};
 use super::collection::spelled;
 use super::condition::shown;
 use super::query::QueryArguments;
@@ -17,6 +19,7 @@ use super::window::Cut;
 use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
 
+const SUBJECT: &str = "subject";
 const DEFAULT_TOP: u32 = 10;
 const EXCERPT_CHARS: usize = 80;
 const BYTES_BEFORE_HIGHLIGHT: usize = 25;
@@ -30,47 +33,89 @@ pub struct Arguments {
     /// How many hits to show
     #[arg(short, default_value_t = 10)]
     k: u32,
-    /// Show only the first hit for each value of this keyword attribute, such as thread
-    #[arg(long, value_name = "ATTRIBUTE")]
-    collapse: Option<String>,
+    /// Run each line of this file as a search, all at one snapshot. A line is words, a Boolean search, or a search
+    /// in the API's JSON. The other flags apply to all
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["text", "by"])]
+    batch: Option<PathBuf>,
     /// Count all matches by an attribute, such as custodian, custodian:50 or sent:year
     #[arg(long = "facet", value_name = "ATTRIBUTE[:HOW]")]
     facets: Vec<String>,
     /// Save the receipt, for `tideline rerun`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// Print the API's JSON instead of a table
+    /// Print the API's JSON instead of a table. For a batch that is one answer on each line
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
-pub async fn run(
-    Arguments { collection, query, k, collapse, facets, receipt, json, connection }: Arguments,
-) -> Result<()> {
+pub async fn run(Arguments { collection, query, k, batch, facets, receipt, json, connection }: Arguments) -> Result<()> {
     let remote = Remote::open(&connection, &collection).await?;
-    let mut include = vec![Included::Text, Included::Attributes, Included::Highlights];
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
+    let (encoding, syntax) = (query.scope.encoding.clone(), query.scope.syntax());
     let mut request = query.prepare(&remote, Absent::Tell).await?.request;
     let cut = Cut::of(&remote, &mut request).await?;
     cut.as_ref().inspect(|cut| eprintln!("note: {cut}"));
-    include.extend(request.vector.is_some().then_some(Included::Passage));
-    let collapse = collapse.map(|by| CollapseBody { by });
-    let answer = remote.search(&SearchRequest { k: Some(k), collapse, include, facets, ..request }).await?;
-    if let Some(path) = receipt {
-        let saved = std::fs::write(&path, serde_json::to_vec(&answer.receipt)?);
-        saved.with_context(|| format!("can't write {}", path.display()))?;
+    let mut request = SearchRequest { k: Some(k), facets, ..request };
+    if let Some(path) = batch {
+        let mut lines = batch::read(&path, encoding.as_deref(), syntax.into(), &request)?;
+        for line in lines.iter_mut().filter(|_| !json) {
+            include_for_table(&mut line.request, &remote.schema);
+        }
+        let answers = batch::run(&remote, &lines, request.snapshot).await?;
+        save_receipts(receipt, &answers)?;
+        return print_batch(&lines, &answers, json);
     }
     if json {
-        return Ok(print_json(&answer)?);
+        request.include = vec![Included::Text, Included::Attributes, Included::Highlights];
+        request.include.extend(request.vector.is_some().then_some(Included::Passage));
+    } else {
+        include_for_table(&mut request, &remote.schema);
     }
+    let answer = remote.search(&request).await?;
+    save_receipts(receipt, std::slice::from_ref(&answer))?;
+    if json { Ok(print_json(&answer)?) } else { print_answer(&answer, cut.map(|cut| cut.matches)) }
+}
+
+/// Asks for all that [`line_of`] may show.
+fn include_for_table(request: &mut SearchRequest, schema: &Schema) {
+    let has_vector = request.vector.is_some() || request.sentence.is_some();
+    request.include = [Included::Excerpt].into_iter().chain(has_vector.then_some(Included::Passage)).collect();
+    request.attributes = schema.attributes.contains_key(SUBJECT).then(|| vec![SUBJECT.to_owned()]);
+}
+
+fn save_receipts(path: Option<PathBuf>, answers: &[SearchResponse]) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    let lines = answers.iter().map(|answer| Ok(serde_json::to_string(&answer.receipt)? + "\n"));
+    let saved = std::fs::write(&path, lines.collect::<Result<String>>()?);
+    saved.with_context(|| format!("can't write {}", path.display()))
+}
+
+fn print_batch(lines: &[Line], answers: &[SearchResponse], as_json: bool) -> Result<()> {
+    let mut output = std::io::stdout();
+    for (Line { number, request }, answer) in lines.iter().zip(answers) {
+        if let Some(window) = request.fusion_window().filter(|&window| answer.count >= Some(window.into())) {
+            eprintln!("note: in line {number}, rank fusion counts only the best {window} by words and by vector");
+        }
+        if as_json {
+            writeln!(output, "{}", serde_json::to_string(answer)?)?;
+        } else {
+            writeln!(output, "\nLine {number}")?;
+            print_answer(answer, None)?;
+        }
+    }
+    Ok(())
+}
+
+/// `matches` replaces the answer's count, if that leaves some out.
+fn print_answer(answer: &SearchResponse, matches: Option<u64>) -> Result<()> {
     let row = |(hit, rank): (&HitBody, u32)| {
         let order = match &hit.sort {
             Some(value) => value.as_ref().map(shown).unwrap_or_default(),
             None => format!("{:.5}", hit.score),
         };
-        [rank.to_string(), hit.id.to_string(), order, excerpt(hit)]
+        [rank.to_string(), hit.id.to_string(), order, line_of(hit)]
     };
     let order = if answer.hits.iter().any(|hit| hit.sort.is_some()) { "SORT" } else { "SCORE" };
     print_table(["RANK", "ID", order, "TEXT"], answer.hits.iter().zip(1..).map(row))?;
@@ -79,8 +124,7 @@ pub async fn run(
         let row = |bucket: &BucketBody| [shown(&bucket.value), bucket.count.to_string()];
         print_table([&name.to_uppercase(), "COUNT"], buckets.iter().map(row))?;
     }
-    let count = answer.count.context("the answer has no count")?;
-    let matches = cut.as_ref().map_or(count, |cut| cut.matches);
+    let matches = matches.or(answer.count).context("the answer has no count")?;
     eprintln!("{} of {matches} matches at snapshot {}", answer.hits.len(), answer.snapshot);
     Ok(())
 }
@@ -103,33 +147,33 @@ fn facet(text: &str, schema: &Schema) -> Result<(String, FacetBody)> {
 /// One line of a hit's text, from around its first match. If no word matched, as in a search by
 /// meaning, it shows the best passage. Without one it shows the subject, which
 /// says more than the headers that a mail begins with.
-fn excerpt(hit: &HitBody) -> String {
-    let text = hit.text.as_deref().unwrap_or_default();
-    let Some(matched) = hit.highlights.iter().flatten().next().map(|span| span.start) else {
+fn line_of(hit: &HitBody) -> String {
+    let Some(Excerpt { start, parts, .. }) = &hit.excerpt else { return String::new() };
+    let text = parts.concat();
+    let [before, _, ..] = &parts[..] else {
         return match &hit.passage {
-            Some(passage) => line_from(text, text.floor_char_boundary(passage.start as usize)),
-            None => line_from(subject(hit).unwrap_or(text), 0),
+            Some(passage) => line_from(&passage.text, passage.start > 0),
+            None => line_from(subject(hit).unwrap_or(&text), false),
         };
     };
-    let (before, _) = text.split_at(text.floor_char_boundary(matched));
-    let start = match before.floor_char_boundary(matched.saturating_sub(BYTES_BEFORE_HIGHLIGHT)) {
+    let skipped = match before.floor_char_boundary(before.len().saturating_sub(BYTES_BEFORE_HIGHLIGHT)) {
         0 => 0,
-        start => start + before[start..].find(' ').unwrap_or(0),
+        skipped => skipped + before[skipped..].find(' ').unwrap_or(0),
     };
-    line_from(text, start)
+    line_from(&text[skipped..], start + skipped > 0)
 }
 
 fn subject(hit: &HitBody) -> Option<&str> {
-    match hit.attributes.as_ref()?.get("subject")? {
+    match hit.attributes.as_ref()?.get(SUBJECT)? {
         Attribute::Keyword(subject) if !subject.trim().is_empty() => Some(subject),
         _ => None,
     }
 }
 
-fn line_from(text: &str, start: usize) -> String {
-    let words = text[start..].split_whitespace().flat_map(|word| std::iter::once(' ').chain(word.chars()));
+fn line_from(text: &str, follows_more: bool) -> String {
+    let words = text.split_whitespace().flat_map(|word| std::iter::once(' ').chain(word.chars()));
     let mut rest = words.skip(1);
     let line: String = rest.by_ref().take(EXCERPT_CHARS).collect();
     let ellipsis = |is_cut| if is_cut { "..." } else { "" };
-    format!("{}{line}{}", ellipsis(start > 0), ellipsis(rest.next().is_some()))
+    format!("{}{line}{}", ellipsis(follows_more), ellipsis(rest.next().is_some()))
 }

@@ -5,6 +5,7 @@ mod kind;
 mod spelling;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use tideline_model::{AttributeKind, Schema};
@@ -13,7 +14,9 @@ use self::kind::KindEvidence;
 use self::spelling::SpellingEvidence;
 use super::cells::addresses::AS_WRITTEN;
 use super::fields::{Raw, Untyped};
+use super::mail::Messages;
 use super::text_files::looks_like_path;
+use super::threads::Replies;
 use super::{Options, Reader, Source, family};
 use crate::Format;
 
@@ -55,6 +58,7 @@ pub fn profile(
             source.spellings.insert(name, spelling);
         }
     }
+    note_replies(sources)?;
     for (name, &kind) in &options.kinds {
         ensure!(
             known.attributes.get(name).is_none_or(|&it| it == kind),
@@ -74,6 +78,16 @@ pub fn profile(
     }
     proposal.attributes.retain(|name, _| !known.attributes.contains_key(name));
     Ok(proposal)
+}
+
+fn note_replies(sources: &mut [Source]) -> Result<()> {
+    let mut replies = Replies::default();
+    for source in sources.iter().filter(|source| source.is_mail()) {
+        Messages::open(&source.path, &BTreeMap::new(), Arc::default())?.note_replies(&mut replies);
+    }
+    let replies = Arc::new(replies);
+    sources.iter_mut().for_each(|source| source.replies = replies.clone());
+    Ok(())
 }
 
 /// Also says whether commas part the source's fields.

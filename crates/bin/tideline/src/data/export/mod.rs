@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
-use tideline_api::{Included, SearchRequest, SearchResponse};
+use tideline_api::{SearchRequest, SearchResponse, VectorEncoding};
 use tideline_files::{Columns, Writer};
 use tideline_model::{ErrorCode, Snapshot};
 
@@ -79,7 +79,7 @@ pub async fn run(
     Arguments { collection, query, output, content, options, connection }: Arguments,
 ) -> Result<()> {
     let remote = Remote::open(&connection, &collection).await?;
-    let Chosen { attributes, unnamed } = content.choose(&remote.schema, &output)?;
+    let Chosen { attributes, unnamed } = content.choose(&remote.schema)?;
     let conditions = query.scope.conditions(&remote.schema)?;
     let marks = options.privilege.marks(&remote.schema, &conditions)?;
     let withheld = query.families.withheld(&remote.schema)?;
@@ -94,9 +94,10 @@ pub async fn run(
     cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
 
     let is_ranked = request.text.is_some() || request.vector.is_some();
-    let mut draft = Draft::new(&output, Columns { attributes, text: !content.no_text, is_ranked }, &request)?;
-    request.include =
-        [Included::Attributes].into_iter().chain((!content.no_text).then_some(Included::Text)).collect();
+    let columns = Columns { attributes, text: !content.no_text, vectors: content.with_vectors, is_ranked };
+    let mut draft = Draft::new(&output, columns, &request)?;
+    request.include = content.included();
+    request.vector_encoding = content.with_vectors.then_some(VectorEncoding::Base64);
     let scope = request.scope.clone();
     // Under rank fusion `k` may not exceed the window, and widening the window would change the ranking.
     let page_size = options.page_size.min(request.fusion_window().unwrap_or(u32::MAX));
@@ -275,7 +276,9 @@ impl Pages<'_> {
             page = self.next(limit - hits).await?;
         }
         bar.finish_and_clear();
-        ensure!(hits == wanted, "the pages hold {hits} hits, but snapshot {snapshot} has {wanted}");
+        // The count is of documents, so only an empty page shows where the groups end.
+        let has_all_groups = self.request.collapse.is_some() && (1..wanted).contains(&hits);
+        ensure!(hits == wanted || has_all_groups, "the pages hold {hits} hits, but snapshot {snapshot} has {wanted}");
         Ok(Totals { snapshot, count, hits })
     }
 

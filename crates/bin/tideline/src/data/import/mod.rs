@@ -65,6 +65,16 @@ pub struct Arguments {
     /// Write records over documents that differ from them. Attributes that the input has no column for are kept
     #[arg(long)]
     replace: bool,
+    // Gains: documents get passages, or vectors after a change to the model's settings. Off because it calls the
+    // model for every record. Give it once after such a change. See journal/splitting-at-import.md.
+    /// With --replace: have the model embed the documents again, even if their text is the same
+    #[arg(long, requires = "replace", conflicts_with = "no_embed")]
+    reembed: bool,
+    // Gains: a text that the model refuses can still be searched by its words; there is nothing to measure. Off
+    // because no search by meaning finds it then. Give it for such texts. See journal/splitting-at-import.md.
+    /// Ask the collection's model for no vectors
+    #[arg(long)]
+    no_embed: bool,
     // Gains: removed documents can be loaded again; there is nothing to measure. Off because a repeated import
     // would undo a clawback. Give it only if the removal was a mistake, or an error asks for it. See
     // journal/bug-b-repeat-brings-mail-back.md.
@@ -167,7 +177,7 @@ fn removal(argument: &str) -> Result<Removal> {
 
 impl Arguments {
     fn template(&self) -> LoadRequest {
-        LoadRequest { replace: self.replace, bring_back: self.bring_back.clone(), ..Default::default() }
+        LoadRequest { replace: self.replace, bring_back: self.bring_back.clone(), embed: self.no_embed.then_some(false), reembed: self.reembed, ..Default::default() }
     }
 
     fn mail_check<'a>(&self, remote: &'a Remote) -> MailCheck<'a> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
-use tideline_files::BadRecord;
+use tideline_files::{BadRecord, MAIL_GROUPINGS};
 use tideline_model::{DocId, Snapshot};
 use tokio::task::JoinHandle;
 
@@ -42,6 +42,8 @@ struct Batch {
 struct Sent {
     places: BTreeMap<DocId, BadRecord>,
     last_number: u64,
+    /// Whether it is mail that isn't meant to replace anything.
+    only_adds_mail: bool,
     loaded: JoinHandle<tideline_client::Result<Loaded>>,
 }
 
@@ -106,6 +108,7 @@ impl<'a> Sender<'a> {
     async fn send(&mut self, Batch { records, .. }: Batch) -> Result<()> {
         let Some(last) = records.last() else { return Ok(()) };
         let (last_number, columns) = (last.number, last.columns.to_vec());
+        let only_adds_mail = !self.template.replace && records.iter().all(|it| it.mail_origin.is_some());
         if self.in_flight.len() == BATCHES_IN_FLIGHT {
             self.settle_oldest().await?;
         }
@@ -113,15 +116,18 @@ impl<'a> Sender<'a> {
         let (places, documents) = bodies.map(|(body, place)| ((body.id.clone(), place), body)).unzip();
         let request = LoadRequest { documents, columns, ..self.template.clone() };
         let loaded = tokio::spawn(load_all(self.remote.clone(), self.history.clone(), request));
-        self.in_flight.push_back(Sent { places, last_number, loaded });
+        self.in_flight.push_back(Sent { places, last_number, only_adds_mail, loaded });
         Ok(())
     }
 
     async fn settle_oldest(&mut self) -> Result<()> {
-        let Sent { places, last_number, loaded } = self.in_flight.pop_front().expect("a batch is in flight");
+        let Sent { places, last_number, only_adds_mail, loaded } = self.in_flight.pop_front().expect("a batch is in flight");
         let Loaded { answers, snapshot, chain } =
             loaded.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
-        for answer in answers {
+        for mut answer in answers {
+            if only_adds_mail {
+                overlook_groupings(&mut answer);
+            }
             self.count(answer, &places)?;
         }
         if self.has_named_a_record { Ok(()) } else { self.progress.advance(last_number, snapshot, chain) }
@@ -166,6 +172,13 @@ impl Batch {
                 && first.columns == record.columns
         })
     }
+}
+
+/// Counts a message as unchanged if it differs from its document only in how it is grouped with others.
+fn overlook_groupings(answer: &mut LoadResponse) {
+    let is_grouping = |field: &String| field.strip_prefix("attributes.").is_some_and(|it| MAIL_GROUPINGS.contains(&it));
+    let regrouped = answer.different.extract_if(.., |it| it.fields.iter().all(is_grouping));
+    answer.unchanged.extend(regrouped.map(|it| it.id));
 }
 
 /// Sends a batch, and then whatever the node has left for later, until nothing is left.
