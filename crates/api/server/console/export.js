@@ -47,7 +47,8 @@ function offerFields(layout) {
   byId("export-none").onclick = () => tickAll(false);
 }
 
-// Nothing can be exported until the check has ended. Returns the marks that it took into account.
+// Nothing can be exported until the check has ended. For each attribute that it warns of, it returns the marked ids
+// and the box with which the user can let them go.
 async function warnOfPrivilege(result, onWithhold) {
   const box = element("div");
   byId("export-warnings").replaceChildren(box);
@@ -61,8 +62,11 @@ async function warnOfPrivilege(result, onWithhold) {
       const key = keyOfMarks(field, all);
       const { filter, label } = readMarks(key);
       const count = all.length > 0 ? await countMarked(result, filter, [...ids]) : 0;
-      if (count > 0) box.append(warning(`This search finds ${plural(count, "document")} marked ${label}.`, result.isRerun ? [] : remedies(key, result.layout, onWithhold)));
-      warned.set(name, ids);
+      if (count === 0) continue;
+      const consent = element("input", { type: "checkbox" });
+      const choices = [...(result.isRerun ? [] : remedies(key, result.layout, onWithhold)), element("label", { className: "inline" }, consent, "Export them too")];
+      box.append(warning(`This search finds ${plural(count, "document")} marked ${label}. An export stops at any of them, unless you choose:`, choices));
+      warned.set(name, { ids: new Set([...ids, ...(then.get(name)?.ids ?? [])]), consent });
     }
   } catch (error) {
     box.append(warning(`Documents marked as privileged could not be looked for: ${error.message}`, []));
@@ -96,22 +100,27 @@ async function marksAt({ collection, request: { scope } }, snapshot, signal) {
 // How many of the result's documents were marked at its snapshot, or are among `ids`. The search is not simply run again
 // at the newest snapshot, because a document that has been marked since may no longer pass it.
 async function countMarked({ collection, request: { text, vector, filter, scope, snapshot } }, marked, ids) {
+  // Rank fusion would count only its window.
+  const fusion = text !== undefined && vector ? { sum: { text: 1, vector: 1 } } : undefined;
   const count = async (...conditions) => {
     const narrowed = { and: [...(filter ? [filter] : []), ...conditions] };
-    return (await post(collection, "search", { text, vector, filter: narrowed, scope, snapshot, k: 1, count: true })).count;
+    return (await post(collection, "search", { text, vector, fusion, filter: narrowed, scope, snapshot, k: 1, count: true })).count;
   };
   let sum = await count(marked);
   for (let at = 0; at < ids.length; at += PAGE_OF_IDS) sum += await count({ not: marked }, { in: { _id: ids.slice(at, at + PAGE_OF_IDS) } });
   return sum;
 }
 
-// The dialog may have stood open for long, and an export takes time too.
-async function refuseNewMarks(result, hits, warned, signal) {
-  const marks = await marksAt(result, undefined, signal);
-  if (marks.size > 0) await refuseDeleted(result, hits, signal);
-  for (const [name, { ids }] of marks) {
-    const hit = hits.find(({ id }) => ids.has(id) && !warned.get(name)?.has(id));
-    if (hit) throw new Error(`Nothing was exported, because ${hit.id} is now marked ${name}. Export again to choose what to do with it.`);
+// A marked document leaves only if the user was warned of that very one, and has agreed. The marks are read again,
+// because the dialog may have stood open for long, and an export takes time too.
+async function refuseMarked(result, hits, warned, signal) {
+  const then = await marksAt(result, result.request.snapshot, signal);
+  const now = await marksAt(result, undefined, signal);
+  if (now.size > 0) await refuseDeleted(result, hits, signal);
+  for (const [name, { ids }] of [...now, ...then]) {
+    const { ids: known, consent } = warned.get(name) ?? {};
+    const hit = hits.find(({ id }) => ids.has(id) && !(consent?.checked && known.has(id)));
+    if (hit) throw new Error(`Nothing was exported, because ${hit.id} is ${known?.has(hit.id) ? "" : "now "}marked ${name}. Export again to choose what to do with it.`);
   }
 }
 
@@ -156,7 +165,7 @@ async function exportAll(result, format, content, warned, signal) {
   const label = byId("export").textContent;
   const showProgress = (share) => (byId("export").textContent = `${Math.round(100 * share)}%`);
   const { hits, receipts } = await fetchAll(result, content, showProgress, signal).finally(() => (byId("export").textContent = label));
-  await refuseNewMarks(result, hits, warned, signal);
+  await refuseMarked(result, hits, warned, signal);
   await refuseMarkedFamilies(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy: result.request.sort?.by }));
@@ -164,16 +173,14 @@ async function exportAll(result, format, content, warned, signal) {
 }
 
 async function fetchAll({ collection, request, total }, { names, hasText }, onProgress, signal) {
-  if (total > MAX_HITS) {
-    throw new Error(`a browser exports at most ${number(MAX_HITS)} documents; use “tideline export” for more`);
-  }
   const k = Math.min(PAGE, request.fusion?.rrf?.window ?? PAGE);
-  const paged = { ...request, k, count: true, profile: false, watch: false, include: hasText ? ["text", "attributes"] : ["attributes"] };
+  const paged = { ...request, k, count: true, profile: false, watch: false, include: hasText ? ["text"] : [], attributes: names };
   const hits = [];
   const receipts = [];
-  // For a sample, `total` is less than the count. For a receipt whose search had no count, it is undefined.
+  // For a sample, `total` is less than the count. For a receipt whose search had no count, and for groups, it is undefined.
   let wanted = total ?? Infinity;
   do {
+    if ((total ?? hits.length) > MAX_HITS) throw new Error(`a browser exports at most ${number(MAX_HITS)} documents; use “tideline export” for more`);
     if (hits.length > 0 && request.sort?.by !== undefined && !names.includes(request.sort.by)) {
       throw new Error(`the receipts would hold values of ${request.sort.by}; tick that field, or sort by another`);
     }
@@ -184,7 +191,7 @@ async function fetchAll({ collection, request, total }, { names, hasText }, onPr
     onProgress(hits.length / Math.max(wanted, 1));
     if (page.hits.length < k) break;
   } while (hits.length < wanted);
-  if (hits.length !== wanted) throw new Error(`${hits.length} of ${wanted} documents arrived`);
+  if (hits.length !== wanted && !request.collapse) throw new Error(`${hits.length} of ${wanted} documents arrived`);
   return { hits, receipts };
 }
 

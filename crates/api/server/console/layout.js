@@ -36,6 +36,12 @@ export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) 
 
 const distinct = (names) => [...new Set(names.filter(Boolean))];
 
+// The attributes that a row of the table needs, if it has these columns.
+export function neededBy(columns, { kinds, title, family, privilegeFields }) {
+  const names = [...columns, title, family, "file_name", "media_type", "is_attachment", ...privilegeFields.map(({ name }) => name)];
+  return distinct(names).filter((name) => Object.hasOwn(kinds, name));
+}
+
 export const valueOf = (hit, name) => (Object.hasOwn(hit.attributes ?? {}, name) ? hit.attributes[name] : undefined);
 
 export const titleOf = (hit, layout) => display(valueOf(hit, layout.title) || valueOf(hit, "file_name") || valueOf(hit, "media_type"));

@@ -2,16 +2,21 @@
 
 import { fetchDocument, post } from "./api.js";
 import { conditionsOf, readInteger, scopeOf, withholdingsOf } from "./filters.js";
+import { neededBy } from "./layout.js";
 import { looksLikeExpression } from "./reading.js";
+import { columnsOf } from "./table.js";
 
 export const PAGE = 50;
 // Without a vector, a document is searched for by its first words.
 const LIKE_CHARACTERS = 4000;
+// Each takes two searches, and a batch has at most a thousand.
+const MAX_CHECKED_VALUES = 500;
 // Scripts in which each character is a token.
 const UNSPACED = "\\p{sc=Han}\\p{sc=Hiragana}\\p{sc=Katakana}\\p{sc=Hangul}";
 const WORD = new RegExp(`[${UNSPACED}]|(?:(?![${UNSPACED}])[\\p{L}\\p{M}\\p{N}])+`, "gu");
 
 const AS_WORDS = "Read as words: a document with any of them matches";
+const BY_CLOSENESS = "Every document that is close enough in meaning matches";
 
 // Those who know dtSearch write operators in lower case.
 function lowercaseOperatorHint(typed) {
@@ -30,7 +35,9 @@ export async function plan(query, layout, signal) {
     ...(reading.expression ? [{ match: reading.expression }] : []),
     ...conditionsOf(query, layout).map(({ filter }) => filter),
     ...(query.has("match") ? [{ match: query.get("match") }] : []),
-  ];
+    newSince(query.get("new_since"), layout),
+    atLeast(query.get("at_least"), ranking?.vector),
+  ].filter(Boolean);
   let request = { ...ranking, ...where, filter: allOf(conditions) };
   // The search must read the snapshot whose expansions are shown.
   request.snapshot ??= reading.explained?.snapshot;
@@ -39,28 +46,52 @@ export async function plan(query, layout, signal) {
   const sort = sortOf(query);
   if (ranking && (by || sort)) {
     request = await unranked(collection, request, signal);
-    reading.said = `${AS_WORDS}. Families, sorts and samples are not ranked.${query.has("like") ? "" : lowercaseOperatorHint(query.get("q"))}`;
+    reading.said = `${ranking.vector ? BY_CLOSENESS : AS_WORDS}. Families, sorts and samples are not ranked.${ranking.vector || query.has("like") ? "" : lowercaseOperatorHint(query.get("q"))}`;
   }
   if (by && request.filter) request.filter = { related: { by, to: request.filter } };
   const withholdings = withholdingsOf(query, layout);
   request.filter = allOf([request.filter, ...withholdings.map(({ filter }) => filter)].filter(Boolean));
   const sampleSize = query.has("seed") ? Number(readInteger(query.get("size") ?? "")) : undefined;
-  const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true, include: ["text", "attributes", "highlights"] };
-  return { collection, ...reading, sampleSize, relatedBy: by, withholdings, request: { ...request, sort, ...page } };
+  const collapse = query.has("collapse") ? { by: query.get("collapse") } : undefined;
+  if (collapse && (by || sampleSize)) throw new Error("A search that keeps only the first hit of each group can't have families or a sample.");
+  const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true };
+  const content = { include: request.vector ? ["excerpt", "passage"] : ["excerpt"], attributes: neededBy(columnsOf(layout), layout) };
+  return { collection, ...reading, sampleSize, relatedBy: by, withholdings, request: { ...request, sort, collapse, ...page, ...content } };
 }
+
+export function newSince(typed, { kinds }) {
+  if (!typed) return undefined;
+  if (Object.hasOwn(kinds, "_written")) throw new Error("This collection has an attribute of its own named _written, so it can't tell what is new.");
+  return { range: { _written: { gt: readInteger(typed) } } };
+}
+
+function atLeast(typed, vector) {
+  if (!typed) return undefined;
+  if (!vector) throw new Error("A least score needs a search by meaning, or by the likeness to a document that has a vector.");
+  if (!Number.isFinite(Number(typed))) throw new Error(`“${typed}” is not a score, such as 0.5.`);
+  return { similar: { vector, gte: Number(typed) } };
+}
+
+// Whether the search chooses a set of documents, which can be sorted, sampled and tagged. A vector alone ranks them all.
+export const hasSetOfHits = ({ text, vector, filter }) => !vector || (text === undefined && requiresCloseness(filter));
+
+const requiresCloseness = (filter) => Boolean(filter?.similar ?? filter?.and?.some(requiresCloseness));
 
 // What is wrong with the values that were typed into filters. One that is misspelt finds nothing, which a result that
 // other values fill would hide.
 export async function doubtsAboutValues({ collection, request: { scope, snapshot } }, conditions, signal) {
-  const has = async (filter) => (await post(collection, "search", { filter, scope, snapshot, k: 1 }, signal)).hits.length > 0;
-  const doubts = [];
-  for (const { name, value } of conditions.flatMap(({ typed = [] }) => typed)) {
+  const typed = conditions.flatMap(({ typed = [] }) => typed).slice(0, MAX_CHECKED_VALUES);
+  if (typed.length === 0) return [];
+  const filters = typed.flatMap(({ name, value }) => {
     const exact = { eq: { [name]: value } };
-    const inOtherCase = !value.includes("?") && (await has({ and: [{ like: { [name]: value } }, { not: exact }] }));
-    if (inOtherCase) doubts.push(`Some documents have “${value}” as their ${name} in another case, and this filter misses them. A value with a * ignores case.`);
-    else if (!(await has(exact))) doubts.push(`No document has “${value}” as its ${name}.`);
-  }
-  return doubts;
+    return [exact, value.includes("?") ? { or: [] } : { and: [{ like: { [name]: value } }, { not: exact }] }];
+  });
+  const { answers } = await post(collection, "searches", { searches: filters.map((filter) => ({ filter, scope, k: 1 })), snapshot }, signal);
+  return typed.flatMap(({ name, value }, at) => {
+    const [isThere, inOtherCase] = answers.slice(2 * at, 2 * at + 2).map(({ hits }) => hits.length > 0);
+    if (inOtherCase) return `Some documents have “${value}” as their ${name} in another case, and this filter misses them. A value with a * ignores case.`;
+    return isThere ? [] : `No document has “${value}” as its ${name}.`;
+  });
 }
 
 function sortOf(query) {
@@ -70,16 +101,18 @@ function sortOf(query) {
 
 async function readBox(query, collection, where, signal) {
   if (query.has("like")) {
-    const { vector, text = "" } = await fetchDocument(collection, query.get("like"), where.snapshot, signal);
+    const { passages, vector = meanOf(passages), text = "" } = await fetchDocument(collection, query.get("like"), where.snapshot, signal);
     const ranking = vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).toWellFormed() };
     return { ranking, said: `Ranked by likeness to the ${vector ? "meaning" : "first words"} of ${query.get("like")}.` };
   }
   const typed = query.get("q");
   if (!typed) return { said: "With nothing in the box, every document that passes the filters is listed." };
-  if (query.get("read") === "meaning") {
+  if (["meaning", "hybrid"].includes(query.get("read"))) {
     // The request keeps the vector, so that later pages and exports rank by the very same one.
     const { vectors } = await post(collection, "embed", { texts: [typed], as: "query" }, signal);
-    return { ranking: { vector: vectors[0] }, said: "Read as a sentence, and ranked by meaning. Quotes and operators have no effect." };
+    const text = query.get("read") === "hybrid" ? typed : undefined;
+    const said = `Read as a sentence, and ranked by ${text ? "its words and its meaning together" : "meaning"}. Quotes and operators have no effect.`;
+    return { ranking: { text, vector: vectors[0] }, said };
   }
   if (query.get("read") === "dtsearch") {
     const explained = await post(collection, "explain", { match: typed, syntax: "dtsearch", ...where }, signal);
@@ -89,11 +122,15 @@ async function readBox(query, collection, where, signal) {
   return { ranking: { text: typed }, said: `${AS_WORDS}, and the best come first.${lowercaseOperatorHint(typed)}` };
 }
 
+const meanOf = (passages) => passages?.[0].vector.map((_, at) => passages.reduce((sum, { vector }) => sum + vector[at], 0) / passages.length);
+
 // Rewrites a search by words as a filter that passes the same documents, because families, sorts, samples and patches
 // need a filter. Only the node knows exactly how a text is cut into words, so the rewrite is checked: the words, the
 // filter and both together must have the same count at one snapshot.
 export async function unranked(collection, { text, vector, filter, scope, snapshot }, signal) {
-  if (vector) throw new Error("A search by meaning ranks every document, so it has no set of hits to sort, sample, tag or add families to.");
+  if (!hasSetOfHits({ text, vector, filter })) {
+    throw new Error("A search by meaning ranks every document. Give it a least score to get a set of hits to sort, sample, tag or add families to.");
+  }
   if (text === undefined) return { filter, scope, snapshot };
   const words = [...new Set(text.match(WORD))].map((word) => `"${word}"`);
   const anyWord = allOf([words.length > 0 ? { match: words.join(" OR ") } : { or: [] }, ...(filter ? [filter] : [])]);

@@ -7,7 +7,7 @@ import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
 import { conditionsOf, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
-import { doubtsAboutValues, plan } from "./query.js";
+import { doubtsAboutValues, hasSetOfHits, plan } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
 import { askForField, askToTagAll, beginTypingTag, pressTagKey } from "./tagging.js";
@@ -19,6 +19,7 @@ const PLACEHOLDERS = {
   standard: 'Words, or a Boolean search such as "price fixing" OR (bid W/5 rig*)',
   dtsearch: "A dtSearch expression, such as price fixing or bid w/5 rig*",
   meaning: "A sentence that describes what you are looking for",
+  hybrid: "A sentence, with the names and terms that matter",
 };
 const DEFAULT_WINDOW = 1000;
 const SCOPE_KINDS = ["keyword", "integer", "boolean"];
@@ -62,12 +63,13 @@ function chooseCollection(name) {
   if (layout === layoutNamed(name)) return;
   layout = layoutNamed(name);
   byId("collection").value = name;
-  byId("meaning-label").hidden = !layout.model;
+  byId("meaning-label").hidden = byId("hybrid-label").hidden = !layout.model;
   byId("scope-label").hidden = !SCOPE_KINDS.includes(layout.kinds[layout.scope]);
   byId("scope-label").firstChild.textContent = `Scope: one ${layout.scope}`;
   const { family } = layout;
   const others = layout.ofKind("keyword").filter((it) => it !== family).map((it) => new Option(`Same ${it}`, it));
   byId("families").replaceChildren(new Option("Hits only", ""), ...(family ? [new Option("With families", family)] : []), ...others);
+  byId("collapse").replaceChildren(new Option("document", ""), ...layout.ofKind("keyword").map((it) => new Option(it)));
   showFilters(layout);
   dispatchEvent(new Event("collectionchange"));
 }
@@ -101,9 +103,14 @@ function revise(change = () => {}) {
   const typed = [...new FormData(byId("query"))].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
   const fields = new URLSearchParams([...typed, ...[...query].filter(([name]) => CLICKED_FIELDS.includes(name))]);
   change(fields);
-  if (fields.get("read") === "meaning" && fields.has("q")) drop(fields, "sort", "descending", "seed", "size", "families");
+  if (!(fields.has("like") || (isByVector(fields) && fields.has("q")))) drop(fields, "at_least");
+  if (ranksAll(fields) && fields.has("q")) drop(fields, "sort", "descending", "seed", "size", "families");
   return go(fields);
 }
+
+const isByVector = (fields) => fields.has("like") || ["meaning", "hybrid"].includes(fields.get("read"));
+
+const ranksAll = (fields) => fields.get("read") === "hybrid" || (fields.get("read") === "meaning" && !fields.has("at_least"));
 
 const drop = (fields, ...names) => names.forEach((name) => fields.delete(name));
 
@@ -115,7 +122,8 @@ function fillForm() {
   }
   byId("words").placeholder = PLACEHOLDERS[query.get("read")] ?? PLACEHOLDERS.standard;
   byId("words").readOnly = query.has("like");
-  byId("families").disabled = query.get("read") === "meaning";
+  byId("families").disabled = ranksAll(query);
+  byId("at-least").hidden = !isByVector(query);
 }
 
 // Every condition gets a chip above the table, so that a filter in a closed section can't be overlooked.
@@ -128,6 +136,9 @@ function showChips() {
   const chips = [
     query.has("like") && { ...own("like", "Like"), id: "like" },
     own("match", "Must also match:"),
+    own("at_least", "A score by meaning of at least"),
+    own("collapse", "Only the first hit for each"),
+    own("new_since", "New since snapshot"),
     own("snapshot", "As of snapshot"),
     own("seed", `A sample of ${query.get("size")} with the seed:`, "size"),
   ];
@@ -159,8 +170,11 @@ async function search(signal) {
   showExpansions(shown, counting.signal);
   doubtsAboutValues(shown, conditionsOf(query, layout), counting.signal).then((doubts) => byId("chips").append(...doubts.map(doubt)), () => {});
   const onPick = (pick) => revise((fields) => fields.has("pick", pick) || fields.append("pick", pick));
-  if (answer.count > 0) showFacets({ ...shown, onPick, signal: counting.signal }, layout);
+  // Rank fusion has no facets, since it sees only the best of the matches.
+  if (answer.count > 0 && !isHybrid(shown.request)) showFacets({ ...shown, onPick, signal: counting.signal }, layout);
 }
+
+const isHybrid = ({ text, vector }) => text !== undefined && vector !== undefined;
 
 const doubt = (text) => element("div", { className: "warning", role: "alert" }, text);
 
@@ -181,26 +195,28 @@ export async function showRerun(receipt, answer, receiptCount, signal) {
 
 function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
   const { collection, request, sampleSize, isRerun } = planned;
-  const total = sampleSize === undefined ? count : Math.min(count, sampleSize);
+  // The count is of documents, so the number of groups is unknown.
+  const rows = request.collapse ? undefined : count;
+  const total = sampleSize === undefined ? rows : Math.min(count, sampleSize);
   const window = filledWindow(request, count);
   const own = layouts.find(({ name }) => name === collection) ?? layoutOf({ name: collection, attributes: {} });
   shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, window, receipt, hits, selected: 0 };
-  byId("count").textContent = headline(shown);
+  byId("count").textContent = headline(shown) + (request.collapse && count ? `; one for each ${caption(request.collapse.by).toLowerCase()} is shown` : "");
   byId("basis").textContent = `${basis} · ${collection}${request.scope === undefined ? "" : `, scope ${request.scope},`} at snapshot ${snapshot}`;
-  byId("tag-all").disabled = byId("sample").disabled = Boolean(isRerun || request.vector || total === 0);
+  byId("tag-all").disabled = byId("sample").disabled = Boolean(isRerun || !hasSetOfHits(request) || !total);
   showCost(byId("cost"), profile);
   byId("results").hidden = false;
   byId("scroller").hidden = hits.length === 0;
   byId("no-hits").hidden = hits.length > 0 || Boolean(isRerun);
   byId("no-hits").textContent = adviceForNoHits(request);
-  showTable(shown, { onSelect: select, onSort: !isRerun && !request.vector && sampleSize === undefined && sortBy });
+  showTable(shown, { onSelect: select, onSort: !isRerun && hasSetOfHits(request) && sampleSize === undefined && sortBy });
   showMoreButton(hits);
   if (hits.length > 0) select(0, false);
   // In a narrow window the filters stand below the answer.
   byId("count").scrollIntoView({ block: "nearest" });
 }
 
-// The window of rank fusion, if a ranking may have filled it. Only a rerun can have both words and a vector.
+// The window of rank fusion, if a ranking may have filled it.
 function filledWindow({ text, vector, fusion }, count) {
   const window = fusion?.rrf?.window ?? DEFAULT_WINDOW;
   return text !== undefined && vector && !fusion?.sum && count >= window ? window : undefined;
@@ -216,6 +232,7 @@ function headline({ request, count, total, window, sampleSize, hits, relatedBy }
   if (count === 0) return "No document matches";
   if (sampleSize !== undefined) return `A sample of ${number(total)} from ${plural(count, "document")}`;
   if (window) return `${plural(count, "document")} in rank fusion's window of ${number(window)}, and more may match`;
+  if (request.vector && hasSetOfHits(request)) return `${plural(count, "document")} ${count === 1 ? "is" : "are"} at least this close`;
   // A vector ranks every document, so calling them matches would mislead.
   if (request.vector) return `${plural(count, "document")}, the most alike first`;
   const by = relatedBy ?? request.filter?.related?.by;
@@ -284,14 +301,14 @@ function onSimilar(id) {
   // The form doesn't describe a rerun, whose documents may have been deleted since.
   if (isRerun) return go(new URLSearchParams({ collection, like: id, snapshot, ...(scope !== undefined && { scope }) }));
   return revise((fields) => {
-    drop(fields, "sort", "descending", "seed", "size", "families");
+    drop(fields, "sort", "descending", "seed", "size", "families", "at_least");
     fields.set("like", id);
   });
 }
 
 function onCoded(result, hit, attributes) {
   if (result !== shown) return;
-  hit.attributes = attributes;
+  Object.assign(hit, { attributes, isCoded: true });
   if (shown.hits.includes(hit)) redrawRow(shown.hits.indexOf(hit));
   notify("Saved. Counts and exports don't show your coding until you search again.");
 }

@@ -1,6 +1,7 @@
 // The table of results. Each hit is a row of cells, with an excerpt under it.
 
-import { button, byId, element } from "./dom.js";
+import { pageAfter } from "./api.js";
+import { button, byId, element, showError } from "./dom.js";
 import { caption, display, isAttachment, titleOf, valueOf } from "./layout.js";
 import { marksOn } from "./privilege.js";
 import { excerptOf } from "./text.js";
@@ -12,7 +13,7 @@ let drawn = null;
 // The browser remembers which columns the user has chosen for each collection.
 const storageKey = (layout) => `tideline-columns/${layout.name}`;
 
-function columnsOf(layout) {
+export function columnsOf(layout) {
   const chosen = JSON.parse(localStorage.getItem(storageKey(layout)));
   return chosen?.filter((name) => Object.hasOwn(layout.kinds, name)) ?? layout.columns;
 }
@@ -94,12 +95,26 @@ export function markSelected(at, takesFocus) {
   body.scrollIntoView({ block: "nearest" });
 }
 
+// The hits came with only the attributes that the table showed then.
+async function fetchColumn(result, name) {
+  const { collection, request, hits } = result;
+  if (!request.attributes || request.attributes.includes(name) || hits.length === 0) return;
+  request.attributes = [...request.attributes, name];
+  const shown = new Map(hits.map((hit) => [hit.id, hit]));
+  const listing = { filter: { in: { _id: [...shown.keys()] } }, scope: request.scope, snapshot: request.snapshot, k: shown.size, attributes: [name] };
+  for (const { id, attributes } of (await pageAfter(collection, listing)).hits) {
+    if (!shown.get(id).isCoded) Object.assign(shown.get(id).attributes, attributes);
+  }
+  if (drawn.result === result) redraw();
+}
+
 function showColumnChoices(layout) {
   const choice = (name) => {
     const onchange = ({ target }) => {
       const others = columnsOf(layout).filter((it) => it !== name);
       localStorage.setItem(storageKey(layout), JSON.stringify(target.checked ? [...others, name] : others));
       redraw();
+      if (target.checked) fetchColumn(drawn.result, name).catch((error) => showError(byId("search-error"), error));
     };
     const box = element("input", { type: "checkbox", checked: columnsOf(layout).includes(name), onchange });
     return element("label", { className: "inline" }, box, caption(name));

@@ -4,6 +4,7 @@ import { fromJson, post } from "./api.js";
 import { byId, download, element, fillTable, hint, number, oneAtATime, plural } from "./dom.js";
 import { csv, saveReceipt } from "./export.js";
 import { scopeOf } from "./filters.js";
+import { newSince } from "./query.js";
 import { layout, loadCollections } from "./search.js";
 
 const FIGURES = { hits: "Hits", hits_with_families: "With families", unique_hits: "Unique hits" };
@@ -38,6 +39,7 @@ async function run(signal) {
     families: byId("term-families").value || undefined,
     split: by ? { by, per: layout.kinds[by] === "date" ? "year" : undefined } : undefined,
     scope: scopeOf(byId("scope").value.trim(), layout),
+    filter: newSince(byId("term-new-since").value.trim(), layout),
     timeout_ms: 600_000,
   };
   const began = performance.now();

@@ -2,47 +2,31 @@
 
 import { element } from "./dom.js";
 
-const CONTEXT_CHARACTERS = 44;
 const PLAIN_EXCERPT_CHARACTERS = 280;
-const HIGHLIGHTS_IN_EXCERPT = 6;
-const HEADERS = /^(?:(?:From|To|Cc|Bcc|Date|Sent|Subject|Attachments): .*\r?\n)+\s*/;
 
-export const wholeText = (hit) => marked(split(hit.text ?? "", hit.highlights ?? []));
-
-export function excerptOf(hit) {
-  const pieces = split(hit.text ?? "", hit.highlights ?? []);
-  // A message's headers are in the row's cells already.
-  pieces[0] = pieces[0].replace(HEADERS, "");
-  return excerpt(pieces);
-}
-
-// Cuts the text into pieces that are alternately plain and highlighted. The first and the last are plain. The offsets of
-// highlights count bytes.
-function split(text, highlights) {
+// The passage that gave the document its score is shaded. The offsets of passages and highlights count bytes.
+export function wholeText({ text, highlights = [] }, passage) {
   const bytes = new TextEncoder().encode(text);
-  const cuts = [0, ...highlights.flatMap(({ start, end }) => [start, end]), bytes.length];
   const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-  return cuts.slice(1).map((end, at) => decoder.decode(bytes.subarray(cuts[at], end)));
-}
-
-const marked = (pieces) => pieces.map((piece, at) => (at % 2 ? element("mark", {}, piece) : piece));
-
-function excerpt(whole) {
-  // The excerpt is one line, so the end of a paragraph gets a mark.
-  const pieces = whole.map((piece) => piece.replace(/\r?\n(\r?\n)+/g, " ¶ "));
-  if (pieces.length === 1) return [head(pieces[0], PLAIN_EXCERPT_CHARACTERS)];
-  const shown = pieces.slice(0, 2 * HIGHLIGHTS_IN_EXCERPT + 1);
-  const shorten = (piece, at) => {
-    if (at === 0) return tail(piece);
-    if (at === pieces.length - 1) return head(piece, CONTEXT_CHARACTERS);
-    // The excerpt ends here with an ellipsis, because more highlights follow.
-    if (at === shown.length - 1) return head(piece, Math.min(CONTEXT_CHARACTERS, piece.length - 1));
-    return at % 2 || piece.length <= 2 * CONTEXT_CHARACTERS ? piece : head(piece, CONTEXT_CHARACTERS) + tail(piece).slice(1);
+  const fill = (box, start, end) => {
+    const inside = highlights.filter((it) => it.start < end && start < it.end);
+    const cuts = [start, ...inside.flatMap((it) => [Math.max(start, it.start), Math.min(end, it.end)]), end];
+    for (const piece of marked(cuts.slice(1).map((cut, at) => decoder.decode(bytes.subarray(cuts[at], cut))))) box.append(piece);
+    return box;
   };
-  return marked(shown.map(shorten));
+  if (!passage) return fill(new DocumentFragment(), 0, bytes.length);
+  const whole = fill(new DocumentFragment(), 0, passage.start);
+  whole.append(fill(element("span", { className: "passage", title: "The passage that is closest in meaning" }), passage.start, passage.end));
+  return fill(whole, passage.end, bytes.length);
 }
 
-const head = (text, length) => (text.length > length ? `${text.slice(0, length).replace(/\s+\S*$/, "")} …` : text);
+// The words that matched, or else the passage that did, or else the beginning. A rerun has only what its search asked for.
+export function excerptOf({ excerpt, passage, text = "" }) {
+  const showsPassage = passage?.index > 0 && !(excerpt?.parts.length > 1);
+  const parts = showsPassage ? [`… ${passage.text.slice(0, PLAIN_EXCERPT_CHARACTERS)}`] : (excerpt?.parts ?? [text.slice(0, PLAIN_EXCERPT_CHARACTERS)]);
+  // The excerpt is one line, so the end of a paragraph gets a mark.
+  return marked(parts.map((part) => part.replace(/\r?\n(\r?\n)+/g, " ¶ ")));
+}
 
-const tail = (text) =>
-  text.length > CONTEXT_CHARACTERS ? `… ${text.slice(-CONTEXT_CHARACTERS).replace(/^\S*\s+/, "")}` : text;
+// The pieces are alternately plain and highlighted.
+const marked = (pieces) => pieces.map((piece, at) => (at % 2 ? element("mark", {}, piece) : piece));

@@ -1,8 +1,8 @@
 // One document beside the table: its fields, its family, and its text with the hits marked.
 
-import { post } from "./api.js";
+import { pageAfter, post } from "./api.js";
 import { button, byId, element, hint, number, plural } from "./dom.js";
-import { caption, display, isAttachment, titleOf, valueOf } from "./layout.js";
+import { caption, display, isAttachment, neededBy, titleOf, valueOf } from "./layout.js";
 import { showCoding } from "./tagging.js";
 import { wholeText } from "./text.js";
 
@@ -13,6 +13,8 @@ const WIDTH_STEP_PIXELS = 40;
 
 let viewing = new AbortController();
 let currentMark = -1;
+// For each hit that has been opened, the promise of its text, its highlights and all its attributes.
+const contents = new WeakMap();
 
 export function hideViewer() {
   viewing.abort();
@@ -27,18 +29,63 @@ export function showDocument(result, hit, actions) {
   const at = hits.indexOf(hit);
   byId("position").textContent = at < 0 ? "A relative" : `${number(at + 1)} of ${number(total ?? hits.length)}`;
   byId("title").textContent = titleOf(hit, layout) || display(hit.id);
-  byId("heading").replaceChildren(element("dt", {}, "Document"), element("dd", {}, display(hit.id)), ...fields(hit, layout.heading, layout));
-  byId("fields").lastChild.replaceChildren(...fields(hit, Object.keys(hit.attributes ?? {}), layout));
-  byId("text").replaceChildren();
-  for (const piece of hit.text ? wholeText(hit) : []) byId("text").append(piece);
-  byId("text").dataset.empty = hit.text === undefined ? "This answer does not include the text." : "This document has no text, so no term can hit it.";
   byId("similar").onclick = () => actions.onSimilar(hit.id);
   byId("viewer").hidden = false;
+  showContent(hit, { attributes: hit.attributes }, layout, "Loading…");
+  byId("viewer").ariaBusy = "true";
+  const show = (content, reason) => {
+    if (signal.aborted) return;
+    showContent(hit, content, layout, reason);
+    byId("viewer").ariaBusy = null;
+    if (at >= 0 && hits[at + 1]) contentOf(result, hits[at + 1]);
+  };
+  contentOf(result, hit).then(
+    (content) => show(content, "This document has no text, so no term can hit it."),
+    (error) => show(hit, `The text could not be fetched: ${error.message}`),
+  );
+  showFamily(result, hit, actions, signal);
+  showCoding(result, hit, actions.onCoded, signal);
+}
+
+// A page of hits has only excerpts. The rest of a document is fetched when it, or the one before it, is opened.
+function contentOf(result, hit) {
+  if (!contents.has(hit)) {
+    contents.set(hit, fetchContent(result, hit));
+    contents.get(hit).catch(() => contents.delete(hit));
+  }
+  return contents.get(hit);
+}
+
+async function fetchContent({ collection, request, hits }, hit) {
+  if (hit.text !== undefined) return hit;
+  const itself = { eq: { _id: hit.id } };
+  const filter = { and: [itself, { or: [itself, expressionsIn(request.filter)] }] };
+  // Of a hybrid search's hits, some have none of the words. Nor need a relative.
+  const ranking = hits.includes(hit) && request.text !== undefined ? { text: request.text, vector: request.vector } : {};
+  const search = { ...ranking, filter, scope: request.scope, snapshot: request.snapshot, k: 1, include: ["text", "attributes", "highlights"] };
+  const [found] = (await pageAfter(collection, search)).hits;
+  if (!found) throw new Error("this key may no longer see the document");
+  return found;
+}
+
+// A filter that highlights the same words as this one, and costs next to nothing for one document.
+function expressionsIn({ match, not, related, and, or = and ?? [] } = {}) {
+  if (match) return { match };
+  if (related) return expressionsIn(related.to);
+  return not ? { not: expressionsIn(not) } : { or: or.map(expressionsIn) };
+}
+
+function showContent(hit, content, layout, reasonForNoText) {
+  const described = hit.isCoded ? hit : content;
+  byId("heading").replaceChildren(element("dt", {}, "Document"), element("dd", {}, display(hit.id)), ...fields(described, layout.heading, layout));
+  byId("fields").lastChild.replaceChildren(...fields(described, Object.keys(described.attributes ?? {}), layout));
+  byId("text").replaceChildren(...(content.text ? [wholeText(content, hit.passage)] : []));
+  byId("text").dataset.empty = reasonForNoText;
   byId("page").scrollTo(0, 0);
   currentMark = -1;
   stepMark(1);
-  showFamily(result, hit, actions, signal);
-  showCoding(result, hit, actions.onCoded, signal);
+  const passage = byId("text").querySelector(".passage");
+  if (passage) bringIntoView(passage);
 }
 
 function fields(hit, names, { kinds }) {
@@ -56,9 +103,13 @@ export function stepMark(step) {
   currentMark = (currentMark + step + marks.length) % marks.length;
   marks[currentMark].classList.add("current");
   byId("next-mark").textContent = `Hit ${number(currentMark + 1)} of ${number(marks.length)} ↓`;
-  // Only the viewer scrolls. In a narrow window, `scrollIntoView` would move the whole page away from the count.
-  // A mark in the lowest third is scrolled up too, because the family and the coding panel may yet take that space.
-  const [mark, page] = [marks[currentMark], byId("page")].map((it) => it.getBoundingClientRect());
+  bringIntoView(marks[currentMark]);
+}
+
+// Only the viewer scrolls. In a narrow window, `scrollIntoView` would move the whole page away from the count.
+// A mark in the lowest third is scrolled up too, because the family and the coding panel may yet take that space.
+function bringIntoView(marked) {
+  const [mark, page] = [marked, byId("page")].map((it) => it.getBoundingClientRect());
   if (mark.top < page.top || mark.bottom > page.bottom - page.height / 3) byId("page").scrollBy(0, mark.top - page.top - page.height / 2);
 }
 
@@ -68,7 +119,7 @@ async function showFamily(result, hit, actions, signal) {
   const family = valueOf(hit, layout.family);
   box.hidden = true;
   if (family === undefined) return;
-  const request = { filter: { eq: { [layout.family]: family } }, scope, snapshot, k: MAX_RELATIVES, count: true, include: ["text", "attributes"] };
+  const request = { filter: { eq: { [layout.family]: family } }, scope, snapshot, k: MAX_RELATIVES, count: true, attributes: neededBy([], layout) };
   const member = (relative) => {
     const at = result.hits.findIndex(({ id }) => id === relative.id);
     const open = () => (at < 0 ? showDocument(result, relative, actions) : actions.onSelect(at));
