@@ -95,8 +95,7 @@ def test_a_refused_call_is_split_and_then_a_refused_text(host, notes, model, sta
     long = "The chemicals leaked. " * 100
     save("in.jsonl", [*RECORDS[:30], {"id": "long", "text": long}, *RECORDS[30:]])
     host.run(*IMPORT)
-    [taken] = [text for text in inputs(model) if 100 < len(text) <= 500]
-    assert long.startswith(taken) and len(taken) > 300 and has_vector_of(notes, "long", model, taken)
+    assert_covered(notes.document("long"), model)
     assert all(has_vector_of(notes, it["id"], model, it["text"]) for it in RECORDS)
     assert notes.search(sentence=long).hits[0].id == "long"
 
@@ -162,3 +161,43 @@ def test_what_has_been_embedded_is_written_although_the_endpoint_then_fails(host
     written = len(texts(notes))
     model.refusal = lambda _: None
     assert 0 < written <= 20 and notes.upload(RECORDS).inserted == 60 - written
+
+
+LONG = "".join(f"Clause {number} of the café's lease is\r\nbinding. " for number in range(400))
+
+
+def assert_covered(document, model):
+    """The passages leave out only blanks, and each has the vector of its own text."""
+    text, reached = document.text.encode(), 0
+    for passage in document.passages:
+        assert not text[reached : passage.start].strip()
+        expected = model.embed(text[passage.start : passage.end].decode())
+        assert np.allclose(passage.vector, expected / np.linalg.norm(expected), atol=1e-6)
+        reached = max(reached, passage.end)
+    assert not text[reached:].strip()
+
+
+def test_a_long_text_is_covered_by_overlapping_passages(host, notes, model):
+    save("in.jsonl", [{"id": "imported", "text": LONG}])
+    host.run(*IMPORT)
+    notes.upload(iter([{"id": "uploaded", "text": "draft"}, {"id": "uploaded", "text": LONG}]), batch_size=1)
+    for document in map(notes.document, ["imported", "uploaded"]):
+        assert_covered(document, model)
+        assert all(later.start < it.end for it, later in itertools.pairwise(document.passages))
+
+
+def test_a_text_that_takes_several_requests_is_embedded_once(notes, model):
+    calls = itertools.count(1)
+    model.refusal = lambda _: next(calls) % 4 == 0 and model.requests.pop() and (503, {}, "restarting")
+    notes.upload([{"id": "long", "text": LONG}])
+    assert_covered(notes.document("long"), model)
+    assert len(inputs(model)) == len(notes.document("long").passages) and next(calls) > 8
+
+
+def test_a_text_with_too_many_passages_is_refused_before_any_call(host, notes, model):
+    save("in.jsonl", [{"id": "huge", "text": LONG * 300}])
+    assert "over 4096 passages" in host.refuse(*IMPORT) and not model.requests
+    host.run(*IMPORT, "--no-embed", "--progress=other")
+    assert notes.search(text="lease").hits[0].id == "huge"
+    with pytest.raises(tideline.InvalidRequest, match="reembed"):
+        notes.upload([{"id": "huge"}], reembed=True)

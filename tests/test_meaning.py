@@ -151,7 +151,7 @@ def test_the_configuration_file_gives_a_key_prefixes_and_a_timeout(tmp_path, end
             url = "{endpoint.url}"
             key_file = "model.key"
             timeout_ms = 2000
-            max_characters = 4
+            max_characters = 5
             query_prefix = "query: "
         """
         config.write_text(config.read_text() + table)
@@ -160,7 +160,8 @@ def test_the_configuration_file_gives_a_key_prefixes_and_a_timeout(tmp_path, end
         mail = node.client().create_collection("mail", model="words")
         mail.upload([{"id": "a", "text": "café au lait"}], embed=True)
         mail.search(sentence="coffee")
-        assert [it["input"] for it in endpoint.requests[-2:]] == [["café"], ["query: coff"]]
+        sent = [text for request in endpoint.requests for text in request["input"]]
+        assert sent[-4:] == ["café", "au", "lait", "query: coffe"]
         assert endpoint.requests[-1]["authorization"] == "Bearer secret"
 
         endpoint.refusal = lambda _: (401, {}, f"the key secret is not valid at {endpoint.url}")

@@ -11,7 +11,7 @@ use text_splitter::{ChunkConfig, ChunkSizer, TextSplitter};
 /// One part in this many of a window is left for the end of the piece before.
 const OVERLAP_DIVISOR: usize = 6;
 /// What one token is worth, in the units in which a character is weighed.
-const TOKEN: usize = 12;
+const TOKEN: usize = 6;
 
 /// How much of a text a model reads.
 #[derive(Clone, Copy)]
@@ -71,8 +71,8 @@ fn estimated_tokens(text: &str) -> usize {
     let mut previous = ' ';
     let weight = |character: char| match (std::mem::replace(&mut previous, character), character) {
         (_, blank) if blank.is_whitespace() => 0,
-        ('a'..='z' | 'A'..='Z', 'a'..='z') => TOKEN / 12,
-        ('A'..='Z', 'A'..='Z') => TOKEN / 4,
+        ('a'..='z' | 'A'..='Z', 'a'..='z') => TOKEN / 6,
+        ('A'..='Z', 'A'..='Z') => TOKEN / 3,
         ('0'..='9', '0'..='9') => TOKEN / 2,
         _ => TOKEN,
     };
