@@ -22,7 +22,7 @@ log = logging.getLogger("tideline")
 
 
 class Upload:
-    """`change(route, body)` sends a change. `embed(bodies)` adds the vectors that a load would add."""
+    """`change(route, body)` sends a change. `embed(bodies)` adds a vector for each text's beginning."""
 
     def __init__(
         self,
@@ -117,6 +117,7 @@ class Upload:
 
         rewritten: set[str] = set()
         own = sorted((body for body in batch if outcome(body)[0] == "inserted"), key=outcome)
+        bare = [it["id"] for it in own if self._options["embed"] and not it.keys() & {"vector", "passages"}]
         for (_, inserted_at), bodies in [(key, list(group)) for key, group in groupby(own, outcome)]:
             if self._options["embed"]:
                 await self._embed(bodies)
@@ -133,7 +134,17 @@ class Upload:
                     rewritten.update(ids := [body["id"] for body in bodies])
                     self._note(ids, "inserted", answer["snapshot"])
                     break
+        if embedded := [{"id": id} for id in bare if id in rewritten]:
+            # Only a load cuts a text into passages.
+            await self._embed_again(embedded)
         return rewritten
+
+    async def _embed_again(self, bodies: list[Body]) -> None:
+        while bodies:
+            answer = await self._change("load", {"documents": bodies, "replace": True, "reembed": True})
+            self._note(answer["replaced"], "inserted", answer["snapshot"])
+            self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
+            bodies = [{"id": id} for id in answer["pending"]]
 
     def _note(self, ids: Iterable[str], outcome: str, snapshot: int) -> None:
         self._outcomes |= dict.fromkeys(ids, (outcome, snapshot))

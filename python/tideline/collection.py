@@ -41,7 +41,9 @@ class Query(TypedDict, total=False):
     sort: Mapping[str, str | bool] | None
     #: The name of a keyword attribute, or `{"by": name}`.
     collapse: str | Mapping[str, str] | None
-    include: Sequence[Literal["text", "attributes", "vector", "highlights", "passage"]]
+    include: Sequence[Literal["text", "attributes", "vector", "highlights", "passage", "excerpt"]]
+    #: The only attributes to return.
+    attributes: Sequence[str] | None
     timeout_ms: int | None
 
 
@@ -132,6 +134,7 @@ class AsyncCollection:
         replace: bool = False,
         bring_back: Iterable[Literal["deleted", "purged"]] = (),
         embed: bool | None = None,
+        reembed: bool = False,
     ) -> Uploaded:
         """Inserts any number of documents, and returns a snapshot that shows them all.
 
@@ -140,7 +143,8 @@ class AsyncCollection:
         skipped record differs from its document, it raises `NotAllUploaded` once the others are in.
 
         `vectors` has one row for each document. Unless `embed` is false, the collection's model, if it has
-        one, gives a vector to each that has a text and no vector. Each batch is atomic, but the whole is not.
+        one, embeds each that has a text and no vector. With `replace` and `reembed`, it also embeds those
+        whose documents have one. Each batch is atomic, but the whole is not.
         """
         if isinstance(bring_back, str):
             raise TypeError('`bring_back` takes a list, such as ["deleted"]')
@@ -150,6 +154,7 @@ class AsyncCollection:
         embeds = bool(described.get("model")) and embed is not False
         own = [name for name in names if name in described["attributes"] and name not in OWN_FIELDS]
         options = {"columns": own, "replace": replace, "bring_back": list(bring_back), "embed": embeds}
+        options["reembed"] = reembed
         change = partial(self._change, key=None)
         upload = Upload(self._transport.io, change, self._add_vectors, options, described["snapshot"])
         # An empty cell says that there is no text, but a missing field says nothing.
@@ -296,6 +301,8 @@ def _search_body(body: dict[str, Any]) -> dict[str, Any]:
     """Turns the arguments of a search into its JSON."""
     if "vector" in body:
         body["vector"] = packed(body["vector"])
+    if "vector" in body.get("include", ()):
+        body["vector_encoding"] = "base64"
     if isinstance(body.get("collapse"), str):
         body["collapse"] = {"by": body["collapse"]}
     if after := body.get("after"):

@@ -96,6 +96,19 @@ class Highlight:
 
 
 @dataclass(frozen=True)
+class Excerpt:
+    """A few lines of a text. Its `parts` are alternately plain and highlighted."""
+
+    start: int
+    end: int
+    parts: list[str]
+
+    @property
+    def text(self) -> str:
+        return "".join(self.parts)
+
+
+@dataclass(frozen=True)
 class Hit:
     """What the search didn't `include` is None."""
 
@@ -111,6 +124,7 @@ class Hit:
     passage: BestPassage | None = None
     #: All the document's passages, if the search included `vector`.
     passages: list[Passage] | None = None
+    excerpt: Excerpt | None = None
 
     @classmethod
     def from_json(cls, body: Mapping[str, Any]) -> Self:
@@ -122,8 +136,10 @@ class Hit:
         passage = (
             None if best is None else BestPassage(best["index"], best["start"], best["end"], best["text"])
         )
+        lines = body.get("excerpt")
+        excerpt = None if lines is None else Excerpt(lines["start"], lines["end"], lines["parts"])
         content = body.get("text"), body.get("attributes"), _vector(body), highlights, body.get("sort")
-        return cls(body["id"], body["score"], body["score_bits"], *content, passage, _passages(body))
+        return cls(body["id"], body["score"], body["score_bits"], *content, passage, _passages(body), excerpt)
 
 
 class Hits(Iterable[Hit]):
@@ -158,13 +174,15 @@ class Hits(Iterable[Hit]):
         return pyarrow.table({name: pyarrow.array(it, types.get(name)) for name, it in columns.items()})
 
     def to_numpy(self) -> NDArray[np.float32]:
-        """A row for each hit, with its vector. The search must `include` vectors."""
+        """A row for each hit: its vector, or the mean of its passages'. The search must `include` vectors."""
         rows = []
         for hit in self:
-            if hit.vector is None:
-                why = "has one for each of its `passages`" if hit.passages else "came without a vector"
-                raise ValueError(f"a matrix needs one vector for each hit, but {hit.id!r} {why}")
-            rows.append(hit.vector)
+            if hit.passages:
+                rows.append(np.mean([passage.vector for passage in hit.passages], axis=0))
+            elif hit.vector is not None:
+                rows.append(hit.vector)
+            else:
+                raise ValueError(f"{hit.id!r} has no vector, or the search didn't include it")
         return np.array(rows) if rows else np.empty((0, self._describe().get("dimensions") or 0), np.float32)
 
     def _columns(self) -> dict[str, Any]:
@@ -172,7 +190,7 @@ class Hits(Iterable[Hit]):
         hits = list(self)
         describe = cache(self._describe)
         columns: dict[str, Any] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
-        fixed = FIXED_COLUMNS + (("passage",) if any(hit.passage for hit in hits) else ())
+        fixed = FIXED_COLUMNS + tuple(it for it in ("passage", "excerpt") if any(getattr(hit, it) for hit in hits))
         for name in sorted({name for hit in hits for name in hit.attributes or ()}):
             clashes = name in fixed or name.startswith("attributes.")
             values: Any = [(it.attributes or {}).get(name) for it in hits]
@@ -184,6 +202,7 @@ class Hits(Iterable[Hit]):
             "text": [hit.text for hit in hits],
             "vector": [hit.vector for hit in hits],
             "passage": [hit.passage and hit.passage.text for hit in hits],
+            "excerpt": [hit.excerpt and hit.excerpt.text for hit in hits],
             "highlights": [hit.highlights and [span.text for span in hit.highlights] for hit in hits],
         }
         return columns | {name: it for name, it in content.items() if any(value is not None for value in it)}

@@ -60,7 +60,7 @@ async fn search(node: &Node, request: SearchRequest) -> Result<()> {
     let receipt = Receipt::new(COLLECTION, &essentials, &answer, std::time::UNIX_EPOCH);
     let again = receipt.search().expect("a receipt's request can be read");
     assert_eq!((again.query, again.filter), (search.query, search.filter), "a receipt keeps the search");
-    let json = SearchResponse::write(answer, receipt, search.include, true);
+    let json = SearchResponse::write(answer, receipt, search.include, &search.form, true);
     serde_json::from_slice::<serde_json::Value>(&json).expect("an answer is JSON");
     Ok(())
 }

@@ -48,7 +48,7 @@ pub async fn load(
 
 /// Returns the load, whether it is a dry run, and its idempotency key.
 fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
-    let LoadRequest { documents, columns, replace, bring_back, embed, dry_run, idempotency_key } =
+    let LoadRequest { documents, columns, replace, bring_back, embed, reembed, dry_run, idempotency_key } =
         parse(json)?;
     check_label("idempotency_key", idempotency_key.as_deref())?;
     let record = |body: DocumentBody| {
@@ -62,6 +62,7 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         brings_back_deleted: bring_back.contains(&Removal::Deleted),
         brings_back_purged: bring_back.contains(&Removal::Purged),
         embeds: embed.unwrap_or(true),
+        reembeds: reembed,
     };
     Ok((load, dry_run, idempotency_key))
 }
@@ -74,7 +75,7 @@ async fn carry_out(
     mut permit: Option<Permit>,
 ) -> Result<Loaded> {
     let mut loader = Loader::new(&app.node, target, load).await?;
-    let mut vectors = VectorSupply::new(&app.models, &app.node.env.memory);
+    let mut vectors = VectorSupply::new(&app.models, &app.node.env);
     loop {
         let mut plan = loader.plan().await?;
         if is_dry_run {
