@@ -1,4 +1,4 @@
-"""Passages, hybrid searches, `similar`, `_written` and `collapse` in the console, and what its export holds back."""
+"""Passages, hybrid searches, `similar`, `_written` and `collapse` in the console, and its export's guard."""
 
 import json
 from pathlib import Path
@@ -13,7 +13,10 @@ FILLER = "Café invoices are payable within thirty days. " * 300
 
 
 def exported(page):
-    return [json.loads(it)["id"] for it in Path(downloaded(page, "#export-jsonl", ".jsonl")).read_text().splitlines()]
+    return [
+        json.loads(it)["id"]
+        for it in Path(downloaded(page, "#export-jsonl", ".jsonl")).read_text().splitlines()
+    ]
 
 
 def test_a_passage_is_shown_and_close_documents_are_counted_and_tagged(visit, node):  # noqa: F811

@@ -84,7 +84,7 @@ def test_a_bad_record_is_named_by_file_and_line(cluster, empty, line, complaint)
 
 def test_a_bad_row_of_parquet_is_named(cluster, empty):
     pq.write_table(pa.table({"id": [1, 2], "vector": [[1.0] * 8, [float("nan")] * 8]}), "in.parquet")
-    assert "in.parquet, row 2: vector: NaN is not finite" in cluster.refuse(
+    assert "in.parquet, row 2: vector[0]: NaN must be finite" in cluster.refuse(
         "import", empty.name, "in.parquet"
     )
 

@@ -8,7 +8,9 @@ from pathlib import Path
 
 def save(name, subject, body="Hello", attachment=None, **headers):
     message = EmailMessage()
-    for header, value in ({"From": f"{name}@x", "Message-ID": f"<{name}@x>", "Subject": subject} | headers).items():
+    for header, value in (
+        {"From": f"{name}@x", "Message-ID": f"<{name}@x>", "Subject": subject} | headers
+    ).items():
         message[header] = value
     message.set_content(body)
     if attachment:
@@ -17,13 +19,26 @@ def save(name, subject, body="Hello", attachment=None, **headers):
 
 
 def groups(cluster, name, by, is_attachment=False):
-    ranking = cluster.client().collection(name).ranking(sort={"by": by}, filter={"eq": {"is_attachment": is_attachment}}, attributes=["source"])
+    ranking = (
+        cluster.client()
+        .collection(name)
+        .ranking(sort={"by": by}, filter={"eq": {"is_attachment": is_attachment}}, attributes=["source"])
+    )
     runs = groupby(ranking, lambda hit: hit.sort or hit.id)
     return sorted("".join(sorted(hit.attributes["source"][0] for hit in run)) for _, run in runs)
 
 
 def test_a_subject_makes_a_thread_only_where_there_are_no_reply_headers(cluster):
-    subjects = ["Budget 2002", "RE: budget  2002", "Fwd: Re: Budget 2002", "Lunch", "Lunch", "", "Re:", "Caps"]
+    subjects = [
+        "Budget 2002",
+        "RE: budget  2002",
+        "Fwd: Re: Budget 2002",
+        "Lunch",
+        "Lunch",
+        "",
+        "Re:",
+        "Caps",
+    ]
     for name, subject in zip("abcdefgh", subjects, strict=True):
         save(name, subject)
     save("i", "Re: Caps, changed", References="<h@x>")

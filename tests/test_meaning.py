@@ -158,10 +158,10 @@ def test_the_configuration_file_gives_a_key_prefixes_and_a_timeout(tmp_path, end
         node.start(0)
         node.wait_until_ready()
         mail = node.client().create_collection("mail", model="words")
-        mail.upload([{"id": "a", "text": "café au lait"}], embed=True)
+        mail.upload([{"id": "a", "text": "café  lait"}], embed=True)
         mail.search(sentence="coffee")
         sent = [text for request in endpoint.requests for text in request["input"]]
-        assert sent[-4:] == ["café", "au", "lait", "query: coffe"]
+        assert sent[-3:] == ["café", "lait", "query: coffe"]
         assert endpoint.requests[-1]["authorization"] == "Bearer secret"
 
         endpoint.refusal = lambda _: (401, {}, f"the key secret is not valid at {endpoint.url}")

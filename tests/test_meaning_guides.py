@@ -41,12 +41,14 @@ def url(tmp_path_factory):
 
 @pytest.fixture
 def follow(url, monkeypatch):
-    """Runs a guide's Python and then its commands. Gives its variables, with the commands' output as `said`."""
+    """Runs a guide's Python and then its commands. Gives its variables, and their output as `said`."""
     monkeypatch.setenv("TIDELINE_URL", url)
 
     def follow(guide, **names):
         page = (ROOT / f"docs/guides/{guide}.md").read_text()
-        python, commands = ("\n".join(re.findall(f"```{it}\n(.*?)```", page, re.S)) for it in ("python", "sh"))
+        python, commands = (
+            "\n".join(re.findall(f"```{it}\n(.*?)```", page, re.S)) for it in ("python", "sh")
+        )
         names |= {"mail": tideline.Client().collection("mail"), "Path": Path}
         exec(python, names)
         return names | {"said": shell(commands, url)}

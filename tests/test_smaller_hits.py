@@ -39,17 +39,30 @@ def test_excerpts_chosen_attributes_and_packed_vectors_rerun_and_verify(cluster,
 
 @pytest.mark.parametrize("file", ["out.jsonl", "out.parquet"])
 def test_exported_vectors_and_passages_can_be_imported(cluster, tmp_path, file):
-    first, second = (cluster.client().create_collection(tmp_path.name + it, metric="dot", **SCHEMA) for it in "ab")
+    first, second = (
+        cluster.client().create_collection(tmp_path.name + it, metric="dot", **SCHEMA) for it in "ab"
+    )
     records, vectors = corpus(20)
     first.upload(records, vectors)
     passages = [{"start": at, "end": 4, "vector": vectors[at]} for at in range(3)]
     first.write([{"id": "D00003-bare"}, {"id": "D00004-long", "text": "long", "passages": passages}])
-    cluster.run("export", first.name, "--with-vectors", "--all-attributes", "--include-privileged", "--page-size=7", "-o", file)
+    cluster.run(
+        "export",
+        first.name,
+        "--with-vectors",
+        "--all-attributes",
+        "--include-privileged",
+        "--page-size=7",
+        "-o",
+        file,
+    )
     cluster.run("import", second.name, file, "--ignore=rank,score,score_bits")
 
     def content(collection):
         url = f"{cluster.urls[0]}/v1/collections/{collection.name}/search"
-        return cluster.http.post(url, json={"k": 99, "include": ["text", "attributes", "vector"]}).json()["hits"]
+        return cluster.http.post(url, json={"k": 99, "include": ["text", "attributes", "vector"]}).json()[
+            "hits"
+        ]
 
     assert content(second) == content(first) and len(content(first)) == 22
     assert "can hold vectors" in cluster.refuse("export", first.name, "--with-vectors", "-o", "out.csv")
@@ -61,7 +74,12 @@ def test_each_row_of_parquet_keeps_its_own_vector_beside_bad_ones(cluster, empty
     rows = [good[0], None, [], good[3], [1.0, None, *good[0][2:]], [float("nan")] * 8, good[6]]
     table = pa.table({"id": list("0123456"), "vector": pa.array(rows, kind), "text": ["memo"] * 7})
     pq.write_table(table, "in.parquet", row_group_size=2)
-    assert json.loads(cluster.run("import", empty.name, "in.parquet", "--rejects=bad.jsonl", "--json"))["rejected"] == 3
+    assert (
+        json.loads(cluster.run("import", empty.name, "in.parquet", "--rejects=bad.jsonl", "--json"))[
+            "rejected"
+        ]
+        == 3
+    )
     found = {hit.id: hit.vector is not None and list(hit.vector) for hit in empty.search(include=["vector"])}
     assert found == {"0": good[0], "1": False, "3": good[3], "6": good[6]}
 
@@ -91,7 +109,9 @@ def test_a_batch_on_the_command_line_answers_each_line_as_a_search_would(cluster
         cases.search(filter={"and": [own, {"match": lines[2]}]}, k=3),
         cases.search(vector=np.eye(8)[0], filter=own, k=2),
     ]
-    assert [[hit["id"] for hit in it["hits"]] for it in answers] == [[hit.id for hit in it] for it in expected] * 350
+    assert [[hit["id"] for hit in it["hits"]] for it in answers] == [
+        [hit.id for hit in it] for it in expected
+    ] * 350
     Path("searches.txt").write_text("\n".join(lines))
     assert "Line 4" in cluster.run(*command, "--receipt=receipts.jsonl")
     assert expected[2].hits[1].id in cluster.run("rerun", "receipts.jsonl")

@@ -116,9 +116,10 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
 def check_passages_and_groups_are_refused(cases, refusal):
     vector = [1] * SCHEMA["dimensions"]
     similar, new = {"similar": {"vector": vector, "gte": 0}}, {"range": {"_written": {"gt": 0}}}
+    # The console and the command line ask for this in every search by meaning.
+    assert [hit.passage for hit in cases.search(vector=vector, include=["passage"])] == [None] * 10
     for request in [
         lambda: cases.write([{"id": "long", "passages": [{"start": 0, "end": 0, "vector": vector}]}]),
-        lambda: cases.search(vector=vector, include=["passage"]),
         lambda: cases.search(text="price", collapse="custodian"),
         lambda: cases.search(text="price", filter=new),
         lambda: cases.search_all([{"filter": similar}]),

@@ -190,7 +190,9 @@ class Hits(Iterable[Hit]):
         hits = list(self)
         describe = cache(self._describe)
         columns: dict[str, Any] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
-        fixed = FIXED_COLUMNS + tuple(it for it in ("passage", "excerpt") if any(getattr(hit, it) for hit in hits))
+        fixed = FIXED_COLUMNS + tuple(
+            it for it in ("passage", "excerpt") if any(getattr(hit, it) for hit in hits)
+        )
         for name in sorted({name for hit in hits for name in hit.attributes or ()}):
             clashes = name in fixed or name.startswith("attributes.")
             values: Any = [(it.attributes or {}).get(name) for it in hits]

@@ -29,7 +29,15 @@ fn main() {
         .map(|rank| Hit { key: key(rank), document: None, highlights: Vec::new(), passage: None })
         .collect();
     let answer = Answer { hits, ..Answer::default() };
-    let write = || SearchResponse::write(answer.clone(), Default::default(), Include::default(), &Default::default(), false);
+    let write = || {
+        SearchResponse::write(
+            answer.clone(),
+            Default::default(),
+            Include::default(),
+            &Default::default(),
+            false,
+        )
+    };
     time(&format!("copy and write {HITS} hits"), write);
     let json = write();
     time("  read them", || Answer::from(serde_json::from_slice::<SearchResponse>(&json).unwrap()));

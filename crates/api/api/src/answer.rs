@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
-use tideline_model::{Answer, Details, DocId, Document, Hit, HitForm, Include, Profile, RankKey, Snapshot, Value, excerpt};
+use tideline_model::{
+    Answer, Details, DocId, Document, Hit, HitForm, Include, Profile, RankKey, Snapshot, Value, excerpt,
+};
 use utoipa::ToSchema;
 
 use crate::attribute::converted;
@@ -109,15 +111,21 @@ pub struct Highlight {
 impl SearchResponse {
     /// Encodes the response to `answer` as JSON. The hits are converted one at a time and spliced
     /// into the empty `hits` list, so that they are never all in memory twice.
-    pub fn write(answer: Answer, receipt: Receipt, include: Include, form: &HitForm, profile: bool) -> Vec<u8> {
+    pub fn write(
+        answer: Answer,
+        receipt: Receipt,
+        include: Include,
+        form: &HitForm,
+        profile: bool,
+    ) -> Vec<u8> {
         let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
         // A buffer that has to grow is in memory twice.
         let content_bytes = |hit: &Hit| {
-let bytes = |it: &Document| it.total_bytes() - if include.text { 0 } else { it.text.len() };
-hit.document.as_deref().map_or(0, bytes)
-};
+            let bytes = |it: &Document| it.total_bytes() - if include.text { 0 } else { it.text.len() };
+            hit.document.as_deref().map_or(0, bytes)
+        };
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
@@ -143,7 +151,13 @@ fn append(json: &mut Vec<u8>, value: &impl Serialize) {
 
 /// Writes a [`HitBody`] and a comma. The text and the attributes are most of a large answer, so they are
 /// written last, straight from the document.
-fn append_hit(json: &mut Vec<u8>, mut hit: Hit, sort: Option<Option<Attribute>>, include: Include, form: &HitForm) {
+fn append_hit(
+    json: &mut Vec<u8>,
+    mut hit: Hit,
+    sort: Option<Option<Attribute>>,
+    include: Include,
+    form: &HitForm,
+) {
     let attributes = hit.document.as_mut().map(|it| std::mem::take(&mut it.attributes)).unwrap_or_default();
     let mut body = HitBody { sort, attributes: None, ..HitBody::new(hit, include, form) };
     let text = body.text.take();
@@ -311,7 +325,8 @@ mod tests {
         });
         for include in [Include::default(), Include { text: true, attributes: true, ..Include::default() }] {
             for hits in [&hits[..], &[]] {
-                let bodies = hits.iter().map(|hit| HitBody::new(hit.clone(), include, &HitForm::default())).collect();
+                let bodies =
+                    hits.iter().map(|hit| HitBody::new(hit.clone(), include, &HitForm::default())).collect();
                 let snapshot = Snapshot(7);
                 let count = Some(9);
                 let receipt = Receipt::default();
@@ -324,7 +339,8 @@ mod tests {
                     profile: None,
                 };
                 let answer = Answer { snapshot, hits: hits.to_vec(), count, ..Answer::default() };
-                let json = SearchResponse::write(answer, Receipt::default(), include, &HitForm::default(), false);
+                let json =
+                    SearchResponse::write(answer, Receipt::default(), include, &HitForm::default(), false);
                 assert_eq!(String::from_utf8(json).unwrap(), serde_json::to_string(&expected).unwrap());
             }
         }

@@ -70,7 +70,9 @@ pub use receipt::{Receipt, RerunRequest, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use score_bits::ScoreBits;
-pub use search::{After, CollapseBody, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody, VectorEncoding};
+pub use search::{
+    After, CollapseBody, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody, VectorEncoding,
+};
 pub use secret::Secret;
 pub use sentence::Sentence;
 pub use signers::{Confirmation, HistoryEnd, KeyUse, SignerBody, SignerList};

@@ -126,12 +126,15 @@ pub(crate) fn check_content(
     let passage = search.query.vector().and_then(|query| document.best_passage(query)).map(Box::new);
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
     let form = HitForm { excerpt: saved.excerpt.is_some(), ..search.form.clone() };
-    let truth =
-        HitBody::new(Hit { key, document: Some(document.clone().into()), highlights, passage }, include, &form);
+    let truth = HitBody::new(
+        Hit { key, document: Some(document.clone().into()), highlights, passage },
+        include,
+        &form,
+    );
     let (saved_json, truth) = (serde_json::to_value(saved)?, serde_json::to_value(truth)?);
     for (field, value) in saved_json.as_object().context("a hit is an object")? {
-        let is_content =
-            ["text", "attributes", "vector", "passages", "passage", "highlights", "excerpt"].contains(&field.as_str());
+        let is_content = ["text", "attributes", "vector", "passages", "passage", "highlights", "excerpt"]
+            .contains(&field.as_str());
         ensure!(!is_content || *value == truth[field], "the {field} of {} is not the archive's", saved.id);
     }
     Ok(())

@@ -165,7 +165,8 @@ impl Load {
 
     fn digest(&self) -> Digest {
         let flags =
-            [self.replaces, self.brings_back_deleted, self.brings_back_purged, self.embeds, self.reembeds].map(u8::from);
+            [self.replaces, self.brings_back_deleted, self.brings_back_purged, self.embeds, self.reembeds]
+                .map(u8::from);
         let columns = Digest::of_fields(self.columns.iter().map(String::as_bytes));
         let records = Digest::of_set(self.records.iter().map(|record| {
             let fields = [&record.document.digest().0[..], &[record.has_text.into()]];

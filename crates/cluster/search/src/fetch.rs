@@ -127,18 +127,20 @@ impl Coordinator<'_> {
     /// The winners, with what the search includes.
     pub async fn hits(&self, keys: Vec<RankKey>, search: Search) -> Result<Vec<Hit>> {
         let hit = |key, document| Hit { key, document, highlights: Vec::new(), passage: None };
-        if search.include == Include::default() {
+        let include =
+            Include { highlights: search.include.highlights || search.form.excerpt, ..search.include };
+        if include == Include::default() {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
         let mut reservation = self.searcher.content_memory.reserve();
         let documents =
-            Box::pin(self.fetch(keys.iter().map(|key| &key.id), search.include, &mut reservation)).await?;
+            Box::pin(self.fetch(keys.iter().map(|key| &key.id), include, &mut reservation)).await?;
         let mut hits = Vec::with_capacity(keys.len());
         for (key, document) in keys.into_iter().zip(documents) {
             let document = document.ok_or_else(|| self.vanished(&key.id))?;
             hits.push(hit(key, Some(document)));
         }
-        if !search.include.highlights {
+        if !include.highlights {
             return Ok(hits);
         }
         let rule = self.collection.schema.token_rule;

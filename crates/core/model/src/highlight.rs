@@ -100,10 +100,12 @@ fn tokens_of(text: &str, piece: Range<usize>, rule: TokenRule, held: &mut Held) 
         let Ok(found) = &mut tokens else { return };
         match held.add(2 * (size_of::<[Range<usize>; 2]>() + token.len())) {
             Ok(()) => {
-let start = found.joined.len();
-found.joined.push_str(token);
-found.places.push([start..found.joined.len(), piece.start + bytes.start..piece.start + bytes.end]);
-}
+                let start = found.joined.len();
+                found.joined.push_str(token);
+                found
+                    .places
+                    .push([start..found.joined.len(), piece.start + bytes.start..piece.start + bytes.end]);
+            }
             Err(error) => tokens = Err(error),
         }
     });

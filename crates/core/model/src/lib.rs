@@ -64,8 +64,8 @@ pub use like::Like;
 pub use passage::{BestPassage, Passage};
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{
-    Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking, RankingKind, Rrf,
-    Search, TextQuery, Weights,
+    Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking,
+    RankingKind, Rrf, Search, TextQuery, Weights,
 };
 pub use rank::{RankKey, Score};
 pub use report::{

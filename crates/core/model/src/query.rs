@@ -62,7 +62,7 @@ impl Search {
 
     /// Names a part of this validated search that needs version 5 of the cluster, if it has one.
     pub fn feature_of_version_5(&self) -> Option<&'static str> {
-        let own = self.collapse.as_ref().map(|_| "collapse").or(self.include.passage.then_some("passages"));
+        let own = self.collapse.as_ref().map(|_| "collapse");
         own.or_else(|| self.filter.as_ref()?.feature_of_version_5())
     }
 

@@ -213,7 +213,9 @@ impl Records for Messages {
         if self.family.is_empty() {
             let Some(message) = self.next_message()? else { return Ok(None) };
             let headers = self.is_joined.then(|| self.joined_headers.pop_front()).flatten();
-            match message.and_then(|(id, message)| family::records(&message, &id, &self.source, &self.replies)) {
+            match message
+                .and_then(|(id, message)| family::records(&message, &id, &self.source, &self.replies))
+            {
                 Ok(family) => self.family = family.into(),
                 Err(reason) => return Ok(Some(Err(reason))),
             }

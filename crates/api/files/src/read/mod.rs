@@ -369,9 +369,9 @@ fn open_records(
     let fields = options.fields.clone();
     let (records, fields): (Box<dyn Records>, _) = match format {
         Format::Mail => {
-let messages = mail::Messages::open(path, &fields.constants, source.replies.clone())?;
-return Ok((Box::new(messages), fields));
-}
+            let messages = mail::Messages::open(path, &fields.constants, source.replies.clone())?;
+            return Ok((Box::new(messages), fields));
+        }
         Format::Csv | Format::Dat => {
             let (rows, fields) = table::Rows::open(path, options, schema)?;
             return Ok((Box::new(rows), fields));

@@ -75,7 +75,8 @@ impl Rows {
         };
         let indexes: Vec<String> = names.filter(is_unused_index).collect();
         fields.ignored.extend(indexes);
-        let vectors = VectorColumn::find(Box::new(SerializedFileReader::new(File::open(&path)?)?), &fields.vector);
+        let vectors =
+            VectorColumn::find(Box::new(SerializedFileReader::new(File::open(&path)?)?), &fields.vector);
         let vectors = vectors.filter(|_| !fields.ignored.contains(&fields.vector));
         let unwanted = || fields.ignored.iter().chain(vectors.as_ref().map(|_| &fields.vector));
         let wanted = schema.get_fields().iter().filter(|column| !unwanted().any(|it| it == column.name()));
@@ -162,7 +163,8 @@ impl Records for Rows {
     fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         self.number += 1;
         let Some(row) = decoding(&self.path, || self.rows.next()).transpose()? else { return Ok(None) };
-        let vector = self.vectors.as_mut().map_or(Ok(Ok(None)), |it| decoding(&self.path, || it.next_row()))?;
+        let vector =
+            self.vectors.as_mut().map_or(Ok(Ok(None)), |it| decoding(&self.path, || it.next_row()))?;
         Ok(Some(vector.and_then(|vector| {
             self.last_vector = vector;
             Ok(columns(&row, &self.columns)?.into_iter().collect())

@@ -22,7 +22,8 @@ impl VectorColumn {
     /// `None` unless the file has a column of this name that is a list of 32-bit or 64-bit floats.
     pub fn find(file: Box<dyn FileReader>, name: &str) -> Option<Self> {
         let schema = file.metadata().file_metadata().schema_descr_ptr();
-        let mut leaves = (0..schema.num_columns()).filter(|&leaf| schema.get_column_root(leaf).name() == name);
+        let mut leaves =
+            (0..schema.num_columns()).filter(|&leaf| schema.get_column_root(leaf).name() == name);
         let leaf = leaves.next().filter(|_| leaves.next().is_none())?;
         let (list, component) = (schema.get_column_root(leaf), schema.column(leaf));
         let fits = list.get_basic_info().converted_type() == ConvertedType::LIST
@@ -56,8 +57,12 @@ impl VectorColumn {
         let (definitions, repetitions) = (Some(&mut self.definitions), Some(&mut self.repetitions));
         let (mut vector, mut wide) = (Vec::new(), Vec::new());
         match &mut self.reader {
-            Some(ColumnReader::FloatColumnReader(it)) => it.read_records(1, definitions, repetitions, &mut vector)?,
-            Some(ColumnReader::DoubleColumnReader(it)) => it.read_records(1, definitions, repetitions, &mut wide)?,
+            Some(ColumnReader::FloatColumnReader(it)) => {
+                it.read_records(1, definitions, repetitions, &mut vector)?
+            }
+            Some(ColumnReader::DoubleColumnReader(it)) => {
+                it.read_records(1, definitions, repetitions, &mut wide)?
+            }
             _ => return Ok(vector),
         };
         vector.extend(wide.into_iter().map(|component| component as f32));

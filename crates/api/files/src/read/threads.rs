@@ -39,7 +39,9 @@ impl Replies {
         let by_headers = first_message(message).or(message.message_id().filter(is_cited));
         match topic(message).filter(|topic| by_headers.is_none() && self.topics.contains(topic)) {
             Some(topic) => Some(format!("subject-{}", spelt(topic))),
-            None => by_headers.or(message.message_id()).filter(|id| id.len() <= MAX_THREAD_BYTES).map(Into::into),
+            None => {
+                by_headers.or(message.message_id()).filter(|id| id.len() <= MAX_THREAD_BYTES).map(Into::into)
+            }
         }
     }
 }

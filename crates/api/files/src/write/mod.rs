@@ -90,7 +90,9 @@ impl Writer {
         match &mut self.table {
             Table::Csv(csv) => rows.try_for_each(|row| csv.cells(&row))?,
             Table::Dat(table) => rows.try_for_each(|row| table.append(&row))?,
-            Table::Parquet(table) => table.append(&rows.collect::<Vec<_>>(), self.columns.vectors.then_some(hits))?,
+            Table::Parquet(table) => {
+                table.append(&rows.collect::<Vec<_>>(), self.columns.vectors.then_some(hits))?
+            }
             Table::Jsonl(file) => hits.iter().try_for_each(|hit| {
                 serde_json::to_writer(&mut *file, &self.columns.narrowed(hit))?;
                 file.write_all(b"\n")

@@ -29,7 +29,8 @@ impl Table {
             .with_fields(fields.chain(vectors.into_iter().flatten().map(Ok)).collect::<Result<_>>()?)
             .build()?;
         let schema = Arc::new(schema);
-        let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+        let mut properties =
+            WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
         // The components of vectors hardly ever repeat, so looking for repeats would only take time.
         for leaf in SchemaDescriptor::new(schema.clone()).columns() {
             if leaf.physical_type() == Physical::FLOAT && leaf.max_rep_level() > 0 {

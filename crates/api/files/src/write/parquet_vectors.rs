@@ -33,7 +33,9 @@ pub fn append(group: &mut SerializedRowGroupWriter<File>, hits: &[HitBody]) -> R
     write_leaf::<FloatType>(group, hits, |hit| hit.vector.iter().map(components).collect())?;
     write_leaf::<Int32Type>(group, hits, |hit| of_passages(hit, |passage| passage.start))?;
     write_leaf::<Int32Type>(group, hits, |hit| of_passages(hit, |passage| passage.end))?;
-    write_leaf::<FloatType>(group, hits, |hit| hit.passages.iter().flatten().map(|it| components(&it.vector)).collect())
+    write_leaf::<FloatType>(group, hits, |hit| {
+        hit.passages.iter().flatten().map(|it| components(&it.vector)).collect()
+    })
 }
 
 fn components(vector: &Vector) -> Vec<f32> {
@@ -58,7 +60,9 @@ fn write_leaf<T: DataType>(
         }
         match runs.is_empty() {
             true => to.write_batch(&[], Some(&[0]), Some(&[0]))?,
-            false => to.write_batch(&runs.concat(), Some(&vec![present; repetitions.len()]), Some(&repetitions))?,
+            false => {
+                to.write_batch(&runs.concat(), Some(&vec![present; repetitions.len()]), Some(&repetitions))?
+            }
         };
     }
     Ok(column.close()?)

@@ -87,7 +87,10 @@ impl Coverage {
 }
 
 fn too_long() -> String {
-    format!("its text needs over {} passages; divide it, or load it without embedding", Passage::MAX_PER_DOCUMENT)
+    format!(
+        "its text needs over {} passages; divide it, or load it without embedding",
+        Passage::MAX_PER_DOCUMENT
+    )
 }
 
 /// The vector as the collection stores it. Under `cosine` that can't be the zero vector.

@@ -49,7 +49,7 @@ impl<'a> Run<'a> {
                 vectors => {
                     self.call_size = next_call_size(inputs.len(), began.elapsed());
                     let whole = |(vector, text): (_, &String)| Ok(Reading { vector, bytes: text.len() });
-return Ok(vectors?.into_iter().zip(&inputs).map(whole).collect());
+                    return Ok(vectors?.into_iter().zip(&inputs).map(whole).collect());
                 }
             }
         }

@@ -50,7 +50,8 @@ impl Window {
     /// only whole sentences, and so none after a long one.
     fn overlap_start(self, text: &str, previous: usize, chunk: &Range<usize>) -> usize {
         let starts = Vec::from_iter(text[previous..chunk.start].char_indices().map(|(at, _)| previous + at));
-        let is_too_early = |&start: &usize| self.size(&text[start..chunk.start]) > self.tokens / OVERLAP_DIVISOR;
+        let is_too_early =
+            |&start: &usize| self.size(&text[start..chunk.start]) > self.tokens / OVERLAP_DIVISOR;
         let start = starts.get(starts.partition_point(is_too_early)).map_or(chunk.start, |&it| it);
         let overlap = &text[start..chunk.start];
         let first_blank = overlap.trim_end().find(char::is_whitespace).filter(|_| start > previous);
@@ -61,7 +62,8 @@ impl Window {
 impl ChunkSizer for Window {
     /// The tokens of a piece, or more if it is nearer to the limit on characters.
     fn size(&self, piece: &str) -> usize {
-        estimated_tokens(piece).max(piece.chars().count().saturating_mul(self.tokens).div_ceil(self.characters))
+        estimated_tokens(piece)
+            .max(piece.chars().count().saturating_mul(self.tokens).div_ceil(self.characters))
     }
 }
 
@@ -89,7 +91,9 @@ mod tests {
         for unit in ["The price\r\nholds. ", "東京", "x", "1,234.50\t", "e\u{301}", "Yes.\n\n\n"] {
             let text = unit.repeat(1000);
             let pieces = window.split(&text, 4096).unwrap();
-            assert!(pieces.len() > 1 && pieces.iter().all(|it| window.size(&text[it.clone()]) <= window.tokens));
+            assert!(
+                pieces.len() > 1 && pieces.iter().all(|it| window.size(&text[it.clone()]) <= window.tokens)
+            );
             assert!(pieces.windows(2).all(|pair| pair[1].start < pair[0].end), "{unit:?} has no overlap");
             assert_eq!((pieces[0].start, pieces.last().unwrap().end), (0, text.trim_end().len()));
             assert_eq!(window.split(&text, pieces.len() - 1), None);

@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::coverage::Coverage;
 use super::endpoint::{Fault, ModelEndpoint, Pause};
-use super::splitter::Window;
 use super::run::{Embedded, Run};
+use super::splitter::Window;
 use super::{EmbeddingModels, checked};
 
 /// No further call is begun after this time. With a call's own 20 s, that is within the 40 s that clients wait.

@@ -18,7 +18,8 @@ fn move_defaults(schema: &mut Value) {
         // That a flag is off, or a list is empty, goes without saying.
         if let Some(default @ (Value::Number(_) | Value::String(_))) = property.remove("default") {
             let said = property.get("description").and_then(Value::as_str).unwrap_or_default();
-            property.insert("description".into(), format!("{said} Defaults to {default}.").trim_start().into());
+            property
+                .insert("description".into(), format!("{said} Defaults to {default}.").trim_start().into());
         }
     }
     match schema {

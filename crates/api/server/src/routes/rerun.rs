@@ -106,8 +106,10 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
     let bytes = answer_bytes(&answer, receipt.request.len());
     app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     let count = answer.count;
-    let response =
-        app.responses.send(bytes, move || SearchResponse::write(answer, receipt, include, &form, false)).await?;
+    let response = app
+        .responses
+        .send(bytes, move || SearchResponse::write(answer, receipt, include, &form, false))
+        .await?;
     Ok(with_audited_snapshot(name, snapshot, with_window(window, count, response)))
 }
 

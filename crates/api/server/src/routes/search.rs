@@ -41,7 +41,12 @@ impl SearchParts {
         let essentials = request.essentials();
         let is_watched = request.watch;
         let (search, asked) = request.into_parts()?;
-        let form = ReplyForm { request: essentials, include: search.include, hits: search.form.clone(), has_profile: asked.profile };
+        let form = ReplyForm {
+            request: essentials,
+            include: search.include,
+            hits: search.form.clone(),
+            has_profile: asked.profile,
+        };
         Ok(Self { form, is_watched, search, asked })
     }
 }

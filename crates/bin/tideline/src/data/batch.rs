@@ -18,7 +18,12 @@ pub struct Line {
 
 /// Reads a search from each line that isn't blank. Each has the filter of `common` beside its own, and those of
 /// its other fields that the line doesn't give.
-pub fn read(path: &Path, encoding: Option<&str>, syntax: Syntax, common: &SearchRequest) -> Result<Vec<Line>> {
+pub fn read(
+    path: &Path,
+    encoding: Option<&str>,
+    syntax: Syntax,
+    common: &SearchRequest,
+) -> Result<Vec<Line>> {
     let text = tideline_files::read_text(path, encoding)?;
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     let lines = lines.map(|(line, number)| {
@@ -51,12 +56,21 @@ fn combined(mut own: SearchRequest, common: &SearchRequest) -> Result<SearchRequ
 }
 
 /// Sends as many searches at once as a node takes.
-pub async fn run(remote: &Remote, lines: &[Line], mut snapshot: Option<Snapshot>) -> Result<Vec<SearchResponse>> {
+pub async fn run(
+    remote: &Remote,
+    lines: &[Line],
+    mut snapshot: Option<Snapshot>,
+) -> Result<Vec<SearchResponse>> {
     let (mut answers, mut size) = (Vec::new(), lines.len().min(BatchRequest::MAX_SEARCHES));
     while let Some(part) = lines[answers.len()..].chunks(size).next() {
         let searches = part.iter().map(|line| line.request.clone()).collect();
-        let batch = &BatchRequest { searches, snapshot, timeout_ms: Some(REPORT_TIMEOUT_MS), ..Default::default() };
-        match remote.nodes.with_retries(|node| async move { node.search_all(&remote.name, batch).await }).await {
+        let batch =
+            &BatchRequest { searches, snapshot, timeout_ms: Some(REPORT_TIMEOUT_MS), ..Default::default() };
+        match remote
+            .nodes
+            .with_retries(|node| async move { node.search_all(&remote.name, batch).await })
+            .await
+        {
             Ok(reply) => {
                 ensure!(reply.answers.len() == part.len(), "the node did not answer every search");
                 snapshot = Some(reply.snapshot);

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tideline_api::{CollapseBody, FilterBody, Fusion, SearchRequest, SimilarBody, SortBody, SyntaxBody, TextRole, Vector};
+use tideline_api::{
+    CollapseBody, FilterBody, Fusion, SearchRequest, SimilarBody, SortBody, SyntaxBody, TextRole, Vector,
+};
 use tideline_model::{
     DocId, Document, Filter, Match, Schema, Snapshot, Syntax, Written, looks_like_expression,
 };

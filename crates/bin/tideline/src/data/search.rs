@@ -50,7 +50,9 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
-pub async fn run(Arguments { collection, query, k, batch, facets, receipt, json, connection }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { collection, query, k, batch, facets, receipt, json, connection }: Arguments,
+) -> Result<()> {
     let remote = Remote::open(&connection, &collection).await?;
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let (encoding, syntax) = (query.scope.encoding.clone(), query.scope.syntax());
@@ -81,7 +83,8 @@ pub async fn run(Arguments { collection, query, k, batch, facets, receipt, json,
 /// Asks for all that [`line_of`] may show.
 fn include_for_table(request: &mut SearchRequest, schema: &Schema) {
     let has_vector = request.vector.is_some() || request.sentence.is_some();
-    request.include = [Included::Excerpt].into_iter().chain(has_vector.then_some(Included::Passage)).collect();
+    request.include =
+        [Included::Excerpt].into_iter().chain(has_vector.then_some(Included::Passage)).collect();
     request.attributes = schema.attributes.contains_key(SUBJECT).then(|| vec![SUBJECT.to_owned()]);
 }
 
@@ -96,7 +99,9 @@ fn print_batch(lines: &[Line], answers: &[SearchResponse], as_json: bool) -> Res
     let mut output = std::io::stdout();
     for (Line { number, request }, answer) in lines.iter().zip(answers) {
         if let Some(window) = request.fusion_window().filter(|&window| answer.count >= Some(window.into())) {
-            eprintln!("note: in line {number}, rank fusion counts only the best {window} by words and by vector");
+            eprintln!(
+                "note: in line {number}, rank fusion counts only the best {window} by words and by vector"
+            );
         }
         if as_json {
             writeln!(output, "{}", serde_json::to_string(answer)?)?;

@@ -38,7 +38,11 @@ pub struct Chosen {
 impl Content {
     /// The parts of each document to fetch. Its marks may be in any attribute, so all of those are needed.
     pub fn included(&self) -> Vec<Included> {
-        let parts = [(true, Included::Attributes), (!self.no_text, Included::Text), (self.with_vectors, Included::Vector)];
+        let parts = [
+            (true, Included::Attributes),
+            (!self.no_text, Included::Text),
+            (self.with_vectors, Included::Vector),
+        ];
         parts.into_iter().filter_map(|(is_wanted, part)| is_wanted.then_some(part)).collect()
     }
 

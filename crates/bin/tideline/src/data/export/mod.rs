@@ -278,7 +278,10 @@ impl Pages<'_> {
         bar.finish_and_clear();
         // The count is of documents, so only an empty page shows where the groups end.
         let has_all_groups = self.request.collapse.is_some() && (1..wanted).contains(&hits);
-        ensure!(hits == wanted || has_all_groups, "the pages hold {hits} hits, but snapshot {snapshot} has {wanted}");
+        ensure!(
+            hits == wanted || has_all_groups,
+            "the pages hold {hits} hits, but snapshot {snapshot} has {wanted}"
+        );
         Ok(Totals { snapshot, count, hits })
     }
 

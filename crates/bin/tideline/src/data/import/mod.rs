@@ -177,7 +177,13 @@ fn removal(argument: &str) -> Result<Removal> {
 
 impl Arguments {
     fn template(&self) -> LoadRequest {
-        LoadRequest { replace: self.replace, bring_back: self.bring_back.clone(), embed: self.no_embed.then_some(false), reembed: self.reembed, ..Default::default() }
+        LoadRequest {
+            replace: self.replace,
+            bring_back: self.bring_back.clone(),
+            embed: self.no_embed.then_some(false),
+            reembed: self.reembed,
+            ..Default::default()
+        }
     }
 
     fn mail_check<'a>(&self, remote: &'a Remote) -> MailCheck<'a> {

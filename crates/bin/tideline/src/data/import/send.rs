@@ -121,7 +121,8 @@ impl<'a> Sender<'a> {
     }
 
     async fn settle_oldest(&mut self) -> Result<()> {
-        let Sent { places, last_number, only_adds_mail, loaded } = self.in_flight.pop_front().expect("a batch is in flight");
+        let Sent { places, last_number, only_adds_mail, loaded } =
+            self.in_flight.pop_front().expect("a batch is in flight");
         let Loaded { answers, snapshot, chain } =
             loaded.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
         for mut answer in answers {
@@ -176,7 +177,8 @@ impl Batch {
 
 /// Counts a message as unchanged if it differs from its document only in how it is grouped with others.
 fn overlook_groupings(answer: &mut LoadResponse) {
-    let is_grouping = |field: &String| field.strip_prefix("attributes.").is_some_and(|it| MAIL_GROUPINGS.contains(&it));
+    let is_grouping =
+        |field: &String| field.strip_prefix("attributes.").is_some_and(|it| MAIL_GROUPINGS.contains(&it));
     let regrouped = answer.different.extract_if(.., |it| it.fields.iter().all(is_grouping));
     answer.unchanged.extend(regrouped.map(|it| it.id));
 }
