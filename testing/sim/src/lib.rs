@@ -19,6 +19,7 @@ mod port;
 mod replica_growth;
 mod retention;
 mod shortages;
+mod splits;
 
 use std::panic::catch_unwind;
 
@@ -36,9 +37,18 @@ use crate::lost_disks::LostDisks;
 use crate::replica_growth::ReplicaGrowth;
 use crate::retention::RetentionClient;
 use crate::shortages::Shortages;
+use crate::splits::Splitter;
 
 /// The share of runs that also restore and purge.
 const RETENTION_PERCENT: u64 = 40;
+/// The scenarios amid which collections are split, each with its weight.
+const BESIDE_SPLITS: [(Scenario, u32); 5] = [
+    (Scenario::Ordinary, 5),
+    (Scenario::Shortages, 2),
+    (Scenario::LostDisks, 2),
+    (Scenario::MoreReplicas, 1),
+    (Scenario::Passages, 1),
+];
 const FAULTY_MS: u64 = 25_000;
 /// How long a healed cluster may take to finish all writes and serve from every node.
 const RECOVERY_MS: u64 = 120_000;
@@ -54,6 +64,8 @@ pub struct Summary {
     pub rescans: usize,
     pub unguessed: usize,
     pub refused: u64,
+    /// How many collections ended with more shards than they began with.
+    pub split: u64,
     /// A digest of every packet's delivery and its time. Two runs of one seed must agree on it.
     pub trace: Digest,
 }
@@ -93,6 +105,10 @@ pub enum Scenario {
     PowerCut,
     /// A zone is away and returns, and then another.
     LostZones,
+    /// Collections are split again and again, amid one of the other scenarios with random faults.
+    Splits,
+    /// The same, while the log is lost.
+    SplitsAndLostLog,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -107,7 +123,7 @@ pub fn run(seed: u64, scenario: Scenario) -> Result<Summary, String> {
 }
 
 fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
-    let rng = || SeededRng::new(&[seed, 0]);
+    let mut rng = SeededRng::new(&[seed, 17]);
     match scenario {
         Scenario::Founding => incidents::founding(seed),
         Scenario::ForeignDisks => incidents::foreign_disks(seed),
@@ -116,15 +132,20 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::FoundDisks => incidents::found_disks(seed),
         Scenario::AbsentWitness => incidents::absent_witness(seed),
         Scenario::LateWitness => incidents::late_witness(seed),
-        Scenario::LostLog => incidents::lost_log(seed),
+        Scenario::LostLog => incidents::lost_log(seed, None),
+        Scenario::SplitsAndLostLog => incidents::lost_log(seed, Some(Splitter::new(rng))),
         Scenario::PowerCut => incidents::power_cut(seed),
         Scenario::LostZones => incidents::lost_zones(seed),
-        Scenario::Shortages => simulate_random_faults(seed, scenario, shortages::limited_cluster(rng())),
-        _ => simulate_random_faults(seed, scenario, Cluster::new(rng(), Settings::small())),
+        Scenario::Splits => simulate_random_faults(seed, rng.weighted(&BESIDE_SPLITS), Some(Splitter::new(rng))),
+        _ => simulate_random_faults(seed, scenario, None),
     }
 }
 
-fn simulate_random_faults(seed: u64, scenario: Scenario, mut cluster: Cluster) -> Result<Summary, String> {
+fn simulate_random_faults(seed: u64, scenario: Scenario, mut splitter: Option<Splitter>) -> Result<Summary, String> {
+    let mut cluster = match scenario {
+        Scenario::Shortages => shortages::limited_cluster(SeededRng::new(&[seed, 0])),
+        _ => Cluster::new(SeededRng::new(&[seed, 0]), Settings::small()),
+    };
     let mut shortages = (scenario == Scenario::Shortages).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
     let mut growth =
         (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));
@@ -150,6 +171,7 @@ fn simulate_random_faults(seed: u64, scenario: Scenario, mut cluster: Cluster) -
         lost_disks.iter_mut().for_each(|lost_disks| lost_disks.step(&mut cluster));
         growth.iter_mut().for_each(|growth| growth.step(&cluster));
         drops.iter_mut().for_each(|drops| drops.step(&mut cluster));
+        splitter.iter_mut().for_each(|splitter| splitter.step(&cluster));
         clients.step(&cluster)?;
         retention
             .iter_mut()
@@ -176,6 +198,7 @@ fn simulate_random_faults(seed: u64, scenario: Scenario, mut cluster: Cluster) -
         let unsettled = unsettled.or_else(|| shortages.as_ref().and_then(|_| Shortages::unsettled(&cluster)));
         let unsettled =
             unsettled.or_else(|| growth.as_ref().and_then(|_| ReplicaGrowth::unsettled(&cluster)));
+        let unsettled = unsettled.or_else(|| splitter.as_ref().and_then(|_| Splitter::unsettled(&cluster)));
         match unsettled.or_else(|| retention.as_ref()?.unsettled(&cluster)) {
             None => break,
             Some(why) if cluster.now_ms > FAULTY_MS + RECOVERY_MS => {
@@ -187,5 +210,5 @@ fn simulate_random_faults(seed: u64, scenario: Scenario, mut cluster: Cluster) -
     drops.iter().try_for_each(|drops| drops.check(&cluster))?;
     let record = clients.into_record();
     record.check()?;
-    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, ..record.summary() })
+    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, split: Splitter::count_split(&cluster), ..record.summary() })
 }

@@ -27,12 +27,13 @@ fn main() -> ExitCode {
     let passed: Vec<_> = (first_seed..first_seed + seeds).into_par_iter().filter_map(run).collect();
     let total = |of: fn(&tideline_sim::Summary) -> u64| passed.iter().map(of).sum::<u64>();
     println!(
-        "{} of {seeds} seeds passed: {} faults, {} writes, {} searches served, {} requests refused",
+        "{} of {seeds} seeds passed: {} faults, {} writes, {} searches served, {} requests refused, {} collections split",
         passed.len(),
         total(|run| run.faults),
         total(|run| run.writes),
         total(|run| run.served),
         total(|run| run.refused),
+        total(|run| run.split),
     );
     if passed.len() as u64 == seeds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -21,6 +21,7 @@ use super::forced::force;
 use super::run::{Folders, MARKING_MS, Outcome, Run, Shape};
 use crate::Summary;
 use crate::cluster::STEP_MS;
+use crate::splits::Splitter;
 
 const COLLECTION: &str = "evidence";
 const TAG: &str = "tag";
@@ -52,16 +53,17 @@ struct Ledger {
     purged: BTreeSet<String>,
     last_write: Snapshot,
     sent: u64,
+    splitter: Option<Splitter>,
 }
 
-pub fn lost_log(seed: u64) -> Outcome<Summary> {
+pub fn lost_log(seed: u64, splitter: Option<Splitter>) -> Outcome<Summary> {
     let shapes = [(1, 1, 1), (3, 3, 3), (3, 3, 3), (4, 3, 3), (5, 3, 3), (5, 3, 1), (6, 5, 3)];
     let (nodes, seeds, replicas) = *SeededRng::new(&[seed, 0]).pick(&shapes);
     let mut run = Run::begin(seed, Shape { nodes, seeds, replicas })?;
     run.audit()?;
     let (voters, before_creation) = (run.shuffled(run.voters()), run.all_folders());
     create_collection(&mut run, replicas)?;
-    let mut ledger = Ledger::default();
+    let mut ledger = Ledger { splitter, ..Ledger::default() };
     ledger.replace_writers("a");
     run.stir(12_000);
     ledger.write_for(&mut run, 8_000)?;
@@ -80,7 +82,7 @@ pub fn lost_log(seed: u64) -> Outcome<Summary> {
         ledger.write_for(&mut run, 6_000)?;
         ledger.check_salvage(&run, None).map_err(|why| format!("after the rollback, {why}"))?;
     }
-    Ok(Summary { writes: ledger.sent, trace: run.cluster.network.trace, ..Summary::default() })
+    Ok(Summary { writes: ledger.sent, split: Splitter::count_split(&run.cluster), trace: run.cluster.network.trace, ..Summary::default() })
 }
 
 fn create_collection(run: &mut Run, replicas: u32) -> Outcome {
@@ -142,6 +144,7 @@ impl Ledger {
     fn write_for(&mut self, run: &mut Run, longest_ms: u64) -> Outcome {
         for _ in 0..=run.rng.below(longest_ms) / STEP_MS {
             (0..self.writers.len()).for_each(|writer| self.step(run, writer));
+            self.splitter.iter_mut().for_each(|splitter| splitter.step(&run.cluster));
             if run.rng.below(200) == 0 {
                 move_a_replica(run);
             }

@@ -6,6 +6,7 @@ mod recent_ids;
 mod replay;
 mod replica_count;
 mod retention;
+mod splits;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
