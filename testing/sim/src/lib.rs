@@ -136,12 +136,18 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::SplitsAndLostLog => incidents::lost_log(seed, Some(Splitter::new(rng))),
         Scenario::PowerCut => incidents::power_cut(seed),
         Scenario::LostZones => incidents::lost_zones(seed),
-        Scenario::Splits => simulate_random_faults(seed, rng.weighted(&BESIDE_SPLITS), Some(Splitter::new(rng))),
+        Scenario::Splits => {
+            simulate_random_faults(seed, rng.weighted(&BESIDE_SPLITS), Some(Splitter::new(rng)))
+        }
         _ => simulate_random_faults(seed, scenario, None),
     }
 }
 
-fn simulate_random_faults(seed: u64, scenario: Scenario, mut splitter: Option<Splitter>) -> Result<Summary, String> {
+fn simulate_random_faults(
+    seed: u64,
+    scenario: Scenario,
+    mut splitter: Option<Splitter>,
+) -> Result<Summary, String> {
     let mut cluster = match scenario {
         Scenario::Shortages => shortages::limited_cluster(SeededRng::new(&[seed, 0])),
         _ => Cluster::new(SeededRng::new(&[seed, 0]), Settings::small()),
@@ -210,5 +216,10 @@ fn simulate_random_faults(seed: u64, scenario: Scenario, mut splitter: Option<Sp
     drops.iter().try_for_each(|drops| drops.check(&cluster))?;
     let record = clients.into_record();
     record.check()?;
-    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, split: Splitter::count_split(&cluster), ..record.summary() })
+    Ok(Summary {
+        faults: faults.injected,
+        trace: cluster.network.trace,
+        split: Splitter::count_split(&cluster),
+        ..record.summary()
+    })
 }

@@ -56,8 +56,10 @@ impl Splitter {
 
     /// How many collections have more shards than they were created with.
     pub fn count_split(cluster: &Cluster) -> u64 {
-        let count = |state: &ClusterState| state.collections().filter(|it| it.shards_at_creation.is_some()).count();
-        let counts = cluster.machines.values().filter_map(|it| it.inspect(|node| count(&node.log.cluster_state())));
+        let count =
+            |state: &ClusterState| state.collections().filter(|it| it.shards_at_creation.is_some()).count();
+        let counts =
+            cluster.machines.values().filter_map(|it| it.inspect(|node| count(&node.log.cluster_state())));
         counts.max().unwrap_or(0) as u64
     }
 }

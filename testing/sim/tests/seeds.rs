@@ -52,6 +52,19 @@ fn a_node_that_has_just_started_asks_for_no_upgrade_of_one_that_never_has() {
     [1030, 1037].into_par_iter().for_each(|seed| _ = run(seed, Scenario::Passages).unwrap());
 }
 
+#[test]
+fn collections_that_are_split_amid_faults_keep_every_promise() {
+    let runs: Vec<_> = (0..40).into_par_iter().map(|seed| run(seed, Scenario::Splits).unwrap()).collect();
+    assert!(runs.iter().filter(|summary| summary.split > 0).count() > 20);
+}
+
+/// In the last seed, a lost write's note followed a checkpoint that a later split deleted.
+#[test]
+fn a_salvage_reads_several_generations_of_shards() {
+    let seeds = (0..15).into_par_iter().chain([130_000_022]);
+    seeds.for_each(|seed| _ = run(seed, Scenario::SplitsAndLostLog).unwrap());
+}
+
 fn pass_first_seeds(scenario: Scenario) {
     let failures: Vec<String> =
         (0..20).into_par_iter().filter_map(|seed| run(seed, scenario).err()).collect();

@@ -82,7 +82,12 @@ pub fn lost_log(seed: u64, splitter: Option<Splitter>) -> Outcome<Summary> {
         ledger.write_for(&mut run, 6_000)?;
         ledger.check_salvage(&run, None).map_err(|why| format!("after the rollback, {why}"))?;
     }
-    Ok(Summary { writes: ledger.sent, split: Splitter::count_split(&run.cluster), trace: run.cluster.network.trace, ..Summary::default() })
+    Ok(Summary {
+        writes: ledger.sent,
+        split: Splitter::count_split(&run.cluster),
+        trace: run.cluster.network.trace,
+        ..Summary::default()
+    })
 }
 
 fn create_collection(run: &mut Run, replicas: u32) -> Outcome {

@@ -17,6 +17,7 @@ mod predictions;
 mod relays;
 mod reports;
 mod review;
+mod splits;
 mod stopping;
 mod tampering;
 mod zones;

@@ -53,17 +53,12 @@ impl Checkpoint {
         let parts = view.part_names(Snapshot(0)..=view.snapshot())?.into_values().collect();
         let (chains, writes_to, purges, erased) = Default::default();
         let mut checkpoint = Self { path, rank, has_uid, view, chains, writes_to, purges, erased, parts };
-        let mut after = Snapshot(0);
-        while after < checkpoint.view.snapshot() {
-            let page = checkpoint.view.history(after, PAGE_BYTES)?;
-            for (number, mut write) in page.writes {
-                write.changes.retain(|change| is_own(change.id()));
-                if !write.changes.is_empty() {
-                    checkpoint.add(number, &write.changes);
-                }
+        for_each_write(&checkpoint.view.clone(), |number, mut changes| {
+            changes.retain(|change| is_own(change.id()));
+            if !changes.is_empty() {
+                checkpoint.add(number, &changes);
             }
-            after = page.through;
-        }
+        })?;
         Ok(checkpoint)
     }
 
@@ -108,6 +103,17 @@ impl Checkpoint {
     fn link(&self, number: Snapshot) -> ChainLink {
         ChainLink { number, chain: self.chains[&number] }
     }
+}
+
+/// Gives `take` the number and the changes of each of the view's writes, oldest first.
+pub(super) fn for_each_write(view: &View, mut take: impl FnMut(Snapshot, Vec<Change>)) -> Result<()> {
+    let mut after = Snapshot(0);
+    while after < view.snapshot() {
+        let page = view.history(after, PAGE_BYTES)?;
+        page.writes.into_iter().for_each(|(number, write)| take(number, write.changes));
+        after = page.through;
+    }
+    Ok(())
 }
 
 /// The link of a write that follows `before`.

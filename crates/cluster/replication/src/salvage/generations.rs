@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::{Change, DocId, ShardId, Snapshot};
+use tideline_index::ShardStore as Index;
+use tideline_model::{Change, Digest, DocId, Result, ShardId, Snapshot};
 use tideline_state::ChainLink;
 
-use super::checkpoint::extended;
+use super::checkpoint::{extended, for_each_write};
 use super::histories::{NotedWrite, NotedWrites};
-use super::{Evidence, is_erased};
+use super::{Evidence, Find, Item, is_erased};
 
 /// Shards that have each document of those `found` once, and of which each lies within one shard of every generation.
 pub(super) fn finest(found: BTreeSet<ShardId>) -> BTreeSet<ShardId> {
@@ -33,19 +34,71 @@ pub(super) fn may_overlap(found: ShardId, wanted: ShardId) -> bool {
     }
 }
 
+/// What the disks have of an earlier generation's shard.
+pub(super) struct Ancestor {
+    pub evidence: Evidence,
+    pub noted: NotedWrites,
+    /// Links of its hash chain that the latest checkpoints of its descendants lead through.
+    pub continued: BTreeSet<ChainLink>,
+}
+
+impl Ancestor {
+    /// Whether some noted write follows one that neither a checkpoint nor a note has. The notes of a lost history are
+    /// kept, but the checkpoint that they followed is deleted when its shard is split.
+    pub fn has_gap(&self) -> bool {
+        let is_known = |link| {
+            link == ChainLink::default() || self.noted.contains_key(&link) || self.evidence.has_saved(link)
+        };
+        self.noted.values().any(|write| !is_known(write.after))
+    }
+}
+
+/// Computes the links of a shard's hash chain from checkpoints of its descendants, which are `count` in all. If one of
+/// those is missing, the result merely has links that nothing names.
+pub(super) fn links_from<'a>(
+    descendants: impl Iterator<Item = &'a Find>,
+    shard: ShardId,
+    count: u32,
+) -> Result<BTreeSet<ChainLink>> {
+    let mut changes = BTreeSet::new();
+    for find in descendants {
+        let Item::Replica(path) = &find.item else { continue };
+        let Ok(view) = Index::view_of_files(find.disk.clone(), path) else { continue };
+        for_each_write(&view, |number, write| {
+            changes.extend(
+                write.iter().map(|it| (number, it.digest(), ShardId::index_of(it.id().as_str(), count))),
+            )
+        })?;
+    }
+    let may_be_count = |&it: &u32| count.is_multiple_of(it) && shard.split_into().is_none_or(|own| own == it);
+    let mut links = BTreeSet::new();
+    for shards in (shard.index() + 1..count).filter(may_be_count) {
+        let (own, mut chain) =
+            (Vec::from_iter(changes.iter().filter(|it| it.2 % shards == shard.index())), Digest::default());
+        for write in own.chunk_by(|a, b| a.0 == b.0) {
+            chain = chain.then(write[0].0, Digest::of_set(write.iter().map(|change| change.1)));
+            links.insert(ChainLink { number: write[0].0, chain });
+        }
+    }
+    Ok(links)
+}
+
 impl Evidence {
     /// Adds what an earlier generation says about the documents of `shard`.
     pub(super) fn add_share(
         &mut self,
         noted: &mut NotedWrites,
         shard: ShardId,
-        (parent, parents_noted): (Evidence, NotedWrites),
+        Ancestor { evidence: parent, noted: parents_noted, continued }: Ancestor,
         damage: &mut Vec<String>,
     ) {
         let count = shard.split_into().expect("a split made the shard");
         let is_own = |id: &DocId| ShardId::index_of(id.as_str(), count) == shard.index();
         // For each of the parent's links, the child's last one up to it.
         let mut links = BTreeMap::from([(ChainLink::default(), ChainLink::default())]);
+        let latest = self.checkpoints.iter().max_by_key(|it| (it.rank, it.last()));
+        let own_link = |link: ChainLink| latest.map(|it| it.last_through(link.number)).unwrap_or_default();
+        links.extend(continued.into_iter().map(|link| (link, own_link(link))));
         for whole in &parent.checkpoints {
             match whole.share(is_own) {
                 Ok(share) => {

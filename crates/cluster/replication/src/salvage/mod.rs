@@ -198,12 +198,39 @@ impl Salvage {
             let mut own = Evidence::read(finds, damage);
             strangers.extend(own.take_strangers());
             let own_noted = own.noted_writes(&self.noted_in_place, damage);
-            match source.shard == shard {
-                true => (evidence, noted) = (own, own_noted),
-                false => evidence.add_share(&mut noted, shard, (own, own_noted), damage),
+            if source.shard == shard {
+                (evidence, noted) = (own, own_noted);
+                continue;
             }
+            let mut ancestor =
+                generations::Ancestor { evidence: own, noted: own_noted, continued: BTreeSet::new() };
+            if let Some(count) = shard.split_into().filter(|_| ancestor.has_gap()) {
+                let descendants = self.latest_descendants(collection, *source);
+                ancestor.continued =
+                    generations::links_from(descendants, source.shard, count).unwrap_or_default();
+            }
+            evidence.add_share(&mut noted, shard, ancestor, damage);
         }
         (evidence, noted, strangers)
+    }
+
+    /// What the latest history has of the shards that `ancestor` was split into.
+    fn latest_descendants(
+        &self,
+        collection: SalvagedCollection,
+        ancestor: ShardRef,
+    ) -> impl Iterator<Item = &Find> {
+        let later =
+            self.found.range(ancestor..).take_while(move |it| it.0.collection == collection.id).filter(
+                move |it| {
+                    it.0.shard.split_into() > ancestor.shard.split_into()
+                        && generations::may_overlap(ancestor.shard, it.0.shard)
+                },
+            );
+        let finds =
+            later.flat_map(|it| it.1).filter(move |find| self.owner_of(collection.id, find) == collection);
+        let latest = finds.clone().map(|find| find.rank).max();
+        finds.filter(move |find| Some(find.rank) == latest)
     }
 
     /// Gives `take` all that is left of a shard, and returns its histories, the latest first.

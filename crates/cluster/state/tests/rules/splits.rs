@@ -11,7 +11,11 @@ fn child(index: u32) -> ShardId {
 impl Story {
     fn beginning(&self) -> Command {
         let placements = vec![ALL.map(NodeId).to_vec(); 2];
-        Command::Split(SplitStep::Begin { collection: self.cases().id, seen: self.state.position(), placements })
+        Command::Split(SplitStep::Begin {
+            collection: self.cases().id,
+            seen: self.state.position(),
+            placements,
+        })
     }
 
     /// A split that began after one write, which was to the first child.
@@ -105,7 +109,9 @@ fn a_purge_is_not_erased_while_any_node_has_the_parent() {
     let seen = story.log(&Command::Split(SplitStep::Retire { collection, seen: purge })).unwrap();
     for node in ALL.map(NodeId) {
         assert!(story.cases().erasing().contains(&node));
-        story.log(&Command::ReportDeleted { node, seen, shards: story.state.shards_lost_by(node, seen) }).unwrap();
+        story
+            .log(&Command::ReportDeleted { node, seen, shards: story.state.shards_lost_by(node, seen) })
+            .unwrap();
     }
     assert!(story.cases().erasing().is_empty());
 }
@@ -139,9 +145,12 @@ fn a_late_copy_of_the_beginning_does_not_undo_a_cancellation() {
 fn children_go_where_there_is_room_or_the_full_node_is_named() {
     let story = Story::new();
     let ample = Size { disk_bytes: 1 << 30, memory_bytes: 1 << 30 };
-    let plan = |room: [Size; 4]| story.state.plan_split(story.cases(), 4, (1..).map(NodeId).zip(room).collect());
+    let plan =
+        |room: [Size; 4]| story.state.plan_split(story.cases(), 4, (1..).map(NodeId).zip(room).collect());
     let full = Size { memory_bytes: 0, ..ample };
-    let Ok(SplitStep::Begin { placements, .. }) = plan([full, ample, ample, ample]) else { panic!("three have room") };
+    let Ok(SplitStep::Begin { placements, .. }) = plan([full, ample, ample, ample]) else {
+        panic!("three have room")
+    };
     assert_eq!(BTreeSet::from_iter(placements.concat()), [2, 3, 4].map(NodeId).into());
     assert_eq!(plan([full, full, ample, ample]).unwrap_err().code, ErrorCode::MemoryFull);
     assert_eq!(plan([Size { disk_bytes: 0, ..ample }; 4]).unwrap_err().code, ErrorCode::DiskFull);

@@ -1,0 +1,92 @@
+//! Splits of a collection that is being written and searched. The simulation adds the faults.
+
+use std::time::Duration;
+
+use tideline_model::{ErrorCode, NodeId};
+use tideline_transport::Service;
+use tokio::time::sleep;
+
+use crate::cluster::{CASES, Cluster, Delivery};
+
+impl Cluster {
+    async fn shards(&self) -> u32 {
+        self.nodes[0].collection(CASES).await.unwrap().shard_count()
+    }
+
+    /// Writes and checks searches until the collection has so many shards. No request may fail.
+    async fn work_until(&mut self, shards: u32) {
+        for _ in 0..200 {
+            if self.shards().await == shards {
+                return;
+            }
+            self.write().await;
+            self.check_many(1).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        panic!("the split into {shards} has not ended");
+    }
+
+    fn replicas(&self) -> usize {
+        self.nodes.iter().map(|node| node.replication.status().replicas.len()).sum()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_splits_change_no_answer_and_no_history_and_leave_only_the_new_shards() {
+    let mut cluster = Cluster::with_shards(2, 4, 1, 3).await;
+    let (node, through) = (cluster.nodes[1].clone(), *cluster.snapshots.last().unwrap());
+    let history = async || node.replication.history(CASES, Default::default(), through).await.unwrap().writes;
+    let before = history().await;
+    for shards in [4, 12] {
+        node.split(CASES, shards).await.unwrap();
+        node.split(CASES, shards).await.unwrap();
+        assert_eq!(node.split(CASES, 2 * shards).await.unwrap_err().code, ErrorCode::Conflict);
+        cluster.work_until(shards).await;
+    }
+    cluster.check_many(30).await;
+    let after = history().await;
+    assert!(!after.is_empty() && before.starts_with(&after));
+    assert_eq!(node.split(CASES, 18).await.unwrap_err().code, ErrorCode::Conflict);
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(cluster.replicas(), 12 * 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_old_shards_last_as_long_as_requests_from_before_the_switch_read_them() {
+    let mut cluster = Cluster::with_shards(3, 3, 2, 1).await;
+    cluster.nodes[0].split(CASES, 6).await.unwrap();
+    let before = cluster.nodes[0].log.cluster_state();
+    cluster.work_until(6).await;
+    let last_write = before.collection(CASES).unwrap().last_write;
+    let ids = Vec::from_iter(cluster.history.live(last_write).map(|document| document.id.clone()).take(50));
+    let ask = || cluster.nodes[0].searcher.presence(&before, CASES, &ids, None);
+    for _ in 0..10 {
+        assert_eq!(ask().await.unwrap().0, last_write);
+        sleep(Duration::from_secs(20)).await;
+    }
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(ask().await.unwrap_err().code, ErrorCode::ShardUnavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_split_that_cannot_end_leaves_the_nodes_ready_and_can_be_cancelled() {
+    let mut cluster = Cluster::with_shards(2, 3, 3, 3).await;
+    cluster.decide_calls(|call| match call.service == Service::Copy && call.from == NodeId(3) {
+        true => Delivery::IsLost,
+        false => Delivery::Arrives,
+    });
+    cluster.nodes[0].split(CASES, 8).await.unwrap();
+    for _ in 0..5 {
+        cluster.write().await;
+        sleep(Duration::from_millis(500)).await;
+        assert!(cluster.nodes.iter().all(|node| node.is_ready()));
+    }
+    assert_eq!((cluster.shards().await, cluster.replicas()), (2, (2 + 8) * 3));
+    assert_eq!(cluster.nodes[1].cancel_split(CASES).await.unwrap().splitting_into(), None);
+    cluster.decide_calls(|_| Delivery::Arrives);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!((cluster.shards().await, cluster.replicas()), (2, 2 * 3));
+    cluster.nodes[2].split(CASES, 6).await.unwrap();
+    cluster.work_until(6).await;
+    cluster.check_many(10).await;
+}
