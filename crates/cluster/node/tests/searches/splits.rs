@@ -58,7 +58,7 @@ async fn the_old_shards_last_as_long_as_requests_from_before_the_switch_read_the
     let before = cluster.nodes[0].log.cluster_state();
     cluster.work_until(6).await;
     let last_write = before.collection(CASES).unwrap().last_write;
-    let ids = Vec::from_iter(cluster.history.live(last_write).map(|document| document.id.clone()).take(50));
+    let ids = Vec::from_iter((0..50).map(|number| number.to_string().into()));
     let ask = || cluster.nodes[0].searcher.presence(&before, CASES, &ids, None);
     for _ in 0..10 {
         assert_eq!(ask().await.unwrap().0, last_write);
